@@ -1,0 +1,10 @@
+"""The boundary between protocol code and the world.
+
+Protocol objects never touch a socket, clock or disk. They are told the time, and leave what they want done
+on their `Host`. A driver carries it out: `daemon` on a real machine, `lab` in virtual time.
+"""
+
+from lanternfish.host.host import Event, Host, Job, Node
+from lanternfish.host.timers import Timer, Timers
+
+__all__ = ["Event", "Host", "Job", "Node", "Timer", "Timers"]

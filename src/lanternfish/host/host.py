@@ -1,0 +1,79 @@
+"""What a node may ask of the world, and what a driver may ask of a node."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from random import Random
+from typing import Any, Protocol, TypeVar
+
+from lanternfish.host.timers import Timer, Timers
+from lanternfish.wire import Address
+
+T = TypeVar("T")
+Event = dict[str, Any]
+
+
+@dataclass(frozen=True, slots=True)
+class Job:
+    """Blocking work, done away from the network loop. Exactly one of the callbacks follows, on the loop."""
+
+    queue: str  # jobs with the same queue run one at a time, in order
+    work: Callable[[], Any]
+    done: Callable[[Any, float], object]
+    failed: Callable[[Exception, float], object] | None  # without one, a failure is a bug and ends the node
+
+
+class Host:
+    """The driver empties `outbox`, `jobs`, `events` and `unsaved` after every turn, which bounds them."""
+
+    def __init__(self, random: Random, unix_offset: float = 0, memory: dict[str, bytes] | None = None) -> None:
+        self.random = random  # the operating system's in production, seeded in the simulator
+        self.unix_offset = unix_offset
+        self.timers = Timers()
+        self.outbox: list[tuple[bytes, Address]] = []
+        self.jobs: list[Job] = []
+        self.events: list[Event] = []
+        self.unsaved: dict[str, bytes] = {}
+        self.drops: Counter[str] = Counter()  # by reason
+        self.load = 0.0  # the share of recent time in which the loop was busy, kept up by the driver
+        self._memory = dict(memory or {})
+
+    def unix_time(self, now: float) -> float:
+        """`now` is monotonic and means nothing to other nodes. This is the calendar's time."""
+        return now + self.unix_offset
+
+    def timer(self, callback: Callable[[float], object], due: float | None = None) -> Timer:
+        timer = Timer(self.timers, callback)
+        if due is not None:
+            timer.set(due)
+        return timer
+
+    def run(
+        self,
+        queue: str,
+        work: Callable[[], T],
+        done: Callable[[T, float], object],
+        failed: Callable[[Exception, float], object] | None = None,
+    ) -> None:
+        self.jobs.append(Job(queue, work, done, failed))
+
+    def report(self, event: str, **fields: object) -> None:
+        """Tells whoever runs the node. The fields must suit JSON."""
+        self.events.append({"event": event, **fields})
+
+    def recall(self, key: str) -> bytes | None:
+        return self._memory.get(key)
+
+    def remember(self, key: str, value: bytes) -> None:
+        """Keeps a value across restarts. A crash may lose the newest values, but never tears one."""
+        self._memory[key] = self.unsaved[key] = value
+
+
+class Node(Protocol):
+    """In each turn a driver delivers datagrams and finished jobs, expires timers, and empties the host."""
+
+    host: Host
+
+    def receive(self, datagram: bytes, source: Address, now: float) -> None: ...
+
+    def status(self, now: float) -> dict[str, Any]: ...
