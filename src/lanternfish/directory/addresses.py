@@ -1,0 +1,56 @@
+"""IPv4 and IPv6 addresses: how they are written, packed, and grouped by who probably controls them."""
+
+from ipaddress import IPv4Address, IPv6Address, ip_address
+
+from lanternfish.wire import Address, Malformed, Reader
+
+
+def parse_address(text: str) -> Address:
+    """Reads `192.0.2.1:7400` or `[2001:db8::1]:7400`. Names are refused: resolving one would leak."""
+    host, _, port = text.rpartition(":")
+    try:
+        ip = IPv6Address(host[1:-1]) if host.startswith("[") and host.endswith("]") else IPv4Address(host)
+    except ValueError:
+        ip = None
+    if ip is None or "%" in host or not (port.isascii() and port.isdigit() and 0 < int(port) < 65536):
+        raise ValueError(f"{text!r} is not an address: write 192.0.2.1:7400 or [2001:db8::1]:7400")
+    return str(ip), int(port)
+
+
+def show_address(address: Address) -> str:
+    host, port = address
+    return f"[{host}]:{port}" if is_ipv6(address) else f"{host}:{port}"
+
+
+def is_ipv6(address: Address) -> bool:
+    return ":" in address[0]
+
+
+def is_public(address: Address) -> bool:
+    ip = ip_address(address[0])
+    return ip.is_global and not ip.is_multicast
+
+
+def pack_address(address: Address) -> bytes:
+    return ip_address(address[0]).packed + address[1].to_bytes(2)
+
+
+def read_address(reader: Reader, ipv6: bool) -> Address:
+    ip = IPv6Address(reader.take(16)) if ipv6 else IPv4Address(reader.take(4))
+    port = reader.uint(2)
+    # An IPv4 address in IPv6 dress would escape the limits on its machine and subnet.
+    if not port or ip.is_unspecified or (isinstance(ip, IPv6Address) and ip.ipv4_mapped):
+        raise Malformed("nobody can listen there")
+    return str(ip), port
+
+
+def machine(address: Address, testing: bool) -> bytes:
+    """What one subscriber holds: an IPv4 address or an IPv6 /48. Under test, each port is a machine."""
+    packed = pack_address(address)
+    return packed if testing else packed[: 6 if is_ipv6(address) else 4]
+
+
+def subnet(address: Address, testing: bool) -> bytes:
+    """What one provider holds: an IPv4 /16 or an IPv6 /32."""
+    packed = pack_address(address)
+    return packed if testing else packed[: 4 if is_ipv6(address) else 2]

@@ -1,0 +1,67 @@
+"""A directory's keys: one secret, from which come a key to sign with and a key to accept links with."""
+
+import base64
+import hashlib
+import hmac
+from dataclasses import dataclass, field
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+SIGNATURE_SIZE = 64
+KEY_SIZE = 32
+CHECKSUM_SIZE = 1  # catches a mistyped word, and makes it a whole number of base 32 groups
+
+
+@dataclass(frozen=True, slots=True)
+class DirectoryKey:
+    """The public half."""
+
+    signing: bytes = field(repr=False)  # Ed25519
+    link: bytes = field(repr=False)  # X25519
+
+    @classmethod
+    def parse(cls, word: str) -> "DirectoryKey":
+        try:
+            raw = base64.b32decode(word, casefold=True)
+        except ValueError:
+            raw = b""
+        key = cls(raw[:KEY_SIZE], raw[KEY_SIZE : 2 * KEY_SIZE])
+        if len(raw) != 2 * KEY_SIZE + CHECKSUM_SIZE or key.word != word.lower():
+            raise ValueError(f"{word[:20]!r} is not a directory key: copy what `directory keygen` printed")
+        return key
+
+    @property
+    def word(self) -> str:
+        raw = self.signing + self.link
+        return base64.b32encode(raw + hashlib.sha256(raw).digest()[:CHECKSUM_SIZE]).decode().lower()
+
+    def signed(self, statement: bytes, signature: bytes) -> bool:
+        try:
+            Ed25519PublicKey.from_public_bytes(self.signing).verify(signature, statement)
+        except InvalidSignature:
+            return False
+        return True
+
+
+class DirectorySecret:
+    def __init__(self, secret: bytes) -> None:
+        self._secret = secret
+        self._signer = Ed25519PrivateKey.from_private_bytes(self.derive(b"signing"))
+        self.link_secret = self.derive(b"link")
+        self.public = DirectoryKey(
+            self._signer.public_key().public_bytes_raw(),
+            X25519PrivateKey.from_private_bytes(self.link_secret).public_key().public_bytes_raw(),
+        )
+
+    def derive(self, label: bytes) -> bytes:
+        return hmac.digest(self._secret, b"lanternfish directory " + label, "sha256")
+
+    def sign(self, statement: bytes) -> bytes:
+        return self._signer.sign(statement)
+
+
+def public_word(secret: bytes) -> str:
+    """What `directory keygen` prints."""
+    return DirectorySecret(secret).public.word
