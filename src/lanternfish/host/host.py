@@ -26,7 +26,9 @@ class Job:
 class Host:
     """The driver empties `outbox`, `jobs`, `events` and `unsaved` after every turn, which bounds them."""
 
-    def __init__(self, random: Random, unix_offset: float = 0, memory: dict[str, bytes] | None = None) -> None:
+    def __init__(
+        self, random: Random, unix_offset: float = 0, memory: dict[str, bytes] | None = None
+    ) -> None:
         self.random = random  # the operating system's in production, seeded in the simulator
         self.unix_offset = unix_offset
         self.timers = Timers()

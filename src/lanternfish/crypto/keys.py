@@ -1,0 +1,44 @@
+"""X25519 keys, the pair of secrets that a handshake leaves, and key derivation."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+
+from lanternfish.wire import Malformed
+
+KEY_SIZE = 32
+
+
+class PrivateKey:
+    __slots__ = ("_key", "public", "secret")
+
+    def __init__(self, secret: bytes) -> None:
+        self._key = X25519PrivateKey.from_private_bytes(secret)
+        self.secret = secret
+        self.public = self._key.public_key().public_bytes_raw()
+
+    @classmethod
+    def generate(cls, random: Random) -> "PrivateKey":
+        return cls(random.randbytes(KEY_SIZE))
+
+    def exchange(self, public: bytes) -> bytes:
+        try:
+            return self._key.exchange(X25519PublicKey.from_public_bytes(public))
+        except ValueError:  # the wrong size, or a point of small order
+            raise Malformed("unusable public key") from None
+
+
+@dataclass(frozen=True, slots=True)
+class Keys:
+    """One side's keys. Its `send` is the other side's `receive`."""
+
+    send: bytes = field(repr=False)
+    receive: bytes = field(repr=False)
+
+
+def derive(secret: bytes, label: bytes, size: int = KEY_SIZE) -> bytes:
+    """HKDF-SHA256 with no salt. Different labels give unrelated results."""
+    return HKDF(SHA256(), size, salt=None, info=label).derive(secret)

@@ -1,0 +1,90 @@
+"""Authenticated encryption for cells that may be lost, repeated or reordered.
+
+A cell's number is its Noise nonce. Only the low 32 bits travel, shifted by a secret offset so that the
+counters of different layers and links have nothing in common. The opener restores the rest, as in QUIC,
+so a nonce cannot repeat however long a key lives.
+"""
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from lanternfish.crypto.keys import derive
+from lanternfish.wire.sizes import COUNTER
+
+# How late a cell may be, in cells: 40 ms of reordering at 250 Mbit/s, for 128 bytes of state.
+REPLAY_WINDOW = 1024
+
+# With cells of our size, AES-GCM's distinguishing advantage is about 2**-51 here (RFC 9001, appendix B).
+CELLS_PER_KEY = 2**32
+
+_WINDOW_MASK = (1 << REPLAY_WINDOW) - 1
+_COUNTER_MASK = (1 << 8 * COUNTER) - 1
+_HALF_RANGE = 1 << 8 * COUNTER - 1
+
+
+def _offset(key: bytes) -> int:
+    return int.from_bytes(derive(key, b"lanternfish counter", COUNTER))
+
+
+class Sealer:
+    __slots__ = ("_encrypt", "_offset", "count")
+
+    def __init__(self, key: bytes) -> None:
+        self._encrypt = AESGCM(key).encrypt
+        self._offset = _offset(key)
+        self.count = 0  # the next cell's number
+
+    @property
+    def exhausted(self) -> bool:
+        """The key is due for retirement. Sealing still works, and still repeats no nonce."""
+        return self.count >= CELLS_PER_KEY
+
+    def seal(self, plaintext: bytes) -> bytes:
+        number = self.count
+        self.count = number + 1
+        counter = (number + self._offset & _COUNTER_MASK).to_bytes(COUNTER)
+        return counter + self._encrypt(number.to_bytes(12), plaintext, None)
+
+    def skip(self) -> None:
+        """Leaves a number unused, which to the other side looks like a lost cell."""
+        self.count += 1
+
+
+class Opener:
+    __slots__ = ("_decrypt", "_missing", "_next", "_offset", "number")
+
+    def __init__(self, key: bytes) -> None:
+        self._decrypt = AESGCM(key).decrypt
+        self._offset = _offset(key)
+        self._next = 0  # one above the highest number opened
+        self._missing = 0  # bit i: cell `_next - 1 - i` has yet to come
+        self.number = -1  # of the cell last opened
+
+    def open(self, sealed: bytes) -> bytes | None:
+        """The plaintext, or None if the cell is forged, repeated or older than the window."""
+        ahead = int.from_bytes(sealed[:COUNTER]) - self._offset - self._next & _COUNTER_MASK
+        if ahead >= _HALF_RANGE:
+            return self._open_late(sealed, _COUNTER_MASK - ahead)
+        number = self._next + ahead
+        try:
+            plaintext = self._decrypt(number.to_bytes(12), sealed[COUNTER:], None)
+        except InvalidTag:
+            return None
+        if ahead or self._missing:
+            gap = min(ahead, REPLAY_WINDOW)
+            self._missing = ((self._missing + 1 << gap) - 1 << 1) & _WINDOW_MASK
+        self._next = number + 1
+        self.number = number
+        return plaintext
+
+    def _open_late(self, sealed: bytes, age: int) -> bytes | None:
+        if not self._missing >> age & 1:
+            return None
+        number = self._next - 1 - age
+        try:
+            plaintext = self._decrypt(number.to_bytes(12), sealed[COUNTER:], None)
+        except InvalidTag:
+            return None
+        self._missing ^= 1 << age
+        self.number = number
+        return plaintext

@@ -1,0 +1,64 @@
+from random import Random
+
+import pytest
+from noise.connection import Keypair, NoiseConnection
+
+from lanternfish.crypto import HANDSHAKE_OVERHEAD, Initiator, Opener, PrivateKey, Responder, Sealer
+from lanternfish.wire import Malformed, sizes
+
+KEY = PrivateKey(bytes(range(32)))
+
+
+def independent_noise() -> NoiseConnection:
+    other = NoiseConnection.from_name(b"Noise_NK_25519_AESGCM_SHA256")
+    other.set_prologue(b"prologue")
+    return other
+
+
+def test_we_answer_another_noise_implementation():
+    other = independent_noise()
+    other.set_as_initiator()
+    other.set_keypair_from_public_bytes(Keypair.REMOTE_STATIC, KEY.public)
+    other.start_handshake()
+
+    responder = Responder(KEY, b"prologue", bytes(other.write_message(b"hello")))
+    keys, reply = responder.reply(b"welcome", Random(1))
+
+    assert responder.payload == b"hello"
+    assert other.read_message(reply) == b"welcome"
+    sealer = Sealer(keys.send)
+    for text in (b"first", b"second"):
+        assert other.decrypt(sealer.seal(text)[sizes.COUNTER :]) == text
+
+
+def test_another_noise_implementation_answers_us():
+    other = independent_noise()
+    other.set_as_responder()
+    other.set_keypair_from_private_bytes(Keypair.STATIC, KEY.secret)
+    other.start_handshake()
+
+    initiator = Initiator(KEY.public, b"prologue", b"hello", Random(1))
+    assert other.read_message(initiator.message) == b"hello"
+    keys, payload = initiator.finish(bytes(other.write_message(b"welcome")))
+
+    assert payload == b"welcome"
+    counter = Sealer(keys.receive).seal(b"")[: sizes.COUNTER]
+    assert Opener(keys.receive).open(counter + other.encrypt(b"first")) == b"first"
+
+
+def test_a_forged_reply_does_not_spoil_the_handshake():
+    initiator = Initiator(KEY.public, b"", b"", Random(1))
+    theirs, reply = Responder(KEY, b"", initiator.message).reply(b"", Random(2))
+    for forged in (b"", bytes(HANDSHAKE_OVERHEAD), reply[:-1], Random(3).randbytes(len(reply))):
+        with pytest.raises(Malformed):
+            initiator.finish(forged)
+    ours, _ = initiator.finish(reply)
+    assert (ours.send, ours.receive) == (theirs.receive, theirs.send)
+
+
+def test_a_message_is_bound_to_its_key_and_prologue():
+    message = Initiator(KEY.public, b"link", b"", Random(1)).message
+    with pytest.raises(Malformed):
+        Responder(KEY, b"hop", message)
+    with pytest.raises(Malformed):
+        Responder(PrivateKey.generate(Random(2)), b"link", message)

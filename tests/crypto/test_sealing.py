@@ -1,0 +1,42 @@
+from hypothesis import given
+from hypothesis import strategies as st
+
+from lanternfish.crypto import REPLAY_WINDOW, Opener, Sealer
+
+KEY = bytes(range(32))
+
+
+def cell(number: int) -> bytes:
+    sealer = Sealer(KEY)
+    sealer.count = number
+    return sealer.seal(b"%d" % number)
+
+
+@given(st.lists(st.integers(0, 8) | st.integers(REPLAY_WINDOW - 4, REPLAY_WINDOW + 8) | st.integers(0, 5000)))
+def test_each_cell_within_the_window_opens_exactly_once(numbers):
+    opener, seen = Opener(KEY), set()
+    for number in numbers:
+        fresh = number not in seen and number > max(seen, default=0) - REPLAY_WINDOW
+        assert opener.open(cell(number)) == (b"%d" % number if fresh else None)
+        if fresh:
+            assert opener.number == number
+            seen.add(number)
+
+
+def test_no_damaged_cell_opens_or_moves_the_window():
+    opener, sealed = Opener(KEY), cell(0)
+    for at in range(len(sealed)):
+        assert opener.open(sealed[:at]) is None
+        assert opener.open(sealed[:at] + bytes([sealed[at] ^ 1]) + sealed[at + 1 :]) is None
+    assert opener.open(sealed) == b"0"
+
+
+def test_numbers_go_on_when_the_counter_wraps():
+    opener = Opener(KEY)
+    for number in (0, 2**30, 2**31, 3 * 2**30, 2**32, 2**32 - 1):
+        assert opener.open(cell(number)) == b"%d" % number
+    assert opener.open(cell(0)) is None
+
+
+def test_counters_under_different_keys_have_nothing_in_common():
+    assert len({Sealer(bytes([n]) * 32).seal(b"")[:4] for n in range(20)}) == 20
