@@ -1,0 +1,20 @@
+"""What a collection is: its link, its list of files, and how each piece proves itself. No I/O."""
+
+from lanternfish.manifest.encoding import BadManifest, File
+from lanternfish.manifest.manifest import Manifest, Span
+from lanternfish.manifest.merkle import BLOCK, PIECE, Tree
+from lanternfish.manifest.names import shown
+from lanternfish.manifest.sharelink import LARGEST_MANIFEST, ShareLink
+
+__all__ = [
+    "BLOCK",
+    "LARGEST_MANIFEST",
+    "PIECE",
+    "BadManifest",
+    "File",
+    "Manifest",
+    "ShareLink",
+    "Span",
+    "Tree",
+    "shown",
+]

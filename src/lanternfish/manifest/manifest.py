@@ -1,0 +1,163 @@
+"""A collection's files, how they are cut into pieces, and how a parcel proves its piece.
+
+A parcel is a proof, then leaf hashes, then content. It needs nothing but the manifest to be checked, so data
+flows as soon as the list of files has arrived, and a wrong block can be told from its good neighbours.
+"""
+
+from array import array
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from lanternfish.manifest import merkle
+from lanternfish.manifest.encoding import BadManifest, File, decode, encode
+from lanternfish.manifest.merkle import BLOCK, HASH, PIECE, count
+from lanternfish.manifest.sharelink import LARGEST_MANIFEST, ShareLink
+
+MOST_PIECES = 1 << 22  # 1 TiB; peers keep a little state for every piece
+MOST_FILES_IN_PIECE = 256  # bounds the files that one read opens
+
+
+class Span(NamedTuple):
+    """The part of one file that lies in a piece."""
+
+    file: int
+    offset: int
+    size: int
+
+
+class Manifest:
+    """Immutable, so threads may share it. Making one takes most of a second for 100,000 files."""
+
+    def __init__(self, encoded: bytes) -> None:
+        if len(encoded) > LARGEST_MANIFEST:
+            raise BadManifest(f"its list of files is longer than {LARGEST_MANIFEST >> 20} MiB")
+        self.encoded = encoded
+        self.link = ShareLink.of(encoded)
+        self.files: Sequence[File]
+        self.name, self.files, self.is_folder = decode(encoded)
+        self.total_bytes = sum(file.size for file in self.files)
+        self.piece_count = 0
+        # A run is one large file, or the small files that share a piece. These describe the runs in order.
+        self._first_piece = array("L")
+        self._first_file = array("L")
+        self._content = array("Q")
+        self._leaves = array("L")  # bytes of leaf hashes in a shared piece
+        self._lay_out()
+
+    @classmethod
+    def parse(cls, encoded: bytes, link: ShareLink) -> "Manifest":
+        if ShareLink.of(encoded) != link:
+            raise BadManifest("its list of files does not match the link")
+        return cls(encoded)
+
+    @classmethod
+    def build(cls, name: str, files: Iterable[File], *, is_folder: bool = True) -> "Manifest":
+        """Refuses whatever a downloader would."""
+        return cls(encode(name, files, is_folder))
+
+    def _lay_out(self) -> None:
+        for index, (_, size, _) in enumerate(self.files):
+            if not size:
+                continue
+            if not (
+                self.piece_count
+                and self._content[-1] + size <= PIECE
+                and index - self._first_file[-1] < MOST_FILES_IN_PIECE
+            ):
+                self._first_piece.append(self.piece_count)
+                self._first_file.append(index)
+                self._content.append(0)
+                self._leaves.append(0)
+                self.piece_count += count(size, PIECE)
+                if self.piece_count > MOST_PIECES:
+                    raise BadManifest(f"it is larger than {MOST_PIECES * PIECE >> 40} TiB")
+            self._content[-1] += size
+            if size <= PIECE:
+                self._leaves[-1] += _leaves_size(size, size)
+
+    def _run_of(self, piece: int) -> int:
+        if not 0 <= piece < self.piece_count:
+            raise IndexError("no such piece")
+        return bisect_right(self._first_piece, piece) - 1
+
+    def pieces_of(self, file_index: int) -> range:
+        size = self.files[file_index].size
+        if not size:
+            return range(0)
+        first = self._first_piece[bisect_right(self._first_file, file_index) - 1]
+        return range(first, first + count(size, PIECE))
+
+    def piece_bytes(self, piece: int) -> int:
+        run = self._run_of(piece)
+        return min(PIECE, self._content[run] - (piece - self._first_piece[run]) * PIECE)
+
+    def proof_size(self, piece: int) -> int:
+        return HASH * merkle.height(count(self._content[self._run_of(piece)], PIECE))
+
+    def parcel_size(self, piece: int) -> int:
+        run, size = self._run_of(piece), self.piece_bytes(piece)
+        if self._content[run] <= PIECE:
+            return self._leaves[run] + size
+        return self.proof_size(piece) + HASH * count(size, BLOCK) + size
+
+    def spans(self, piece: int) -> list[Span]:
+        run, left = self._run_of(piece), self.piece_bytes(piece)
+        index = self._first_file[run]
+        if self._content[run] > PIECE:
+            return [Span(index, (piece - self._first_piece[run]) * PIECE, left)]
+        spans = []
+        while left:
+            if size := self.files[index].size:
+                spans.append(Span(index, 0, size))
+                left -= size
+            index += 1
+        return spans
+
+    def pack(self, piece: int, proof: bytes, contents: Sequence[bytes]) -> bytes | None:
+        """The parcel for the contents of a piece's spans, or None if they are not what the manifest says."""
+        rows = []
+        for span, content in zip(self.spans(piece), contents, strict=True):
+            row = merkle.leaves(content)
+            if len(content) != span.size or not self._proves(span, row, proof):
+                return None
+            if self.files[span.file].size > BLOCK:
+                rows.append(row)
+        return b"".join([proof, *rows, *contents])
+
+    def unpack(self, piece: int, parcel: bytes) -> Iterator[tuple[Span, memoryview]]:
+        at = len(parcel) - self.piece_bytes(piece)
+        for span in self.spans(piece):
+            yield span, memoryview(parcel)[at : at + span.size]
+            at += span.size
+
+    def check(self, piece: int, parcel: bytes) -> list[range]:
+        """The ranges of the parcel that are wrong: hashes that prove nothing, and blocks that differ from
+        proven hashes. Blocks under wrong hashes are not judged, so a mended parcel must be checked again."""
+        if len(parcel) != self.parcel_size(piece):
+            return [range(self.parcel_size(piece))]
+        proof = bytes(parcel[: self.proof_size(piece)])
+        row_at, content_at = len(proof), len(parcel) - self.piece_bytes(piece)
+        wrong = []
+        for span, content in self.unpack(piece, parcel):
+            file = self.files[span.file]
+            row_end = row_at + _leaves_size(span.size, file.size)
+            row = bytes(parcel[row_at:row_end]) or file.root
+            if not self._proves(span, row, proof):
+                wrong.append(range(row_at - len(proof), row_end))
+            elif (found := merkle.leaves(content)) != row:
+                for block, at in enumerate(range(0, span.size, BLOCK)):
+                    leaf = slice(block * HASH, (block + 1) * HASH)
+                    if found[leaf] != row[leaf]:
+                        wrong.append(range(content_at + at, content_at + min(at + BLOCK, span.size)))
+            row_at, content_at = row_end, content_at + span.size
+        return wrong
+
+    def _proves(self, span: Span, row: bytes, proof: bytes) -> bool:
+        file = self.files[span.file]
+        return merkle.climb(merkle.top(row, file.size), span.offset // PIECE, proof) == file.root
+
+
+def _leaves_size(span_size: int, file_size: int) -> int:
+    # The only leaf of a file of one block is its root, which the manifest has.
+    return HASH * count(span_size, BLOCK) if file_size > BLOCK else 0

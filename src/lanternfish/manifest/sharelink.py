@@ -1,0 +1,55 @@
+"""The text that people pass around. Whoever has it can find and read the collection, so it hides from logs."""
+
+import base64
+import hashlib
+from dataclasses import dataclass, field
+
+SCHEME = "lanternfish:"
+CHECKSUM = 4
+
+# A downloader holds a manifest in memory before it can check it. 100,000 files take about 9 MB.
+LARGEST_MANIFEST = 32 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class ShareLink:
+    info_hash: bytes = field(repr=False)
+    manifest_size: int  # known in advance, so that no peer can lie about it
+
+    @classmethod
+    def of(cls, manifest: bytes) -> "ShareLink":
+        return cls(hashlib.sha256(manifest).digest(), len(manifest))
+
+    @classmethod
+    def parse(cls, text: str) -> "ShareLink":
+        body = read_link(text, SCHEME, 36)
+        link = cls(body[:32], int.from_bytes(body[32:]))
+        if not 0 < link.manifest_size <= LARGEST_MANIFEST:
+            raise ValueError("this link names a list of files of an impossible size; ask for another link")
+        return link
+
+    def __str__(self) -> str:
+        return write_link(SCHEME, self.info_hash + self.manifest_size.to_bytes(4))
+
+
+def write_link(scheme: str, body: bytes) -> str:
+    return scheme + base64.b32encode(body + _checksum(scheme, body)).decode().rstrip("=").lower()
+
+
+def read_link(text: str, scheme: str, size: int) -> bytes:
+    """The body of a link. Without the checksum, a mistyped link would be looked for for ever."""
+    text = text.strip().lower()
+    if not text.startswith(scheme):
+        raise ValueError(f"this is not a link of the right kind; give one that starts with '{scheme}'")
+    letters = text.removeprefix(scheme)
+    try:
+        body = base64.b32decode(letters + "=" * (-len(letters) % 8), casefold=True)[:-CHECKSUM]
+    except ValueError:
+        body = b""
+    if len(body) != size or write_link(scheme, body) != text:
+        raise ValueError("this link is cut short or mistyped; copy the whole of it again")
+    return body
+
+
+def _checksum(scheme: str, body: bytes) -> bytes:
+    return hashlib.sha256(scheme.encode() + body).digest()[:CHECKSUM]
