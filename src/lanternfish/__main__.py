@@ -1,0 +1,3 @@
+from lanternfish.cli import main
+
+main()

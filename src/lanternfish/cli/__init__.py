@@ -1,0 +1,60 @@
+"""The `lanternfish` command (CONTRACT.md), and the one place where errors are put into words for people.
+
+Start-up time is part of every download. So a command's module imports little, and each command imports
+what it needs when it runs.
+"""
+
+import gc
+import logging
+import sys
+from typing import NoReturn
+
+import click
+
+from lanternfish.cli import federation, relay, status, transfers
+from lanternfish.cli.output import printable
+from lanternfish.daemon import Refused, explain
+
+FAILED = 1
+MISUSED = 2
+INTERRUPTED = 130
+
+
+@click.group(context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100})
+@click.version_option(package_name="lanternfish")
+def lanternfish() -> None:
+    """Share and download files without anyone learning who shares or reads what."""
+
+
+for module in transfers, status, relay, federation:
+    for command in module.COMMANDS:
+        lanternfish.add_command(command)
+
+
+def main() -> NoReturn:
+    gc.disable()  # imports make no garbage worth looking for; the driver turns it on again
+    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", level=logging.INFO)
+    try:
+        sys.exit(lanternfish.main(prog_name="lanternfish", standalone_mode=False))
+    except click.exceptions.NoArgsIsHelpError as error:
+        error.show()
+        sys.exit(MISUSED)
+    except click.UsageError as error:
+        path = error.ctx.command_path if error.ctx else "lanternfish"
+        _fail(f"{_sentence(error.format_message())} See '{path} --help'.", MISUSED)
+    except click.Abort:
+        _fail("Interrupted.", INTERRUPTED)
+    except Refused as refusal:
+        _fail(_sentence(str(refusal)), FAILED)
+    except OSError as error:
+        _fail(_sentence(explain(error)), FAILED)
+
+
+def _sentence(text: str) -> str:
+    text = " ".join(text.split())
+    return text if text.endswith((".", "?", ".)", "?)")) else text + "."
+
+
+def _fail(message: str, exit_status: int) -> NoReturn:
+    click.echo(f"lanternfish: {printable(message)}", err=True)
+    sys.exit(exit_status)

@@ -1,0 +1,72 @@
+"""The progress bar of a download. Only output for people imports this, because `rich` is slow to load."""
+
+import math
+from collections import deque
+
+from rich.console import Console
+from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn
+from rich.table import Column
+
+from lanternfish.cli.output import Narrator, describe_wait, printable, remark
+from lanternfish.daemon.units import show_duration, show_size
+from lanternfish.host import Event
+
+RATE_WINDOW_S = 5
+LOG_PERIOD_S = 10  # when stderr is not a terminal
+
+
+class Bar:
+    def __init__(self) -> None:
+        console = Console(stderr=True)
+        self._narrate = Narrator()
+        self._drawing = console.is_terminal
+        self._progress = Progress(
+            SpinnerColumn(),
+            TextColumn("{task.description}", markup=False, table_column=Column(max_width=30, no_wrap=True)),
+            BarColumn(bar_width=24),
+            TextColumn("{task.fields[detail]}", markup=False, table_column=Column(no_wrap=False)),
+            console=console,
+            refresh_per_second=5,
+            redirect_stdout=False,
+        )
+        self._task = self._progress.add_task("Looking", total=None, detail="")
+        self._samples: deque[tuple[float, int]] = deque()
+        self._logged_at = -math.inf
+        if self._drawing:
+            self._progress.start()
+
+    def __call__(self, event: Event, now: float) -> None:
+        match event:
+            case {"event": "manifest", "name": name}:
+                self._progress.update(self._task, description=printable(name), detail="")
+            case {"event": "progress", "verified_bytes": verified, "total_bytes": total}:
+                self._advance(verified, total, now)
+            case {"event": "waiting"} if self._drawing:
+                self._progress.update(self._task, detail=printable(describe_wait(event)))
+            case {"event": "saved"}:
+                self.close()
+                self._narrate(event, now)
+            case {"event": "sharing"}:
+                pass  # the reader has the link already
+            case _:
+                self._narrate(event, now)
+
+    def close(self) -> None:
+        if self._drawing:
+            self._drawing = False
+            self._progress.stop()
+
+    def _advance(self, verified: int, total: int, now: float) -> None:
+        samples = self._samples
+        samples.append((now, verified))
+        while len(samples) > 2 and samples[1][0] < now - RATE_WINDOW_S:
+            samples.popleft()
+        since, before = samples[0]
+        detail = f"{show_size(verified)} of {show_size(total)}"
+        if before < verified < total and since < now:
+            rate = (verified - before) / (now - since)
+            detail += f", {show_size(rate)}/s, {show_duration((total - verified) / rate)} left"
+        self._progress.update(self._task, completed=verified, total=total, detail=detail)
+        if not self._drawing and now >= self._logged_at + LOG_PERIOD_S:
+            self._logged_at = now
+            remark(f"Verified {detail}")

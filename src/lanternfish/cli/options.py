@@ -1,0 +1,160 @@
+"""The options that every command takes, the types of values, and where settings come from.
+
+A setting is an option that can also be given in the environment or in the home's `settings.toml`:
+`--upload-limit` is `LANTERNFISH_UPLOAD_LIMIT` and `upload-limit`. The flag wins, and then the environment.
+"""
+
+import functools
+import math
+import sys
+import tomllib
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+from click.core import ParameterSource
+
+from lanternfish.daemon import Home, Refused, explain, units
+from lanternfish.directory import Network, parse_address
+
+if TYPE_CHECKING:
+    from lanternfish.manifest import ShareLink
+
+Function = Callable[..., Any]
+
+SETTINGS_FILE = "settings.toml"
+NETWORK_FILE = "network.toml"
+LONGEST_NETWORK_FILE = 1 << 16
+LONGEST_LINK = 1024
+
+_setting_names: set[str] = set()
+
+
+class Parsed(click.ParamType):  # type: ignore[type-arg]
+    """A value read by a function that raises ValueError with a plain message."""
+
+    def __init__(self, name: str, parse: Callable[[str], object]) -> None:
+        self.name = name
+        self._parse = parse
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        try:
+            return self._parse(value) if isinstance(value, str) else value
+        except ValueError as error:
+            self.fail(str(error), param, ctx)
+
+
+def _parse_link(text: str) -> "ShareLink":
+    from lanternfish.manifest import ShareLink
+
+    # Every user of a machine can read a process's arguments, and a link is all it takes to download.
+    return ShareLink.parse((sys.stdin.readline(LONGEST_LINK) if text == "-" else text).strip())
+
+
+def _parse_seconds(text: str) -> float:
+    try:
+        if 0.01 <= (seconds := float(text)) < math.inf:
+            return seconds
+    except ValueError:
+        pass
+    raise ValueError(f"{text!r} is not a number of seconds. Write one such as 1 or 0.5, and at least 0.01.")
+
+
+ADDRESS = Parsed("host:port", parse_address)
+LINK = Parsed("link", _parse_link)
+RATE = Parsed("rate", units.parse_rate)
+SECONDS = Parsed("seconds", _parse_seconds)
+SIZE = Parsed("size", units.parse_size)
+
+
+class _Setting(click.Option):
+    def get_error_hint(self, ctx: click.Context | None) -> str:
+        """Blames the place that the value really came from."""
+        match ctx.get_parameter_source(self.name or "") if ctx else None:
+            case ParameterSource.ENVIRONMENT:
+                return str(self.envvar)
+            case ParameterSource.DEFAULT_MAP:
+                return f"'{self.opts[0].removeprefix('--')}' in {SETTINGS_FILE}"
+        return f"'{self.opts[0]}'"
+
+
+def setting(flag: str, **details: Any) -> Callable[[Function], Function]:
+    """Like `click.option`, for a setting."""
+    name = flag.partition("/")[0].removeprefix("--")
+    _setting_names.add(name)
+    return click.option(flag, cls=_Setting, envvar=f"LANTERNFISH_{name.upper().replace('-', '_')}", **details)
+
+
+@dataclass(frozen=True, slots=True)
+class Common:
+    home: Home
+    network_file: Path | None  # None if not named this time
+    json: bool
+
+    def network(self) -> Network:
+        path = self.network_file or self.home.path / NETWORK_FILE
+        if self.network_file is None and not path.exists():
+            raise Refused("No network is known yet. Name its file once, with --network FILE.")
+        try:
+            with open(path, "rb") as file:
+                return Network.parse(file.read(LONGEST_NETWORK_FILE).decode(errors="replace"))
+        except OSError as error:
+            raise Refused(f"Cannot read the network file {explain(error)}. Name it with --network.") from None
+        except ValueError as error:
+            raise Refused(f"{path}: {error}") from None
+
+    def remember(self, network: Network) -> None:
+        """Saves naming the network file next time. Blocks."""
+        path, text = self.home.path / NETWORK_FILE, network.to_toml()
+        if not path.exists() or path.read_bytes() != text.encode():
+            self.home.write(NETWORK_FILE, text)
+
+
+def common(function: Function) -> Function:
+    """Adds --home, --network and --json to a command, and passes them as its first argument."""
+
+    @click.option(
+        "--home",
+        type=click.Path(file_okay=False, path_type=Path),
+        envvar="LANTERNFISH_HOME",
+        is_eager=True,  # the settings file is in it
+        callback=_enter_home,
+        help="The folder for this node's keys, settings and state.",
+    )
+    @setting("--network", type=click.Path(path_type=Path), help="The network file. It is remembered.")
+    @click.option("--json", is_flag=True, help="Print one JSON object a line, for scripts.")
+    @functools.wraps(function)
+    def command(home: Home, network: Path | None, json: bool, **rest: Any) -> Any:
+        return function(Common(home, network, json), **rest)
+
+    return command
+
+
+def _enter_home(ctx: click.Context, _: click.Parameter, path: Path | None) -> Home:
+    home = Home(path)
+    if not ctx.resilient_parsing:
+        ctx.default_map = _read_settings(home.path / SETTINGS_FILE, ctx.command)
+    return home
+
+
+def _read_settings(path: Path, command: click.Command) -> dict[str, str]:
+    """Values become text, so that they pass the same checks as flags do."""
+    try:
+        table = tomllib.loads(path.read_text("utf-8"))
+    except (FileNotFoundError, NotADirectoryError):
+        return {}
+    except ValueError as error:
+        raise Refused(f"{path} is not valid TOML: {error}. Correct it.") from None
+    for name, value in table.items():
+        if name not in _setting_names:
+            known = ", ".join(sorted(_setting_names))
+            raise Refused(f"{path}: there is no setting {name!r}. The settings are {known}.")
+        if not isinstance(value, str | int | float):
+            raise Refused(f"{path}: write {name} as one value, the way you would after --{name}.")
+    return {
+        option.name: str(table[name])
+        for option in command.params
+        if isinstance(option, _Setting) and option.name and (name := option.opts[0][2:]) in table
+    }

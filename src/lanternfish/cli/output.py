@@ -1,0 +1,60 @@
+"""Events as JSON for scripts, or as sentences for people. Results go to stdout, and all else to stderr."""
+
+import json
+import sys
+from typing import Any
+
+from lanternfish.daemon.units import show_duration
+from lanternfish.host import Event
+
+
+def emit(value: Any) -> None:
+    sys.stdout.write(json.dumps(value) + "\n")
+    sys.stdout.flush()
+
+
+def result(text: str) -> None:
+    print(printable(text), flush=True)
+
+
+def remark(text: str) -> None:
+    print(printable(text), file=sys.stderr, flush=True)
+
+
+def printable(text: str) -> str:
+    """Strangers name the files in a collection, and must not get to send commands to the terminal."""
+    return "".join(c if c.isprintable() else "\N{REPLACEMENT CHARACTER}" for c in text)
+
+
+def describe_wait(wait: dict[str, Any]) -> str:
+    retry = f"; trying again in {show_duration(max(1, wait['retry_s']))}" if wait.get("retry_s") else ""
+    return f"Waiting ({wait['stage']}): {wait['cause']}{retry}."
+
+
+class Narrator:
+    """Tells people what a node reports. It leaves out what does not concern them, and does not nag."""
+
+    def __init__(self) -> None:
+        self._last_wait: tuple[str, str] | None = None
+
+    def __call__(self, event: Event, now: float) -> None:
+        match event:
+            case {"event": "waiting", "stage": stage, "cause": cause}:
+                if self._last_wait != (stage, cause):
+                    self._last_wait = stage, cause
+                    remark(describe_wait(event))
+            case {"event": "ready"}:
+                remark("Ready. Press Ctrl-C to stop.")
+            case {"event": "sharing", "name": name, "link": link}:
+                remark(f"Sharing {name}. Anyone who has this link can download it:")
+                result(link)
+            case {"event": "saved", "path": path}:
+                result(f"Saved {path}")
+            case {"event": "pong", "seq": seq, "rtt_ms": rtt_ms}:
+                result(f"Echo {seq} took {rtt_ms:.0f} ms")
+            case {"event": kind, "message": message} if kind != "failed":  # a failure ends the command
+                remark(message)
+
+
+def emit_event(event: Event, now: float) -> None:
+    emit(event)

@@ -1,0 +1,93 @@
+"""The life of a command that runs a node: set up, answer `status`, and end cleanly on a signal."""
+
+import contextlib
+import logging
+import os
+import signal
+from collections.abc import Callable
+from typing import Any
+
+from lanternfish.cli.options import Common
+from lanternfish.cli.output import Narrator, emit_event
+from lanternfish.daemon import ControlServer, Driver, Refused, Udp
+from lanternfish.daemon.control import Answerer
+from lanternfish.host import Event, Node
+from lanternfish.wire import Address
+
+log = logging.getLogger(__name__)
+
+# Long enough for the cells that close circuits to leave. Relays would expire the circuits anyway.
+FAREWELL_S = 0.05
+
+
+class Process(contextlib.ExitStack):
+    """All that can be refused is checked on construction, before the node has said a word to anyone."""
+
+    def __init__(
+        self, common: Common, command: str, role: str = "user", listen: Address | None = None
+    ) -> None:
+        super().__init__()
+        self._common = common
+        self._command = command
+        self.network = common.network()
+        with contextlib.ExitStack() as undo:
+            udp = Udp(listen)
+            undo.callback(udp.close)
+            if role != "user":
+                undo.enter_context(common.home.exclusive(role))
+            self.driver = Driver(udp, common.home.memory(role))
+            undo.callback(self.driver.close)
+            self.enter_context(undo.pop_all())
+        self.host = self.driver.host
+        self.show: Callable[[Event, float], object] = emit_event if common.json else Narrator()
+        self.driver.listeners.append(lambda event, now: self.show(event, now))
+        self.signalled = False
+        self._started = self.driver.now()
+
+    def run(
+        self,
+        node: Node,
+        *,
+        on_signal: Callable[[float], object] | None = None,
+        answer: Answerer | None = None,
+    ) -> None:
+        """Returns after `finish`. The first SIGINT or SIGTERM calls `on_signal`; a second one ends it all.
+
+        `answer` is for the methods of the control socket other than `status`, and is called off the loop.
+        """
+
+        def interrupt(now: float) -> None:
+            first, self.signalled = not self.signalled, True
+            (on_signal if first and on_signal else self.driver.stop)(now)
+
+        def respond(method: str, params: dict[str, Any]) -> Any:
+            if method == "status":
+                return self.driver.call(lambda now: self.status(node, now))
+            if answer is None:
+                raise Refused(f"`{self._command}` answers only 'status'. Run `lanternfish daemon` for more.")
+            return answer(method, params)
+
+        for number in signal.SIGINT, signal.SIGTERM:
+            self.callback(signal.signal, number, signal.signal(number, lambda *_: self.driver.post(interrupt)))
+        name = self._command if answer else f"{self._command}-{os.urandom(4).hex()}"
+        self.callback(ControlServer(self._common.home, name, respond).close)
+        self.host.run(
+            "memory",
+            lambda: self._common.remember(self.network),
+            lambda *_: None,
+            lambda error, _: log.warning("Cannot remember the network file: %s", error),
+        )
+        self.driver.run(node)
+
+    def finish(self, now: float) -> None:
+        self.driver.stop(now + FAREWELL_S)
+
+    def status(self, node: Node, now: float) -> dict[str, Any]:
+        return node.status(now) | {
+            "command": self._command,
+            "pid": os.getpid(),
+            "uptime_s": round(now - self._started, 1),
+            "load": round(self.host.load, 3),
+            "datagrams": {"sent": self.driver.udp.sent, "received": self.driver.udp.received},
+            "drops": dict(self.host.drops),
+        }

@@ -1,0 +1,46 @@
+"""`status`: what is running in a home."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import click
+
+from lanternfish.cli.options import Common, common
+from lanternfish.cli.output import emit, result
+from lanternfish.daemon import survey
+
+# When several commands run in a home, the fields of the first of these stand at the top of the answer.
+PRECEDENCE = ("relay", "directory", "daemon")
+
+
+@click.command()
+@common
+def status(common: Common) -> None:
+    """Describe what is running in this home."""
+    running = sorted(survey(common.home), key=lambda one: (*PRECEDENCE, one["command"]).index(one["command"]))
+    if common.json:
+        emit((running[0] if running else {}) | {"running": running})
+        return
+    if not running:
+        result(f"Nothing is running in {common.home.path}.")
+    for one in running:
+        result(one.pop("command"))
+        for line in outline(one, "  "):
+            result(line)
+
+
+def outline(fields: dict[str, Any], indent: str) -> Iterator[str]:
+    for name, value in fields.items():
+        label = f"{indent}{name.replace('_', ' ')}:"
+        if isinstance(value, list) and value and isinstance(value[0], dict):
+            value = {str(number): item for number, item in enumerate(value, 1)}
+        if value in (None, {}, []):
+            continue
+        if isinstance(value, dict):
+            yield label
+            yield from outline(value, indent + "  ")
+        else:
+            yield f"{label} {round(value, 3) if isinstance(value, float) else value}"
+
+
+COMMANDS = (status,)

@@ -1,0 +1,102 @@
+"""The node's UDP sockets: the only code that touches the network that carries circuits.
+
+There is one socket for each address family. A single dual-stack socket would spell IPv4 addresses as
+`::ffff:a.b.c.d`, and translating them would cost every cell some time.
+"""
+
+import contextlib
+import errno
+import socket
+from collections import Counter
+
+from lanternfish.daemon.errors import Refused, explain
+from lanternfish.wire import Address, sizes
+
+# Carries a node over a pause of about 200 ms at 150 Mbit/s. The kernel may grant less.
+BUFFER_BYTES = 4 << 20
+
+# The most that is read from a socket before timers get their turn (research/hot-path.md).
+BATCH = 64
+
+# One byte more than a cell, so that a longer datagram is not mistaken for one.
+_READ_BYTES = sizes.CELL + 1
+
+_ADVICE = {
+    errno.EADDRINUSE: "Stop the program that uses it, or choose another port.",
+    errno.EADDRNOTAVAIL: "Give an address that belongs to this machine.",
+    errno.EACCES: "Choose a port above 1023.",
+}
+
+
+class Udp:
+    def __init__(self, listen: Address | None = None) -> None:
+        """Without `listen`, and in the family that it is not in, the system picks the port."""
+        self.sent = 0  # datagrams
+        self.received = 0
+        self._v4 = _open(socket.AF_INET, listen)
+        self._v6 = _open(socket.AF_INET6, listen)
+        self.sockets = {sock.fileno(): sock for sock in (self._v4, self._v6) if sock}
+        if not self.sockets:
+            raise Refused("Cannot open a UDP socket. Check that this program may use the network.")
+
+    def receive(self, descriptor: int) -> list[tuple[bytes, Address]]:
+        """Up to BATCH datagrams that are waiting in one of `sockets`."""
+        sock = self.sockets[descriptor]
+        read = sock.recvfrom
+        batch = []
+        try:
+            for _ in range(BATCH):
+                batch.append(read(_READ_BYTES))
+        except OSError:  # nothing more to read, or word of an earlier datagram that did not arrive
+            pass
+        self.received += len(batch)
+        if sock is self._v6:
+            return [(datagram, source[:2]) for datagram, source in batch]
+        return batch
+
+    def send(self, outbox: list[tuple[bytes, Address]], drops: Counter[str]) -> None:
+        """A datagram that the system refuses is lost like any other: networks come and go."""
+        v4, v6 = self._v4, self._v6
+        for datagram, address in outbox:
+            sock = v6 if ":" in address[0] else v4
+            if sock is None:
+                drops["send: no such address family"] += 1
+                continue
+            try:
+                sock.sendto(datagram, address)
+                self.sent += 1
+            except OSError as error:
+                drops[f"send: {error.strerror}"] += 1
+
+    def close(self) -> None:
+        for sock in self.sockets.values():
+            sock.close()
+
+
+def _open(family: socket.AddressFamily, listen: Address | None) -> socket.socket | None:
+    if listen is None or (":" in listen[0]) != (family == socket.AF_INET6):
+        try:
+            return _bound(family, ("", 0))
+        except OSError:
+            return None  # this machine lacks the family
+    try:
+        return _bound(family, listen)
+    except OSError as error:
+        advice = _ADVICE.get(error.errno or 0, "Check the address.")
+        raise Refused(f"Cannot listen on {listen[0]} port {listen[1]}: {explain(error)}. {advice}") from None
+
+
+def _bound(family: socket.AddressFamily, address: Address) -> socket.socket:
+    sock = socket.socket(family, socket.SOCK_DGRAM)
+    try:
+        sock.setblocking(False)
+        if family == socket.AF_INET6:
+            sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
+        for option in socket.SO_RCVBUF, socket.SO_SNDBUF:
+            with contextlib.suppress(OSError):  # the BSDs refuse a size that Linux would just cap
+                sock.setsockopt(socket.SOL_SOCKET, option, BUFFER_BYTES)
+        sock.bind(address)
+    except OSError:
+        sock.close()
+        raise
+    return sock

@@ -1,0 +1,41 @@
+"""Rates, sizes and durations as people write them. The parsers raise ValueError with a plain message."""
+
+import re
+
+_QUANTITY = re.compile(r"(\d{1,15}(?:\.\d*)?|\.\d+) ?(?:([kKMGTmgt])(i?))?(bit|bps|B)(/s)?")
+
+
+def parse_rate(text: str) -> float:
+    """In bytes a second. A unit is required, because bits and bytes are so easily confused."""
+    found = _QUANTITY.fullmatch(text.strip())
+    if not found or not (rate := _bytes(found)):
+        raise ValueError(f"{text!r} is not a rate. Write one such as 20Mbit or 2.5MB/s.")
+    return rate
+
+
+def parse_size(text: str) -> int:
+    found = _QUANTITY.fullmatch(text.strip())
+    if not found or found[4] != "B" or found[5] or not (size := int(_bytes(found))):
+        raise ValueError(f"{text!r} is not an amount of data. Write one such as 500MB or 2TB.")
+    return size
+
+
+def _bytes(found: re.Match[str]) -> float:
+    number, prefix, binary, unit, _ = found.groups()
+    scale: int = (1024 if binary else 1000) ** ("kmgt".index(prefix.lower()) + 1) if prefix else 1
+    return float(number) * scale / (1 if unit == "B" else 8)
+
+
+def show_size(size: float) -> str:
+    for unit in "B", "kB", "MB", "GB", "TB":
+        if size < 999.5 or unit == "TB":
+            break
+        size /= 1000
+    return f"{size:.{0 if unit == 'B' or size >= 99.95 else 1}f} {unit}"
+
+
+def show_duration(seconds: float) -> str:
+    for unit, length in ("days", 86400), ("h", 3600), ("min", 60):
+        if seconds >= 2 * length:
+            return f"{seconds / length:.0f} {unit}"
+    return f"{seconds:.0f} s"
