@@ -35,7 +35,9 @@ def run(common: Common, listen: Address) -> None:
 
     members = [member.key.word for member in common.network().directories]
     if not (common.home.path / "directory.key").exists():
-        raise Refused(f"{common.home.path} has no directory key. Name the right home, or run `directory keygen`.")
+        raise Refused(
+            f"{common.home.path} has no directory key. Name the right home, or run `directory keygen`."
+        )
     secret = common.home.secret("directory")
     if public_word(secret) not in members:
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")

@@ -68,7 +68,9 @@ class Process(contextlib.ExitStack):
             return answer(method, params)
 
         for number in signal.SIGINT, signal.SIGTERM:
-            self.callback(signal.signal, number, signal.signal(number, lambda *_: self.driver.post(interrupt)))
+            self.callback(
+                signal.signal, number, signal.signal(number, lambda *_: self.driver.post(interrupt))
+            )
         name = self._command if answer else f"{self._command}-{os.urandom(4).hex()}"
         self.callback(ControlServer(self._common.home, name, respond).close)
         self.host.run(

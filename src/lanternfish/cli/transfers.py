@@ -19,7 +19,9 @@ MOST_CIRCUITS = 64
 
 
 @click.command()
-@click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
+@click.argument(
+    "paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path)
+)
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
 @common
 def share(common: Common, paths: tuple[Path, ...], public: bool) -> None:

@@ -1,11 +1,11 @@
 """A node's state folder, which only its owner may read.
 
-    directory.key, relay.key    secrets, in hexadecimal
-    settings.toml               optional; written by hand
-    network.toml                a copy of the network file that was named last
-    ROLE.db                     what a directory, relay or user remembers: lists, entry relays
-    hashes/                     hashes of shared files, so that a restart need not read them all again
-    run/                        a control socket for each running command, and locks
+directory.key, relay.key    secrets, in hexadecimal
+settings.toml               optional; written by hand
+network.toml                a copy of the network file that was named last
+ROLE.db                     what a directory, relay or user remembers: lists, entry relays
+hashes/                     hashes of shared files, so that a restart need not read them all again
+run/                        a control socket for each running command, and locks
 """
 
 import contextlib
@@ -35,7 +35,9 @@ class Home:
             self.path.mkdir(0o700, parents=True, exist_ok=True)
             (self.path / name).mkdir(0o700, exist_ok=True)
         except OSError as error:
-            raise Refused(f"Cannot use the home folder: {explain(error)}. Name another with --home.") from None
+            raise Refused(
+                f"Cannot use the home folder: {explain(error)}. Name another with --home."
+            ) from None
         return self.path / name
 
     def memory(self, role: str) -> Memory:
@@ -46,7 +48,10 @@ class Home:
         path = self.path / f"{role}.key"
         if not path.exists():
             # Linking fails if another process got there first, and then both use that one's key.
-            with self._draft(os.urandom(SECRET_BYTES).hex() + "\n") as draft, contextlib.suppress(FileExistsError):
+            with (
+                self._draft(os.urandom(SECRET_BYTES).hex() + "\n") as draft,
+                contextlib.suppress(FileExistsError),
+            ):
                 os.link(draft, path)
         with contextlib.suppress(ValueError):
             secret = bytes.fromhex(path.read_text())
@@ -76,7 +81,9 @@ class Home:
         """A synced, private file, for the caller to give its real name."""
         draft = self.folder() / f".draft-{os.urandom(8).hex()}"
         try:
-            with open(os.open(draft, os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600), "w", encoding="utf-8") as file:
+            with open(
+                os.open(draft, os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600), "w", encoding="utf-8"
+            ) as file:
                 file.write(text)
                 file.flush()
                 os.fsync(file.fileno())

@@ -58,7 +58,9 @@ class Memory:
                 self._failing = False
             except (sqlite3.Error, OSError) as error:
                 if not self._failing:
-                    log.warning("Cannot save to %s: %s. Carrying on, and trying again later.", self._path, error)
+                    log.warning(
+                        "Cannot save to %s: %s. Carrying on, and trying again later.", self._path, error
+                    )
                 self._failing = True
                 with self._noting:
                     self._unsaved = values | self._unsaved
