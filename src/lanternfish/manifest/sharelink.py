@@ -1,4 +1,4 @@
-"""The text that people pass around. Whoever has it can find and read the collection, so it hides from logs."""
+"""The text that people pass around. Whoever has it can read the collection, so it hides from logs."""
 
 import base64
 import hashlib

@@ -1,0 +1,26 @@
+"""Collections on disk: those shared in place, and those being downloaded.
+
+Everything here blocks, so nodes call it only inside jobs. Trouble with the disk raises OSError, loses
+nothing, and the same call may be tried again.
+"""
+
+from lanternfish.store.destination import Destination, downloads_in
+from lanternfish.store.disk import Disk, Kind, LocalDisk
+from lanternfish.store.memory import MemoryDisk
+from lanternfish.store.pieces import PieceStore
+from lanternfish.store.shelf import Shelf
+from lanternfish.store.source import Damaged, Source, StoreError
+
+__all__ = [
+    "Damaged",
+    "Destination",
+    "Disk",
+    "Kind",
+    "LocalDisk",
+    "MemoryDisk",
+    "PieceStore",
+    "Shelf",
+    "Source",
+    "StoreError",
+    "downloads_in",
+]

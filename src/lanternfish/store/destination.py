@@ -1,0 +1,111 @@
+"""One download's claim on a folder.
+
+    DIR/NAME                           whole, verified files only
+    DIR/.lanternfish/ID/lock
+    DIR/.lanternfish/ID/manifest
+    DIR/.lanternfish/ID/pieces.sqlite  the ledger
+    DIR/.lanternfish/ID/draft          becomes DIR/NAME
+
+The workshop is beside the result because a rename is atomic only within one file system. It stays after the
+download is saved, so that the collection can be verified and served without asking anyone for its manifest.
+"""
+
+import contextlib
+import hashlib
+from collections.abc import Collection, Iterator
+from pathlib import Path
+
+from lanternfish.manifest import LARGEST_MANIFEST, BadManifest, Manifest, ShareLink, shown
+from lanternfish.store.disk import LOCAL, Disk, Kind, remove_tree
+from lanternfish.store.ledger import Ledger
+from lanternfish.store.pieces import PieceStore
+from lanternfish.store.places import Places
+from lanternfish.store.source import WORKSHOP, StoreError, read_or_nothing, require
+
+
+class Destination:
+    def __init__(self, link: ShareLink, directory: Path, *, disk: Disk = LOCAL, repair: bool = False) -> None:
+        """With `repair`, a saved file whose size has changed is mended, and not taken for someone's edit."""
+        self.link = link
+        self.directory = disk.resolve(directory)
+        self._disk = disk
+        self._repair = repair
+        self._workshop = self.directory / WORKSHOP / _workshop_name(link)
+        self._ledger = Ledger(disk, self._workshop)
+        self._made = []  # folders whose names are not synced yet
+        for folder in [*reversed(self._workshop.parents), self._workshop]:
+            entry = disk.stat(folder)
+            if not entry:
+                disk.make_folder(folder)
+                self._made.append(folder)
+            elif entry.kind is not Kind.FOLDER:
+                raise StoreError(f"{shown(folder)} is not a folder; choose another place to save to")
+        try:
+            self._unlock = disk.lock(self._workshop / "lock")
+        except BlockingIOError:
+            where = shown(self.directory)
+            raise StoreError(
+                f"this collection is already being fetched to {where}; stop that first"
+            ) from None
+
+    def stored_manifest(self) -> Manifest | None:
+        encoded = self._stored()
+        return Manifest(encoded) if ShareLink.of(encoded) == self.link else None
+
+    def _stored(self) -> bytes:
+        return read_or_nothing(self._disk, self._workshop / "manifest", 0, self.link.manifest_size + 1)
+
+    def open(self, manifest: Manifest, files: Collection[int] | None = None) -> PieceStore:
+        """Raises StoreError, having changed nothing, if the collection's name is taken by other data."""
+        assert manifest.link == self.link
+        disk, path = self._disk, self._workshop / "manifest"
+        require(disk, self._workshop)
+        if files is not None and not all(0 <= file < len(manifest.files) for file in files):
+            raise StoreError(f"{manifest.name} has no such file; choose from its list")
+        # Even folders that were there already: the run that made them may have been killed just afterwards.
+        for folder in dict.fromkeys([*self._made, self.directory, self._workshop.parent, self._workshop]):
+            with contextlib.suppress(PermissionError):  # a parent that we may enter but not read
+                disk.sync(folder.parent)
+        places = Places(disk, manifest, self._workshop / "draft", self.directory / manifest.name)
+        store = PieceStore(disk, manifest, self._ledger, places, files, self._repair)
+        if self._stored() != manifest.encoded:
+            disk.write(path, 0, manifest.encoded, len(manifest.encoded))
+        places.sync([path, self._workshop])
+        return store
+
+    def close(self) -> None:
+        """Call it when no job is using the store. A download that never began leaves nothing behind."""
+        self._ledger.close()
+        with contextlib.suppress(OSError):
+            if self._workshop in self._made and not self._disk.stat(self._workshop / "manifest"):
+                self._clear()
+        self._unlock()
+
+    def discard(self) -> None:
+        """Closes, and removes the records and whatever is unfinished. Saved files stay."""
+        self._ledger.close()
+        try:
+            self._clear()
+        finally:
+            self._unlock()
+
+    def _clear(self) -> None:
+        self._made.clear()
+        remove_tree(self._disk, self._workshop)
+        with contextlib.suppress(OSError):  # other downloads may be using it
+            self._disk.remove(self._workshop.parent)
+
+
+def downloads_in(directory: Path, *, disk: Disk = LOCAL) -> Iterator[Manifest]:
+    """The collections that have been fetched to a folder, wholly or in part."""
+    workshops = directory / WORKSHOP
+    for name in disk.names(workshops) if disk.stat(workshops) else []:
+        encoded = read_or_nothing(disk, workshops / name / "manifest", 0, LARGEST_MANIFEST)
+        if _workshop_name(ShareLink.of(encoded)) == name:
+            with contextlib.suppress(BadManifest):
+                yield Manifest(encoded)
+
+
+def _workshop_name(link: ShareLink) -> str:
+    # Paths turn up in error messages, so this must not give the link away.
+    return hashlib.sha256(b"lanternfish workshop" + link.info_hash).hexdigest()[:32]

@@ -1,0 +1,94 @@
+"""The record of which pieces are safely on disk, each with the proof that lets it be checked and served."""
+
+import contextlib
+import errno
+import sqlite3
+import threading
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+
+from lanternfish.store.disk import Disk
+from lanternfish.store.source import require
+
+_SCHEMA = "CREATE TABLE IF NOT EXISTS pieces (piece INTEGER PRIMARY KEY, proof BLOB NOT NULL)"
+
+
+class Ledger:
+    def __init__(self, disk: Disk, folder: Path) -> None:
+        self._disk = disk
+        self._path = folder / "pieces.sqlite"
+        self._lock = threading.Lock()
+        self._database: sqlite3.Connection | None = None
+        self._closed = False
+
+    def load(self) -> list[int]:
+        """The pieces of earlier runs. A ledger that has itself been damaged is begun again."""
+        with self._transaction() as database:
+            return [piece for (piece,) in database.execute("SELECT piece FROM pieces")]
+
+    def proof(self, piece: int) -> bytes:
+        with self._transaction() as database:
+            row = database.execute(
+                "SELECT CAST(proof AS BLOB) FROM pieces WHERE piece = ?", [piece]
+            ).fetchone()
+        return (row and row[0]) or b""
+
+    def add(self, proofs: Mapping[int, bytes]) -> None:
+        with self._transaction() as database:
+            database.executemany("INSERT OR REPLACE INTO pieces VALUES (?, ?)", proofs.items())
+
+    def remove(self, pieces: Iterable[int]) -> None:
+        with self._transaction() as database:
+            database.executemany("DELETE FROM pieces WHERE piece = ?", [(piece,) for piece in pieces])
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+            self._disconnect()
+
+    @contextlib.contextmanager
+    def _transaction(self) -> Iterator[sqlite3.Connection]:
+        with self._lock:
+            if self._closed:
+                raise OSError(errno.EBADF, "the download has been closed")
+            try:
+                require(self._disk, self._path.parent)
+                self._database = self._database or self._connect()
+                yield self._database
+                self._database.commit()
+            except (OSError, sqlite3.DatabaseError) as error:
+                # When the disk is back, an old descriptor may lead nowhere.
+                self._disconnect()
+                if isinstance(error, OSError):
+                    raise
+                full = error.sqlite_errorcode == sqlite3.SQLITE_FULL
+                raise OSError(errno.ENOSPC if full else errno.EIO, str(error), str(self._path)) from error
+
+    def _connect(self) -> sqlite3.Connection:
+        if self._disk.stat(self._path) and not self._sound():
+            for name in self._disk.names(self._path.parent):
+                if name.startswith(self._path.name):
+                    self._disk.remove(self._path.with_name(name))
+        database = self._disk.connect(self._path)
+        database.execute(_SCHEMA)
+        self._disk.sync(self._path.parent)
+        return database
+
+    def _sound(self) -> bool:
+        try:
+            with contextlib.closing(self._disk.connect(self._path)) as database:
+                database.execute(_SCHEMA)
+                database.execute("SELECT piece, proof FROM pieces LIMIT 0")
+                return bool(database.execute("PRAGMA quick_check").fetchone() == ("ok",))
+        except UnicodeDecodeError:
+            return False
+        except sqlite3.DatabaseError as error:
+            code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF
+            if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
+                return False
+            raise
+
+    def _disconnect(self) -> None:
+        if self._database:
+            self._database.close()
+            self._database = None

@@ -1,0 +1,213 @@
+"""A disk in memory that can fill up, vanish and lose power. The simulator runs the real store on it."""
+
+import errno
+import os
+import sqlite3
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from random import Random
+
+from lanternfish.store.disk import Entry, Kind, walk
+
+SECTOR = 4096
+
+_Place = tuple["_Inode", str] | None
+
+
+class _Database(sqlite3.Connection):
+    """Outlives its users, as a file would. Its commits are atomic, which is SQLite's promise and not ours."""
+
+    before_commit: Callable[[], None]
+
+    def commit(self) -> None:
+        if self.in_transaction:
+            self.before_commit()
+        super().commit()
+
+    def close(self) -> None:
+        self.rollback()
+
+
+class _Inode:
+    def __init__(self, kind: Kind) -> None:
+        self.kind = kind
+        self.content = bytearray()
+        self.modified = 0
+        self.children: dict[str, _Inode] = {}
+        self.database: _Database | None = None
+        self.places: list[_Place] = [None]  # where it was at the last sync, and everywhere since
+        self.undo: list[tuple[int, int, bytes, int]] = []  # start, end, bytes replaced, earlier length
+
+
+class MemoryDisk:
+    def __init__(self) -> None:
+        self.full = False
+        self.gone = False
+        self.before: Callable[[str, Path], None] | None = None  # told of each change, and may raise instead
+        self._root = _Inode(Kind.FOLDER)
+        self._moved: dict[_Inode, None] = {}
+        self._written: dict[_Inode, None] = {}
+        self._databases: list[_Database] = []
+        self._locks: dict[Path, object] = {}
+        self._clock = 0
+
+    # What tests do to it.
+
+    def put(self, root: Path, files: Mapping[str, bytes]) -> None:
+        """Lays files down durably, by their paths below `root`. The path "" is the root itself."""
+        for name, content in files.items():
+            path = root / name
+            for folder in reversed(path.parents):
+                self.make_folder(folder)
+            self.write(path, 0, content, len(content))
+            for synced in path, *path.parents:
+                self.sync(synced)
+
+    def contents(self, root: Path) -> dict[str, bytes]:
+        """The inverse of `put`."""
+        found = (parts for parts, entry in walk(self, root) if entry.kind is Kind.FILE)
+        return {"/".join(parts): bytes(self._get(root.joinpath(*parts)).content) for parts in found}
+
+    def rot(self, path: Path, offset: int) -> None:
+        """Flips a bit, and leaves the time of modification alone."""
+        self._get(path).content[offset] ^= 1
+
+    def kill(self) -> None:
+        """The process that was using the disk has died. What it wrote is still there, synced or not."""
+        self._locks.clear()
+        for database in self._databases:
+            database.rollback()
+
+    def cut_power(self, random: Random) -> None:
+        """Each sector and each change of name that was not synced is kept or lost, independently."""
+        self.kill()
+        for inode in self._written:
+            for start, end, replaced, length in reversed(inode.undo):
+                for at in range(start, min(end, len(inode.content)), SECTOR):
+                    if random.random() < 0.5:
+                        size = min(SECTOR, end - at, len(inode.content) - at)
+                        inode.content[at : at + size] = replaced[at - start :][:size].ljust(size, b"\0")
+                if random.random() < 0.5:
+                    del inode.content[length:]
+            inode.undo.clear()
+        for inode in self._moved:
+            self._unlink(inode)
+        for inode in self._moved:
+            inode.places = [random.choice(inode.places)]
+            if place := inode.places[0]:
+                place[0].children[place[1]] = inode
+        self._written.clear()
+        self._moved.clear()
+
+    # The Disk protocol.
+
+    def resolve(self, path: Path) -> Path:
+        return Path("/", path)
+
+    def stat(self, path: Path) -> Entry | None:
+        inode = self._find(path)
+        return Entry(inode.kind, len(inode.content), inode.modified) if inode else None
+
+    def names(self, folder: Path) -> list[str]:
+        return sorted(self._get(folder).children)
+
+    def read(self, path: Path, offset: int, size: int) -> bytes:
+        return bytes(self._get(path).content[offset : offset + size])
+
+    def write(self, path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
+        self._change("write", path, needs_room=True)
+        inode = self._find(path) or self._create(path, Kind.FILE)
+        end = offset + len(content)
+        inode.undo.append((offset, end, bytes(inode.content[offset:end]), len(inode.content)))
+        inode.content += bytes(max(0, offset - len(inode.content)))
+        inode.content[offset : None if end == length else end] = content
+        inode.modified = self._clock
+        self._written[inode] = None
+
+    def sync(self, path: Path) -> None:
+        self._change("sync", path)
+        synced = self._get(path)
+        synced.undo.clear()
+        self._written.pop(synced, None)
+        if synced.kind is Kind.FOLDER:
+            for inode in list(self._moved):
+                # A rename is secured by the folder that it leads into, and a removal by the one it left.
+                place = inode.places[-1] or inode.places[-2]
+                if place and place[0] is synced:
+                    inode.places = inode.places[-1:]
+                    del self._moved[inode]
+
+    def make_folder(self, path: Path) -> None:
+        if not self._find(path):
+            self._change("make_folder", path, needs_room=True)
+            self._create(path, Kind.FOLDER)
+
+    def rename(self, old: Path, new: Path) -> None:
+        self._change("rename", old)
+        if self._find(new):
+            raise _error(errno.EEXIST, new)
+        self._move(self._get(old), (self._get(new.parent), new.name))
+
+    def remove(self, path: Path) -> None:
+        self._change("remove", path)
+        if self._get(path).children:
+            raise _error(errno.ENOTEMPTY, path)
+        self._move(self._get(path), None)
+
+    def lock(self, path: Path) -> Callable[[], None]:
+        owner = object()
+        if self._locks.setdefault(path, owner) is not owner:
+            raise _error(errno.EAGAIN, path)
+
+        def unlock() -> None:
+            if self._locks.get(path) is owner:
+                del self._locks[path]
+
+        return unlock
+
+    def connect(self, path: Path) -> sqlite3.Connection:
+        inode = self._find(path) or self._create(path, Kind.FILE)
+        if not inode.database:
+            inode.database = _Database(":memory:", check_same_thread=False)
+            inode.database.before_commit = lambda: self._change("commit", path, needs_room=True)
+            self._databases.append(inode.database)
+        return inode.database
+
+    def _change(self, operation: str, path: Path, needs_room: bool = False) -> None:
+        self._clock += 1
+        if self.before:
+            self.before(operation, path)
+        if self.full and needs_room:
+            raise _error(errno.ENOSPC, path)
+
+    def _find(self, path: Path) -> _Inode | None:
+        inode = None if self.gone else self._root
+        for name in path.parts[path.is_absolute() :]:
+            inode = inode and inode.children.get(name)
+        return inode
+
+    def _get(self, path: Path) -> _Inode:
+        inode = self._find(path)
+        if not inode:
+            raise _error(errno.ENOENT, path)
+        return inode
+
+    def _create(self, path: Path, kind: Kind) -> _Inode:
+        inode = _Inode(kind)
+        self._move(inode, (self._get(path.parent), path.name))
+        return inode
+
+    def _move(self, inode: _Inode, place: _Place) -> None:
+        self._unlink(inode)
+        inode.places.append(place)
+        self._moved[inode] = None
+        if place:
+            place[0].children[place[1]] = inode
+
+    def _unlink(self, inode: _Inode) -> None:
+        if place := inode.places[-1]:
+            del place[0].children[place[1]]
+
+
+def _error(code: int, path: Path) -> OSError:
+    return OSError(code, os.strerror(code), str(path))

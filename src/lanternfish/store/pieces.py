@@ -1,0 +1,206 @@
+"""The pieces of one download.
+
+The order of writes is the whole argument for crash safety: a piece's bytes and its files' names are synced,
+then the ledger records it, and only then is it reported. So the ledger never claims too much, and a restart
+believes it at once. What it cannot know is what happened to the disk meanwhile, so pieces from an earlier
+run are audited in the background, and always before anything is published.
+"""
+
+import threading
+from collections.abc import Collection, Iterable, Mapping
+from pathlib import Path
+
+from lanternfish.manifest import PIECE, Manifest, Tree, merkle
+from lanternfish.store.disk import Disk
+from lanternfish.store.ledger import Ledger
+from lanternfish.store.places import Places
+from lanternfish.store.source import Damaged, hash_pieces, read_or_nothing, read_parcel, require
+
+
+class PieceStore:
+    """Made by `Destination.open`. `read` may run in any thread; the other calls run one at a time."""
+
+    def __init__(
+        self,
+        disk: Disk,
+        manifest: Manifest,
+        ledger: Ledger,
+        places: Places,
+        files: Collection[int] | None,
+        repair: bool,
+    ) -> None:
+        self.manifest = manifest
+        self.path = places.final
+        self._disk = disk
+        self._ledger = ledger
+        self._places = places
+        self._workshop = places.draft.parent
+        self._files = range(len(manifest.files)) if files is None else sorted(set(files))
+        self._repair = repair
+        self._moving = threading.RLock()  # held while files change places
+        self._named: set[int] = set()  # large drafts whose names are known to be synced
+        self._held = {piece for piece in ledger.load() if 0 <= piece < manifest.piece_count}
+        if self._held and not disk.stat(places.draft) and not disk.stat(places.final):
+            ledger.remove(self._held)
+            self._held.clear()
+        self._unaudited = set(self._held)
+        self._take_stock()
+
+    def pieces(self) -> set[int]:
+        return set(self._held)
+
+    def wanted(self) -> set[int]:
+        """The pieces of the chosen files, held or not."""
+        return {piece for file in self._files for piece in self.manifest.pieces_of(file)}
+
+    def read(self, piece: int) -> bytes:
+        parcel = self._parcel(piece)
+        if parcel is None:
+            # A file may have been renamed under us.
+            with self._moving:
+                parcel = self._parcel(piece)
+        if parcel is None:
+            require(self._disk, self._workshop)
+            raise Damaged([piece])
+        return parcel
+
+    def _parcel(self, piece: int) -> bytes | None:
+        proof = self._ledger.proof(piece) if self.manifest.proof_size(piece) else b""
+        return read_parcel(self._disk, self.manifest, piece, proof, self._places.path_of)
+
+    def commit(self, parcels: Mapping[int, bytes]) -> None:
+        """Stores parcels that `Manifest.check` has passed. They are durable when this returns."""
+        require(self._disk, self._workshop)
+        places, files = self._places, self.manifest.files
+        pieces = sorted(piece for piece in parcels if piece not in self._held)
+        spans = [part for piece in pieces for part in self.manifest.unpack(piece, parcels[piece])]
+        drafts = {s.file: places.path_of(s.file) for s, _ in spans if s.file not in places.in_view}
+        large = [file for file in drafts if files[file].size > PIECE]
+        for file in large:
+            if not self._disk.stat(drafts[file]):
+                # If somebody deleted it, we are about to make a file of the right size with holes in it.
+                self._named.discard(file)
+                self._doubt(file)
+        unnamed = [file for file in drafts if file not in self._named]
+        folders = places.prepare(places.draft, unnamed) if unnamed else []
+        for span, content in spans:
+            if span.file in drafts:
+                self._disk.write(drafts[span.file], span.offset, content, files[span.file].size)
+        places.sync([*drafts.values(), *folders])
+        self._named.update(large)
+        self._ledger.add({piece: parcels[piece][: self.manifest.proof_size(piece)] for piece in pieces})
+        self._held.update(pieces)
+
+    def unaudited(self) -> list[int]:
+        return sorted(self._unaudited)
+
+    def audit(self, pieces: Iterable[int]) -> list[int]:
+        """Reads pieces back, and forgets and returns those that are damaged."""
+        held = [piece for piece in pieces if piece in self._held]
+        damaged = [piece for piece in held if self._parcel(piece) is None]
+        self._forget(damaged)
+        self._unaudited.difference_update(held)
+        return damaged
+
+    def forget(self, piece: int) -> None:
+        """For a piece that `read` found damaged. Its file leaves view until it has been mended."""
+        self._forget([piece] if piece in self._held else [])
+
+    def _forget(self, pieces: list[int]) -> None:
+        if not pieces:
+            return
+        require(self._disk, self._workshop)
+        files = {span.file for piece in pieces for span in self.manifest.spans(piece)}
+        with self._moving:
+            # First, because a file in view that the ledger does not vouch for is taken for somebody else's.
+            self._places.take_back(
+                f for f in sorted(files & self._places.in_view) if not self._small_and_sound(f)
+            )
+        self._ledger.remove(pieces)
+        self._held.difference_update(pieces)
+        self._unaudited.difference_update(pieces)
+
+    def _small_and_sound(self, index: int) -> bool:
+        """Files that merely share a piece with a damaged one stay where they are."""
+        _, size, root = self.manifest.files[index]
+        if size > PIECE:
+            return False
+        content = read_or_nothing(self._disk, self._places.path_of(index), 0, size + 1)
+        return len(content) == size and merkle.top(merkle.leaves(content), size) == root
+
+    def _doubt(self, file: int) -> None:
+        self._unaudited.update(self._held.intersection(self.manifest.pieces_of(file)))
+
+    def publish(self) -> Path:
+        """Brings the chosen files into view. Raises Damaged, naming them, if pieces must be fetched again."""
+        require(self._disk, self._workshop)
+        places, files = self._places, self.manifest.files
+        with self._moving:
+            drafts = self._take_stock()
+            for file in self._files:
+                if file not in places.in_view and drafts.get(file) != files[file].size:
+                    self._doubt(file)
+            wanted = self.wanted()
+            self.audit(sorted(self._unaudited & wanted))
+            if missing := wanted - self._held:
+                raise Damaged(missing)
+            # Empty files are in no piece, so nothing has made them yet.
+            if empty := [f for f in self._files if not files[f].size and f not in places.in_view]:
+                folders = places.prepare(places.draft, empty)
+                for file in empty:
+                    self._disk.write(places.path_of(file), 0, b"", 0)
+                places.sync([*map(places.path_of, empty), *folders])
+            places.show(self._files)
+        return self.path
+
+    def _take_stock(self) -> dict[int, int]:
+        """Finds what is under the final name already, and refuses unless it is ours or is shown to be right.
+
+        Returns the sizes of the drafts.
+        """
+        places, files = self._places, self.manifest.files
+        found, stranger = places.survey(places.final)
+        drafts, _ = places.survey(places.draft)
+        # A recorded file that has left the workshop is one that we published.
+        ours = {
+            file
+            for file in found
+            if files[file].size
+            and file not in drafts
+            and self._held.issuperset(self.manifest.pieces_of(file))
+        }
+        # People and their file managers may add things to a folder that we saved.
+        if stranger and not ours:
+            raise places.occupied(stranger)
+        for file, size in found.items():
+            if size != files[file].size:
+                if not (self._repair and file in ours):
+                    raise places.occupied(places.under(places.final, file))
+                self._doubt(file)
+        self._adopt([file for file in found if file not in ours and file not in places.in_view], found)
+        for file in found:
+            if file in drafts:
+                self._disk.remove(places.under(places.draft, file))
+        places.in_view = set(found)
+        return drafts
+
+    def _adopt(self, files: list[int], found: Collection[int]) -> None:
+        manifest, places = self.manifest, self._places
+        proofs = {}
+        for file in files:
+            path = places.under(places.final, file)
+            tree = Tree(hash_pieces(self._disk, path, manifest.files[file].size))
+            if tree.root != manifest.files[file].root:
+                raise places.occupied(path)
+            proofs.update({piece: tree.proof(at) for at, piece in enumerate(manifest.pieces_of(file))})
+        whole = {
+            piece: proof
+            for piece, proof in proofs.items()
+            if all(span.file in found for span in manifest.spans(piece))
+        }
+        if files:
+            places.sync(places.under(places.final, file) for file in files)
+            places.sync(places.folders(places.final, files))
+            self._ledger.add(whole)
+            self._unaudited.update(self._held.intersection(proofs))
+            self._held.update(whole)

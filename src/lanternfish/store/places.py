@@ -1,0 +1,97 @@
+"""Where each file of a download is: in the workshop while it is unfinished, or under its own name.
+
+A file that is in view is never written to. It gets there by a rename once it is whole and synced, and if it
+is found damaged it is taken back the same way.
+"""
+
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from lanternfish.manifest import Manifest, shown
+from lanternfish.store.disk import Disk, Kind, remove_tree, walk
+from lanternfish.store.source import StoreError
+
+
+class Places:
+    def __init__(self, disk: Disk, manifest: Manifest, draft: Path, final: Path) -> None:
+        self._disk = disk
+        self._manifest = manifest
+        self.draft = draft
+        self.final = final
+        self.in_view: set[int] = set()
+
+    def path_of(self, file: int) -> Path:
+        return self.under(self.final if file in self.in_view else self.draft, file)
+
+    def under(self, root: Path, file: int) -> Path:
+        return root.joinpath(*self._parts(file))
+
+    def survey(self, root: Path) -> tuple[dict[int, int], Path | None]:
+        """The sizes of the collection's files under a root, and the first thing there that is not one."""
+        if not self._disk.stat(root):
+            return {}, None
+        files = {self._parts(file): file for file in range(len(self._manifest.files))}
+        folders = {parts[:depth] for parts in files for depth in range(len(parts))}
+        sizes, stranger = {}, None
+        for parts, entry in walk(self._disk, root):
+            if parts in files and entry.kind is Kind.FILE:
+                sizes[files[parts]] = entry.size
+            elif parts in files or (parts in folders and entry.kind is not Kind.FOLDER):
+                # It is in the way, and if it is a symbolic link it could lead out of the destination.
+                raise self.occupied(root.joinpath(*parts))
+            elif entry.kind is not Kind.FOLDER:
+                stranger = stranger or root.joinpath(*parts)
+        return sizes, stranger
+
+    def occupied(self, path: Path) -> StoreError:
+        return StoreError(f"{shown(path)} holds other data; move it away, or choose another folder")
+
+    def prepare(self, root: Path, files: Iterable[int]) -> list[Path]:
+        """Makes the folders that these files need, and returns all those whose sync secures their names."""
+        folders = self.folders(root, files)
+        for folder in folders[1:]:
+            self._disk.make_folder(folder)
+        return folders
+
+    def folders(self, root: Path, files: Iterable[int]) -> list[Path]:
+        paths = map(self._parts, files)
+        inside = sorted({parts[:depth] for parts in paths for depth in range(len(parts))})
+        return [root.parent, *(root.joinpath(*parts) for parts in inside)]
+
+    def sync(self, paths: Iterable[Path]) -> None:
+        for path in paths:
+            self._disk.sync(path)
+
+    def show(self, files: Sequence[int]) -> None:
+        """Brings whole files into view, and returns once they would still be there after a power cut."""
+        everything = len(files) == len(self._manifest.files)
+        if everything and not self._disk.stat(self.final):
+            self._disk.rename(self.draft, self.final)
+            self.in_view.update(files)
+            self._disk.sync(self.final.parent)
+            return
+        self._move([file for file in files if file not in self.in_view], self.draft, self.final)
+        # An earlier run may have been killed between its renames and their syncs.
+        self.sync(self.folders(self.final, files))
+        if everything:
+            remove_tree(self._disk, self.draft)
+
+    def take_back(self, files: Iterable[int]) -> None:
+        files = [file for file in files if file in self.in_view]
+        present = [file for file in files if self._disk.stat(self.under(self.final, file))]
+        if present:
+            self._move(present, self.final, self.draft)
+            self.sync(self.folders(self.final, present))
+        self.in_view.difference_update(files)
+
+    def _move(self, files: Sequence[int], old: Path, new: Path) -> None:
+        # A power cut could otherwise keep a rename, and lose the folder that it leads into.
+        folders = self.prepare(new, files)
+        self.sync(folders)
+        for file in files:
+            self._disk.rename(self.under(old, file), self.under(new, file))
+            (self.in_view.add if new is self.final else self.in_view.remove)(file)
+        self.sync(folders)
+
+    def _parts(self, file: int) -> tuple[str, ...]:
+        return self._manifest.files[file].path if self._manifest.is_folder else ()

@@ -1,0 +1,79 @@
+"""What a seeder needs of a collection, and the reading and hashing that all kinds of store share."""
+
+import errno
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Protocol
+
+from lanternfish.manifest import PIECE, Manifest, merkle
+from lanternfish.store.disk import Disk
+
+# Unfinished downloads and their records live in a folder of this name, beside the finished ones.
+WORKSHOP = ".lanternfish"
+
+# These say that one file is gone or unreadable. Any other error is the machine's, and may pass.
+_DAMAGE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.EIO, errno.EBADMSG})
+
+
+class StoreError(Exception):
+    """A refusal, in one line that tells a person what to do."""
+
+
+class Damaged(Exception):
+    """The disk no longer holds what the manifest says."""
+
+    def __init__(self, pieces: Iterable[int]) -> None:
+        self.pieces = sorted(pieces)
+        super().__init__(f"damaged pieces: {len(self.pieces)}")
+
+
+class Source(Protocol):
+    @property
+    def manifest(self) -> Manifest: ...
+
+    def pieces(self) -> set[int]:
+        """Those that are held."""
+
+    def read(self, piece: int) -> bytes:
+        """A parcel that has just been checked. Raises Damaged. Several threads may read at once."""
+
+
+def read_parcel(
+    disk: Disk, manifest: Manifest, piece: int, proof: bytes, path_of: Callable[[int], Path]
+) -> bytes | None:
+    contents = []
+    for file, offset, size in manifest.spans(piece):
+        # Asking for a byte past the end shows up a file that has grown.
+        past_end = offset + size == manifest.files[file].size
+        contents.append(read_or_nothing(disk, path_of(file), offset, size + past_end))
+    return manifest.pack(piece, proof, contents)
+
+
+def read_or_nothing(disk: Disk, path: Path, offset: int, size: int) -> bytes:
+    try:
+        return disk.read(path, offset, size)
+    except OSError as error:
+        if error.errno not in _DAMAGE:
+            raise
+        return b""
+
+
+def hash_pieces(disk: Disk, path: Path, size: int) -> bytes:
+    """The top of each of a file's pieces, from which `Tree` makes its root and proofs."""
+    rows = (
+        merkle.leaves(read_exactly(disk, path, at, min(PIECE, size - at))) for at in range(0, size, PIECE)
+    )
+    return b"".join([merkle.top(row, size) for row in rows])
+
+
+def read_exactly(disk: Disk, path: Path, offset: int, size: int) -> bytes:
+    content = disk.read(path, offset, size)
+    if len(content) != size:
+        raise OSError(errno.EIO, "it shrank while it was being read", str(path))
+    return content
+
+
+def require(disk: Disk, landmark: Path) -> None:
+    """Tells a disk that has gone, which is waited for, from files that have gone, which are damage."""
+    if not disk.stat(landmark):
+        raise OSError(errno.ENODEV, "the folder or its disk has gone", str(landmark))
