@@ -1,0 +1,103 @@
+"""A user: downloads through entry relays of one side, and seeds through those of the other."""
+
+from collections.abc import Callable, Collection
+from functools import partial
+from typing import Any
+
+from lanternfish.directory import Follower, Network, Paths, Relay, Side
+from lanternfish.host import Host
+from lanternfish.link import Links
+from lanternfish.manifest import ShareLink
+from lanternfish.onion import Circuits
+from lanternfish.rendezvous import Listener
+from lanternfish.store import Destination, Source
+from lanternfish.swarm import Allowance, Download, Fleet, Pinger, Seeder, Seeding, bits
+from lanternfish.wire import Address
+
+SECRET = "seeder secret"
+
+
+class UserNode:
+    def __init__(self, host: Host, network: Network, now: float) -> None:
+        self.host = host
+        self.links = Links(host)
+        self._circuits: dict[Side, Circuits] = {}
+        self.follower = Follower(host, self.links, network, now, mirrors=self._entries)
+        self._listeners: dict[bool, Listener] = {}  # by whether it is public
+        self._seeder = Seeder(host, self.links.uplink)
+        self._allowance = Allowance()
+        self._downloads: list[Download] = []
+        self._shares: list[Seeding] = []
+
+    def receive(self, datagram: bytes, source: Address, now: float) -> None:
+        self.links.receive(datagram, source, now)
+
+    def circuits(self, side: Side) -> Circuits:
+        """Made on first use: someone who only downloads must never contact the other side's relays."""
+        if side not in self._circuits:
+            self._circuits[side] = Circuits(self.host, self.links, Paths(self.host, self.follower, side))
+        return self._circuits[side]
+
+    def share(self, source: Source, now: float, *, public: bool = False) -> Seeding:
+        seeding = self._seed(source, bits.first(source.manifest.piece_count), now, public=public)
+        self._shares = [share for share in self._shares if not share.closed] + [seeding]
+        return seeding
+
+    def get(
+        self,
+        link: ShareLink,
+        destination: Destination,
+        now: float,
+        *,
+        seed: bool = False,
+        circuits: int | None = None,
+        files: Collection[int] | None = None,
+    ) -> Download:
+        download = Download(
+            self.host,
+            link,
+            destination,
+            now,
+            new_fleet=partial(Fleet, self.host, self.circuits(Side.DOWNLOAD), self.follower, link),
+            new_seeding=self._seed if seed else None,
+            allowance=self._allowance,
+            circuits=circuits,
+            files=files,
+        )
+        self._downloads = [other for other in self._downloads if not other.closed] + [download]
+        return download
+
+    def ping(self, link: ShareLink, interval: float, now: float) -> Pinger:
+        return Pinger(self.host, self.circuits(Side.DOWNLOAD), self.follower, link, interval, now)
+
+    def limit(self, upload: float | None, download: float | None) -> None:
+        self.links.uplink.ceiling = upload
+        self._allowance.rate = download
+
+    def status(self, now: float) -> dict[str, Any]:
+        return {
+            "role": "user",
+            "relay_list": self.follower.status(now),
+            "links": self.links.status(now),
+            "downloads": [download.status(now) for download in self._downloads if not download.closed],
+            "shares": [share.status(now) for share in self._shares if not share.closed],
+            "drops": dict(self.host.drops),
+        }
+
+    def _entries(self, now: float) -> list[Relay]:
+        return [relay for circuits in self._circuits.values() for relay in circuits.paths.entries(now)]
+
+    def _seed(
+        self,
+        source: Source,
+        pieces: int,
+        now: float,
+        on_damage: Callable[[int, float], None] | None = None,
+        public: bool = False,
+    ) -> Seeding:
+        if public not in self._listeners:
+            if (secret := self.host.recall(SECRET)) is None:
+                self.host.remember(SECRET, secret := self.host.random.randbytes(32))
+            circuits = self.circuits(Side.SEED)
+            self._listeners[public] = Listener(self.host, circuits, self.follower, secret, public)
+        return Seeding(self._seeder, self._listeners[public], source, pieces, now, on_damage)

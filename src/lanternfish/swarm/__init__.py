@@ -1,0 +1,13 @@
+"""Downloading and seeding: pieces, peers, and the channels between them.
+
+A block's way from disk to disk: `stock` reads it, `outlet` cuts it into chunks, `schedule` puts them
+together again, `fetch` has it checked, and `keeper` commits it.
+"""
+
+from lanternfish.swarm.allowance import Allowance
+from lanternfish.swarm.download import Download
+from lanternfish.swarm.fleet import Fleet
+from lanternfish.swarm.ping import Pinger
+from lanternfish.swarm.seeding import Seeder, Seeding
+
+__all__ = ["Allowance", "Download", "Fleet", "Pinger", "Seeder", "Seeding"]

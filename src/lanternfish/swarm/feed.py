@@ -1,0 +1,164 @@
+"""The downloader's end of one channel: what it has been asked for, and how well it delivers."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from lanternfish.host import Host
+from lanternfish.rendezvous import Channel, Peer
+from lanternfish.swarm import messages
+from lanternfish.swarm.messages import Up
+from lanternfish.transport import Receiver
+from lanternfish.wire.sizes import CHUNK
+
+# The rate is averaged over this long, or over this many chunks if that takes longer.
+RATE_SECONDS = 1.0
+RATE_CHUNKS = 16
+LEAST_RATE = 0.25
+
+# What a new channel is expected to deliver at most, whatever its relays hint.
+HOPEFUL_RATE = 200.0
+
+# An idle channel carries a keepalive every ten seconds, and loses one in three on a bad path.
+IDLE_SILENCE = 45.0
+
+
+@dataclass(eq=False, slots=True)
+class Supplier:
+    """What one download knows about one peer."""
+
+    peer: Peer
+    has: int = 0  # parcels
+    feeds: list["Feed"] = field(default_factory=list)
+    invitations: int = 0
+    failures: int = 0  # since it last answered
+    rest_until: float = 0
+    worth: float | None = None  # the rate that a channel to it last gave
+    banned: bool = False
+
+
+class Feed:
+    def __init__(
+        self,
+        host: Host,
+        supplier: Supplier,
+        channel: Channel,
+        now: float,
+        *,
+        on_message: Callable[["Feed", bytes, float], None],
+        on_close: Callable[["Feed", float], None],
+    ) -> None:
+        self.supplier = supplier
+        self.circuit = channel.circuit
+        self.opened_at = now
+        self.watching = messages.Hello.decode(channel.hello).watch
+        self.hurried = False
+        self.asked: dict[int, int] = {}  # chunks by parcel, oldest request first
+        self.asked_at: dict[int, float] = {}
+        self.outstanding = 0
+        self.delivered = 0
+        self.rate = max(LEAST_RATE, min(self.circuit.share / 2, HOPEFUL_RATE))  # chunks a second, when asked
+        self.fed_at = now  # when its supplier last had work for it
+        self._counted, self._counted_at = 0, now
+        self._rate_when_heard = self.rate
+        self._expected_since = now
+        self._wants: list[tuple[int, int]] = []
+        self._cancels: list[tuple[int, int]] = []
+        self.receiver = Receiver(
+            host,
+            channel.keys,
+            now,
+            wake=self.circuit.wake,
+            on_message=lambda message, now: on_message(self, message, now),
+            rtt=self.circuit.rtt * (1.4 if supplier.peer.public else 2),
+        )
+        self.circuit.source = self.receiver.poll
+        channel.attach(self.receiver.receive, lambda now: on_close(self, now))
+
+    @property
+    def horizon(self) -> float:
+        """How many seconds of work keep the seeder busy.
+
+        One round trip is in flight, a third of one is being repaired, and a request waits for the next
+        acknowledgement, which may be lost. The rest lets the rate grow.
+        """
+        return 2.2 * self.receiver.rtt + 0.3 + 16 / self.rate
+
+    def finish_time(self, more: int = 0) -> float:
+        """Seconds until what it has been asked for, and `more` chunks asked for now, should be here."""
+        return max((self.outstanding + more) / self.rate, self.receiver.rtt + more / self.rate if more else 0)
+
+    def silence(self, now: float) -> float:
+        """How long it has been silent, as a multiple of the longest pause that loss alone would explain."""
+        if not self.outstanding:
+            return 2 * (now - max(self.receiver.heard_at, self.opened_at)) / IDLE_SILENCE
+        silent = now - max(self.receiver.heard_at, self._expected_since)
+        return silent / (self.receiver.rtt + 0.6 + 12 / self._rate_when_heard)
+
+    def measure(self, now: float) -> None:
+        elapsed, arrived = now - self._counted_at, self.delivered - self._counted
+        self._counted, self._counted_at = self.delivered, now
+        # Time in which it could not have delivered says nothing about it.
+        if elapsed <= 0 or not self.outstanding or now < self._expected_since:
+            return
+        weight = 1 - math.exp(-elapsed / max(RATE_SECONDS, RATE_CHUNKS / self.rate))
+        self.rate = max(LEAST_RATE, self.rate + weight * (arrived / elapsed - self.rate))
+        if arrived:
+            self._rate_when_heard = self.rate
+
+    def ask(self, number: int, chunks: int, now: float) -> None:
+        if not self.outstanding:
+            self._expected_since = now + self.receiver.rtt
+        before = self.asked.get(number, 0)
+        self.asked[number] = before | chunks
+        self.asked_at[number] = now
+        self.outstanding += (chunks & ~before).bit_count()
+        self._wants.append((number, chunks))
+
+    def settle(self, number: int, chunks: int) -> int:
+        """No longer waits for these chunks. Returns those that it was waiting for."""
+        asked = self.asked.get(number, 0)
+        if chunks := chunks & asked:
+            self.outstanding -= chunks.bit_count()
+            if asked == chunks:
+                del self.asked[number], self.asked_at[number]
+            else:
+                self.asked[number] = asked ^ chunks
+        return chunks
+
+    def cancel(self, number: int, chunks: int) -> None:
+        if chunks := self.settle(number, chunks):
+            self._cancels.append((number, chunks))
+
+    def flush(self, now: float) -> None:
+        """Sends what `ask` and `cancel` have gathered."""
+        if not (self._cancels or self._wants):
+            return
+        cancels: dict[int, int] = {}
+        for number, chunks in self._cancels:
+            cancels[number] = cancels.get(number, 0) | chunks
+        wants = [(number, chunks & self.asked.get(number, 0)) for number, chunks in self._wants]
+        self._cancels, self._wants = [], []
+        for message in messages.span_messages(Up.CANCEL, cancels.items()):
+            self.receiver.send(message, now)
+        for message in messages.span_messages(Up.WANT, wants):
+            self.receiver.send(message, now, urgent=self._expected_since >= now)
+
+    def tell(self, kind: Up, now: float, body: bytes = b"", urgent: bool = False) -> None:
+        self.receiver.send(bytes([kind]) + body, now, urgent=urgent)
+
+    def status(self, now: float) -> dict[str, Any]:
+        return {
+            "relays": [relay.id.hex()[:8] for relay in self.circuit.path],
+            "seeder": self.supplier.peer.key.hex()[:8],
+            "public": self.supplier.peer.public,
+            "health": "silent" if self.silence(now) > 1 else "flowing" if self.outstanding else "idle",
+            "rate": round(self.rate * CHUNK) if self.outstanding else 0,
+            "rtt_ms": round(self.receiver.rtt * 1000),
+            "loss": round(self.receiver.loss, 3),
+        }
+
+    def close(self, now: float) -> None:
+        self.receiver.close()
+        self.circuit.close(now)

@@ -1,0 +1,183 @@
+"""Gets parcels from the swarm: joins a fleet to a schedule, and has what arrives checked.
+
+Nothing leaves here unless it matches the link.
+"""
+
+import hashlib
+from collections.abc import Callable
+from functools import partial
+
+from lanternfish.host import Host
+from lanternfish.manifest import Manifest, ShareLink
+from lanternfish.swarm import bits
+from lanternfish.swarm.allowance import Allowance
+from lanternfish.swarm.assembly import Assembly
+from lanternfish.swarm.feed import Feed
+from lanternfish.swarm.fleet import Customer, Fleet
+from lanternfish.swarm.messages import manifest_parts
+from lanternfish.swarm.picker import Picker
+from lanternfish.swarm.schedule import Schedule
+from lanternfish.wire.sizes import CHUNK, LARGEST_PARCEL
+
+ASSIGN_INTERVAL = 0.1
+REVIEW_INTERVAL = 0.3
+
+# Enough that one download fills a fast line through busy relays, and that losing a relay costs little.
+# Relays are fair to circuits, so this being the same for everyone is what makes them fair to people.
+FLEET_SIZE = 12
+FLEET_SIZE_FOR_MANIFEST = 6
+SMALLEST_FLEET = 3
+PIECES_PER_FEED = 2
+
+# A manifest this small is asked for in every invitation, which saves a round trip.
+SMALL_MANIFEST = 16 * CHUNK
+
+# When a manifest from several seeders is wrong, they get turns alone: this long, and then twice as long.
+FIRST_TURN = 20.0
+
+
+class Fetch:
+    def __init__(
+        self,
+        host: Host,
+        link: ShareLink,
+        new_fleet: Callable[[Customer, float], Fleet],
+        allowance: Allowance,
+        now: float,
+        *,
+        seeding: bool,
+        circuits: int | None,
+        on_manifest: Callable[[bytes, float], None],
+        on_piece: Callable[[int, bytes, float], None],
+    ) -> None:
+        self._host = host
+        self._link = link
+        self._circuits = circuits
+        self._on_manifest = on_manifest
+        self._on_piece = on_piece
+        self._parts = manifest_parts(link)
+        self._manifest: Manifest | None = None
+        self._manifest_parts: dict[int, Assembly] | None = None  # while the manifest is being fetched
+        self._turn = 0.0
+        self._turn_ends = now
+        self._closed = False
+        self._review_at = now
+        self.schedule = Schedule(Picker(host.random, seeding), allowance, self._size_of)
+        self.fleet = new_fleet(self, now)
+        self.fleet.fixed = circuits is not None
+        self.fleet.size = circuits or FLEET_SIZE_FOR_MANIFEST
+        self._timer = host.timer(self._tick, now)
+
+    def want_manifest(self) -> None:
+        self._manifest_parts = {}
+        self.schedule.start_over(bits.first(self._parts))
+
+    def want(self, manifest: Manifest, pieces: int, now: float) -> None:
+        self._manifest = manifest
+        self.schedule.picker.unstarted |= pieces << self._parts
+        suitable = max(SMALLEST_FLEET, self.schedule.picker.unstarted.bit_count() // PIECES_PER_FEED)
+        self.fleet.size = self._circuits or min(FLEET_SIZE, suitable)
+        self._timer.set_by(now)
+
+    def prefer(self, pieces: int) -> None:
+        self.schedule.picker.preferred = pieces << self._parts
+
+    def close(self, now: float) -> None:
+        self._closed = True
+        self._timer.cancel()
+        self.fleet.close(now)
+
+    def wants_manifest(self) -> bool:
+        return self._manifest_parts is not None and self._link.manifest_size <= SMALL_MANIFEST
+
+    def on_chunk(self, feed: Feed, number: int, index: int, chunk: bytes, now: float) -> None:
+        self.schedule.receive(feed, number, index, chunk)
+        if self.schedule.whole:
+            self._check_whole(now)
+
+    def on_holdings(self, feed: Feed, now: float) -> None:
+        feed.supplier.has |= bits.first(self._parts)
+        self.schedule.release(feed, ~feed.supplier.has)
+        self._timer.set_by(now)
+
+    def on_lost(self, feed: Feed, now: float) -> None:
+        self.schedule.release(feed)
+
+    def _size_of(self, number: int) -> int:
+        if self._manifest is None:
+            return min(LARGEST_PARCEL, self._link.manifest_size - number * LARGEST_PARCEL)
+        return self._manifest.parcel_size(number - self._parts)
+
+    def _tick(self, now: float) -> None:
+        self._timer.set(now + ASSIGN_INTERVAL)
+        if now >= self._review_at:
+            self._review_at = now + REVIEW_INTERVAL
+            self.fleet.review(now)
+            self.schedule.picker.survey(supplier.has for supplier in self.fleet.suppliers)
+        if self._turn and self._manifest_parts is not None:
+            self._give_turns(now)
+        self.schedule.assign(self.fleet.feeds, now)
+
+    def _check_whole(self, now: float) -> None:
+        assembly = self.schedule.whole.pop()
+        if self._manifest_parts is not None:
+            self._manifest_parts[assembly.number] = assembly
+            self.schedule.finish()
+            if len(self._manifest_parts) == self._parts:
+                parts = [self._manifest_parts[number] for number in range(self._parts)]
+                self._manifest_parts = None
+                self._host.run("check", partial(self._join, parts), partial(self._on_joined, parts))
+        elif self._manifest is not None:
+            check = partial(self._check, self._manifest, assembly)
+            self._host.run("check", check, partial(self._on_checked, assembly))
+
+    def _check(self, manifest: Manifest, assembly: Assembly) -> tuple[bytes, list[range]]:
+        parcel = assembly.parcel()
+        return parcel, manifest.check(assembly.number - self._parts, parcel)
+
+    def _on_checked(self, assembly: Assembly, result: tuple[bytes, list[range]], now: float) -> None:
+        if self._closed:
+            return
+        parcel, wrong = result
+        if wrong:
+            self._host.drops["wrong block"] += len(wrong)
+            liars = assembly.reject(wrong)
+            self.schedule.reopen(assembly)
+        else:
+            liars = assembly.liars()
+            self._on_piece(assembly.number - self._parts, parcel, now)
+        for liar in liars:
+            self.fleet.ban(liar, now)
+
+    def _join(self, parts: list[Assembly]) -> bytes | None:
+        encoded = b"".join(part.parcel() for part in parts)
+        return encoded if hashlib.sha256(encoded).digest() == self._link.info_hash else None
+
+    def _on_joined(self, parts: list[Assembly], encoded: bytes | None, now: float) -> None:
+        if self._closed:
+            return
+        self.schedule.only = None
+        if encoded is not None:
+            self._on_manifest(encoded, now)
+            return
+        # A manifest has one hash, so a wrong one names its sender only if it had just one.
+        self._host.drops["wrong manifest"] += 1
+        senders = list(dict.fromkeys(sender for part in parts for sender in part.senders if sender))
+        if len(senders) == 1:
+            self.fleet.ban(senders[0], now)
+        self._turn = self._turn or FIRST_TURN
+        self.want_manifest()
+        self._give_turns(now)
+
+    def _give_turns(self, now: float) -> None:
+        current = self.schedule.only
+        if current and current.feeds and now < self._turn_ends:
+            return
+        if current and current.feeds:
+            self._turn *= 2
+        suppliers = self.fleet.suppliers
+        if others := [supplier for supplier in suppliers if supplier is not current] or suppliers:
+            self.schedule.only = self._host.random.choice(others)
+            self._turn_ends = now + self._turn
+            if self.schedule.only is not current:
+                self.want_manifest()

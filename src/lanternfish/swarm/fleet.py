@@ -1,0 +1,275 @@
+"""The channels of one download: which peers to invite, and which channels to give up."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Protocol
+
+from lanternfish.crypto import derive
+from lanternfish.directory import Follower
+from lanternfish.host import Host
+from lanternfish.manifest import ShareLink
+from lanternfish.onion import Circuits
+from lanternfish.rendezvous import Channel, Finder, Meeting, Peer
+from lanternfish.swarm import messages
+from lanternfish.swarm.feed import Feed, Supplier
+from lanternfish.swarm.messages import Down, Hello, Up
+from lanternfish.swarm.spares import Spares
+from lanternfish.wire import Malformed, Reader
+
+# Peers remembered. At the limit, a new one takes the place of the unused one that failed most.
+MOST_SUPPLIERS = 256
+MOST_INVITATIONS = 12
+SPARE_MEETINGS = 2
+
+# Channels to peers that have nothing for us just now cost next to nothing, so they do not count towards
+# the size of the fleet. This many of them may be kept on top of it.
+MOST_STARVED = 8
+STARVED_AFTER = 1.0
+STARVED_FOR_TOO_LONG = 12.0
+
+# A channel is given up once it has been silent for this many times what loss would explain.
+DEAD_SILENCE = 2.0
+
+# A channel that has had time to show its pace, and is this far below the mean, makes way for another.
+TRIAL_SECONDS = 8.0
+LAGGARD = 0.4
+REPLACE_INTERVAL = 1.5
+
+LONGEST_REST = 60.0
+LONGEST_REST_WHEN_STRANDED = 3.0
+
+
+class Customer(Protocol):
+    """What a fleet works for."""
+
+    def wants_manifest(self) -> bool: ...
+
+    def on_chunk(self, feed: Feed, number: int, index: int, chunk: bytes, now: float) -> None: ...
+
+    def on_holdings(self, feed: Feed, now: float) -> None:
+        """The feed is new, or its supplier's holdings have changed."""
+
+    def on_lost(self, feed: Feed, now: float) -> None: ...
+
+
+class Fleet:
+    def __init__(
+        self,
+        host: Host,
+        circuits: Circuits,
+        follower: Follower,
+        link: ShareLink,
+        customer: Customer,
+        now: float,
+    ) -> None:
+        self.feeds: list[Feed] = []
+        self.size = 1  # how many feeds should be at work
+        self.fixed = True  # exactly that many, and replaced only when they break
+        self._host = host
+        self._follower = follower
+        self._link = link
+        self._customer = customer
+        self._secret = host.random.randbytes(32)
+        self._suppliers: dict[bytes, Supplier] = {}
+        self._invited: dict[Meeting, Supplier] = {}
+        self._replace_at = now
+        self._spares = Spares(host, circuits, self._invite)
+        self._spares.on_failed = self._on_unanswered
+        self._finder = Finder(host, circuits, follower, link, now, self._on_peer)
+
+    @property
+    def suppliers(self) -> list[Supplier]:
+        return [supplier for supplier in self._suppliers.values() if supplier.feeds]
+
+    def waiting(self) -> tuple[str, str]:
+        """The stage and the cause, for when nothing arrives."""
+        if self._follower.current is None:
+            return "relay list", self._follower.waiting or "asking the directories"
+        if not self._suppliers:
+            return "lookup", self._finder.waiting
+        if not self.feeds:
+            return "meeting", f"none of {len(self._suppliers)} known seeders has answered yet"
+        return "transfer", "no seeder that we can reach is sending the missing pieces"
+
+    def review(self, now: float) -> None:
+        for feed in list(self.feeds):
+            feed.measure(now)
+            if feed.silence(now) > DEAD_SILENCE:
+                self.drop(feed, now)
+        if now >= self._replace_at and (feed := self._least_useful(now)):
+            self._replace_at = now + REPLACE_INTERVAL
+            feed.supplier.rest_until = now + (LONGEST_REST / 4 if self._starved(feed, now) else 0)
+            self.drop(feed, now)
+        self._invite(now)
+
+    def drop(self, feed: Feed, now: float) -> None:
+        supplier = feed.supplier
+        feed.close(now)
+        self.feeds.remove(feed)
+        supplier.feeds.remove(feed)
+        supplier.worth = 0 if self._starved(feed, now) else feed.rate
+        if feed.watching and supplier.feeds:
+            supplier.feeds[0].watching = True
+            supplier.feeds[0].tell(Up.WATCH, now)
+        self._customer.on_lost(feed, now)
+
+    def ban(self, supplier: Supplier, now: float) -> None:
+        if not supplier.banned:
+            supplier.banned = True
+            self._host.drops["lying seeder"] += 1
+            for feed in list(supplier.feeds):
+                self.drop(feed, now)
+
+    def close(self, now: float) -> None:
+        self._finder.close(now)
+        self._spares.close(now)
+        for meeting in self._invited:
+            meeting.close(now)
+        for feed in self.feeds:
+            feed.close(now)
+        self.feeds, self._invited = [], {}
+
+    def _on_peer(self, peer: Peer, now: float) -> None:
+        if supplier := self._suppliers.get(peer.key):
+            supplier.peer, supplier.rest_until = peer, 0
+        elif len(self._suppliers) < MOST_SUPPLIERS or self._forget_one():
+            self._suppliers[peer.key] = Supplier(peer)
+        # A lookup's answer names several peers. The next review invites them, having seen them all.
+
+    def _forget_one(self) -> bool:
+        unused = [s for s in self._suppliers.values() if not s.feeds and not s.invitations]
+        if unused:
+            del self._suppliers[max(unused, key=lambda s: (not s.banned, s.failures)).peer.key]
+        return bool(unused)
+
+    @staticmethod
+    def _starved(feed: Feed, now: float) -> bool:
+        return now > feed.fed_at + STARVED_AFTER
+
+    def _least_useful(self, now: float) -> Feed | None:
+        starved = [feed for feed in self.feeds if now > feed.fed_at + STARVED_FOR_TOO_LONG and not feed.asked]
+        others_wait = any(not s.feeds and self._available(s, now) for s in self._suppliers.values())
+        if starved and others_wait:
+            return min(starved, key=lambda feed: feed.fed_at)
+        working = [feed for feed in self.feeds if not self._starved(feed, now)]
+        tried = [feed for feed in working if now > feed.opened_at + TRIAL_SECONDS]
+        if self.fixed or not tried:
+            return None
+        slowest = min(tried, key=lambda feed: feed.rate)
+        mean = sum(feed.rate for feed in working) / len(working)
+        return slowest if slowest.rate < LAGGARD * mean or len(working) > self.size + 2 else None
+
+    def _vacancies(self, now: float) -> int:
+        starved = 0 if self.fixed else sum(self._starved(feed, now) for feed in self.feeds)
+        return self.size + min(starved, MOST_STARVED) - len(self.feeds) - len(self._invited)
+
+    def _available(self, supplier: Supplier, now: float) -> bool:
+        if supplier.banned:
+            return False
+        if supplier.failures and supplier.invitations:
+            return False  # one invitation at a time, until it answers again
+        if not self.fixed and any(self._starved(feed, now) for feed in supplier.feeds):
+            return False
+        forgiven = 0 if self.feeds else LONGEST_REST - LONGEST_REST_WHEN_STRANDED
+        return now >= supplier.rest_until - min(forgiven, max(0, 2**supplier.failures - 3))
+
+    def _promise(self, supplier: Supplier, typical: float) -> float:
+        """What one more channel to this supplier should bring, with some luck mixed in."""
+        if supplier.feeds:
+            worth = sum(feed.rate for feed in supplier.feeds) / len(supplier.feeds)
+        elif supplier.worth is None:
+            worth = typical * (1.5 if supplier.peer.complete else 1)
+        else:
+            worth = (supplier.worth + typical / 2) / 2
+        if supplier.peer.public:
+            worth *= 2  # its cells cross three relays instead of five
+        channels = len(supplier.feeds) + supplier.invitations
+        return worth * self._host.random.uniform(0.7, 1.3) / (1 + channels) ** 1.5 / (1 + supplier.failures)
+
+    def _invite(self, now: float) -> None:
+        if self._follower.current is None:
+            return
+        typical = sum(feed.rate for feed in self.feeds) / len(self.feeds) if self.feeds else 1.0
+        while self._vacancies(now) > 0 and len(self._invited) < MOST_INVITATIONS and len(self._spares):
+            available = [s for s in self._suppliers.values() if self._available(s, now)]
+            available.sort(key=lambda supplier: -self._promise(supplier, typical))
+            for supplier in available:
+                if meeting := self._spares.take(supplier.peer):
+                    self._send_invitation(meeting, supplier, now)
+                    break
+            else:
+                break
+        self._restock(now)
+
+    def _restock(self, now: float) -> None:
+        peers = [supplier.peer for supplier in self._suppliers.values() if not supplier.banned]
+        vacancies = max(0, self._vacancies(now))
+        wanted = min(vacancies, MOST_INVITATIONS) + SPARE_MEETINGS
+        public = sum(peer.public for peer in peers) / len(peers) if peers else 0.5
+        for_public = max(1, round(wanted * public)) if public else 0
+        self._spares.stock(for_public, max(1, wanted - for_public) if public < 1 else 0, now)
+        self._finder.eager = vacancies > 0 or len(peers) < self.size
+
+    def _send_invitation(self, meeting: Meeting, supplier: Supplier, now: float) -> None:
+        hello = Hello(
+            token=derive(self._secret, supplier.peer.key, messages.TOKEN),
+            share=int(meeting.circuit.share),
+            rtt=meeting.circuit.rtt,
+            watch=not supplier.feeds and not supplier.invitations,
+            wants_manifest=self._customer.wants_manifest(),
+        )
+        # Through an open channel if there is a lively one, which spares the peer's introduction points.
+        lively = [
+            feed for feed in supplier.feeds if now < feed.receiver.heard_at + 1 and not supplier.failures
+        ]
+        via: Callable[[bytes, float], None] | None = partial(self._introduce, lively[0]) if lively else None
+        supplier.invitations += 1
+        self._invited[meeting] = supplier
+        on_open = partial(self._on_open, meeting)
+        meeting.invite(supplier.peer, self._link, hello.encode(), now, via=via, on_open=on_open)
+
+    def _introduce(self, feed: Feed, introduction: bytes, now: float) -> None:
+        if feed in self.feeds:
+            feed.tell(Up.INTRODUCE, now, introduction, urgent=True)
+
+    def _on_unanswered(self, meeting: Meeting, now: float) -> None:
+        if supplier := self._invited.pop(meeting, None):
+            supplier.invitations -= 1
+            if now >= supplier.rest_until:  # invitations that went out together fail together
+                supplier.failures = min(supplier.failures + 1, 6)
+                supplier.rest_until = now + min(LONGEST_REST, 2**supplier.failures - 1)
+
+    def _on_open(self, meeting: Meeting, channel: Channel, now: float) -> None:
+        supplier = self._invited.pop(meeting)
+        supplier.invitations -= 1
+        supplier.failures = 0
+        try:
+            has = messages.read_greeting(channel.greeting)
+        except Malformed:
+            self.ban(supplier, now)
+        if supplier.banned:
+            channel.circuit.close(now)
+            return
+        feed = Feed(self._host, supplier, channel, now, on_message=self._on_message, on_close=self.drop)
+        if not feed.watching and not any(other.watching for other in supplier.feeds):
+            feed.watching = True
+            feed.tell(Up.WATCH, now)
+        supplier.has = has | (supplier.has if supplier.feeds else 0)
+        supplier.feeds.append(feed)
+        self.feeds.append(feed)
+        self._customer.on_holdings(feed, now)
+
+    def _on_message(self, feed: Feed, message: bytes, now: float) -> None:
+        if message[0] == Down.CHUNK:
+            self._customer.on_chunk(feed, int.from_bytes(message[1:4]), message[4], message[5:], now)
+            return
+        try:
+            parcels = messages.read_set(Reader(message[1:]))
+        except Malformed:
+            self._host.drops["malformed news"] += 1
+            return
+        if message[0] == Down.HAVE:
+            feed.supplier.has |= parcels
+        elif message[0] == Down.LACK:
+            feed.supplier.has &= ~parcels
+        self._customer.on_holdings(feed, now)

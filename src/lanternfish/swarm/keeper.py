@@ -1,0 +1,144 @@
+"""A download's dealings with its store, off the network loop: commit, audit, publish.
+
+It does one thing at a time. When the disk fails it keeps what it was given, says so, and tries again.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Protocol, TypeVar
+
+from lanternfish.host import Host
+from lanternfish.store import PieceStore, StoreError
+
+T = TypeVar("T")
+
+# A sync costs the same for one piece as for fifty.
+COMMIT_INTERVAL = 0.25
+
+# Pieces from an earlier run are checked between commits, this many at a time.
+AUDIT_BATCH = 64
+
+DISK_RETRY = 3.0
+
+
+class DiskErrand:
+    """Runs one job after another on a store, repeating any that the disk refuses."""
+
+    def __init__(self, host: Host, queue: str, on_refused: Callable[[str, float], None]) -> None:
+        self.busy = False
+        self.trouble: str | None = None
+        self._host = host
+        self._queue = queue
+        self._on_refused = on_refused
+        self._closed = False
+
+    def run(self, work: Callable[[], T], done: Callable[[T, float], None]) -> None:
+        def succeeded(result: T, now: float) -> None:
+            self.busy, self.trouble = False, None
+            if not self._closed:
+                done(result, now)
+
+        def failed(error: Exception, now: float) -> None:
+            if not isinstance(error, StoreError | OSError):
+                raise error
+            if self._closed:
+                return
+            if isinstance(error, StoreError):
+                self._on_refused(str(error), now)
+            else:
+                self.trouble = error.strerror or str(error)
+                self._host.timer(lambda now: self.run(work, done), now + DISK_RETRY)
+
+        if not self._closed:
+            self.busy = True
+            self._host.run(self._queue, work, succeeded, failed)
+
+    def close(self, last: Callable[[], object]) -> None:
+        self._closed = True
+        self._host.run(self._queue, last, lambda result, now: None, lambda error, now: None)
+
+
+class Owner(Protocol):
+    def on_durable(self, pieces: list[int], now: float) -> None: ...
+
+    def on_damaged(self, pieces: list[int], now: float) -> None: ...
+
+    def on_saved(self, path: Path, now: float) -> None: ...
+
+
+class Keeper:
+    def __init__(
+        self, host: Host, errand: DiskErrand, store: PieceStore, lacking: set[int], owner: Owner
+    ) -> None:
+        self._errand = errand
+        self._store = store
+        self._lacking = lacking  # wanted, and not durable
+        self._owner = owner
+        self._checked: dict[int, bytes] = {}  # bounded by the schedule, which counts these as in memory
+        self._suspected: list[int] = []
+        self._audited = False
+        self._saved = False
+        self._committed_at = float("-inf")
+        self._timer = host.timer(self.proceed)
+
+    def keep(self, piece: int, parcel: bytes, now: float) -> None:
+        self._checked[piece] = parcel
+        self._timer.set_by(now)
+
+    def forget(self, piece: int, now: float) -> None:
+        """The piece was found damaged while it was being served."""
+        self._suspected.append(piece)
+        self._timer.set_by(now)
+
+    def proceed(self, now: float) -> None:
+        if self._errand.busy:
+            return
+        commit_at = now if len(self._checked) >= len(self._lacking) else self._committed_at + COMMIT_INTERVAL
+        if self._checked and now >= commit_at:
+            parcels, self._checked, self._committed_at = self._checked, {}, now
+            self._errand.run(partial(self._store.commit, parcels), partial(self._on_committed, list(parcels)))
+        elif self._suspected:
+            pieces, self._suspected = self._suspected, []
+            self._errand.run(partial(self._forget, pieces), self._on_damaged)
+        elif not self._audited:
+            self._errand.run(self._audit, self._on_audited)
+        elif self._checked:
+            self._timer.set_by(commit_at)
+        elif not self._lacking and not self._saved:
+            self._errand.run(self._store.publish, self._on_published)
+
+    def close(self) -> None:
+        self._timer.cancel()
+
+    def _on_committed(self, pieces: list[int], _: None, now: float) -> None:
+        self._lacking.difference_update(pieces)
+        self._owner.on_durable(pieces, now)
+        self.proceed(now)
+
+    def _forget(self, pieces: list[int]) -> list[int]:
+        held = self._store.pieces()
+        pieces = [piece for piece in dict.fromkeys(pieces) if piece in held]
+        for piece in pieces:
+            self._store.forget(piece)
+        return pieces
+
+    def _audit(self) -> tuple[list[int], bool]:
+        pieces = self._store.unaudited()
+        return self._store.audit(pieces[:AUDIT_BATCH]), len(pieces) <= AUDIT_BATCH
+
+    def _on_audited(self, result: tuple[list[int], bool], now: float) -> None:
+        damaged, self._audited = result
+        self._on_damaged(damaged, now)
+
+    def _on_damaged(self, pieces: list[int], now: float) -> None:
+        if pieces:
+            self._saved = False
+            self._lacking.update(pieces)
+            self._owner.on_damaged(pieces, now)
+        self.proceed(now)
+
+    def _on_published(self, path: Path, now: float) -> None:
+        self._saved = True
+        self._owner.on_saved(path, now)
+        self.proceed(now)

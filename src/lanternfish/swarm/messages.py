@@ -1,0 +1,126 @@
+"""What a downloader and a seeder say over a channel (docs/protocol.md, section 8).
+
+Everything that can be fetched is a numbered parcel: first the parts of the manifest, then the pieces.
+So a manifest travels like any content, over many channels at once.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from enum import IntEnum
+
+from lanternfish.manifest import ShareLink
+from lanternfish.swarm import bits
+from lanternfish.wire import Malformed, Reader
+from lanternfish.wire.sizes import CHUNK, LARGEST_PARCEL
+
+MOST_PARCELS = 1 << 22  # a terabyte; it bounds the sets that a peer can make us hold
+CHUNKS_IN_PARCEL = LARGEST_PARCEL // CHUNK
+SPANS_IN_MESSAGE = 160
+WORDS_IN_MESSAGE = 110
+WORDS_IN_GREETING = 50
+TOKEN = 8
+
+
+class Up(IntEnum):
+    """From downloader to seeder, in order."""
+
+    WANT = 1
+    CANCEL = 2
+    WATCH = 3  # tell me, on this channel, whenever your holdings change
+    HURRY = 4  # the download is ending: spend idle time on copies of what is in flight
+    INTRODUCE = 5
+
+
+class Down(IntEnum):
+    """From seeder to downloader, in any order."""
+
+    CHUNK = 1
+    HAVE = 2
+    LACK = 3
+
+
+def manifest_parts(link: ShareLink) -> int:
+    return -(-link.manifest_size // LARGEST_PARCEL)
+
+
+def chunk_count(size: int) -> int:
+    return -(-size // CHUNK)
+
+
+def chunk_messages(number: int, parcel: bytes, chunks: int) -> list[bytes]:
+    prefix = bytes([Down.CHUNK]) + number.to_bytes(3)
+    return [prefix + i.to_bytes() + parcel[i * CHUNK : (i + 1) * CHUNK] for i in bits.members(chunks)]
+
+
+def span_messages(kind: Up, chunks: Iterable[tuple[int, int]]) -> Iterator[bytes]:
+    """WANT or CANCEL, for pairs of a parcel's number and a set of its chunks."""
+    spans = [
+        number.to_bytes(3) + bytes([start, count - 1])
+        for number, members in chunks
+        for start, count in bits.runs(members)
+    ]
+    for at in range(0, len(spans), SPANS_IN_MESSAGE):
+        yield bytes([kind]) + b"".join(spans[at : at + SPANS_IN_MESSAGE])
+
+
+def read_spans(reader: Reader) -> list[tuple[int, int]]:
+    spans = []
+    while reader.remaining:
+        number, start, count = reader.uint(3), reader.uint(1), reader.uint(1) + 1
+        if start + count > CHUNKS_IN_PARCEL:
+            raise Malformed("span beyond any parcel")
+        spans.append((number, bits.first(count) << start))
+    return spans
+
+
+def write_set(numbers: int, most_words: int) -> tuple[bytes, int]:
+    """As many of the numbers as fit in that many 64-bit words, and the numbers left over."""
+    words = []
+    while numbers and len(words) < most_words:
+        index = bits.lowest(numbers) // 64
+        word = numbers >> 64 * index & bits.first(64)
+        words.append(index.to_bytes(2) + word.to_bytes(8))
+        numbers ^= word << 64 * index
+    return len(words).to_bytes() + b"".join(words), numbers
+
+
+def read_set(reader: Reader) -> int:
+    words = [(reader.uint(2), reader.take(8)) for _ in range(reader.uint(1))]
+    packed = bytearray(8 * max((index + 1 for index, _ in words), default=0))
+    for index, word in words:
+        packed[8 * index : 8 * index + 8] = word[::-1]
+    return int.from_bytes(packed, "little")
+
+
+@dataclass(frozen=True, slots=True)
+class Hello:
+    """Rides in the introduction, so that the seeder can start without waiting a round trip."""
+
+    token: bytes  # the same on one download's channels to one seeder, and unrelated to any other
+    share: int  # of the downloader's circuit, in cells a second
+    rtt: float  # of the downloader's circuit
+    watch: bool
+    wants_manifest: bool
+
+    def encode(self) -> bytes:
+        flags = self.watch | self.wants_manifest << 1
+        hints = (min(value, 0xFFFF).to_bytes(2) for value in (self.share, round(self.rtt * 10)))
+        return self.token + b"".join(hints) + flags.to_bytes()
+
+    @classmethod
+    def decode(cls, encoded: bytes) -> "Hello":
+        reader = Reader(encoded)
+        token, share, tenths, flags = reader.take(TOKEN), reader.uint(2), reader.uint(2), reader.uint(1)
+        return cls(token, share, tenths / 10, bool(flags & 1), bool(flags & 2))
+
+
+EVERYTHING = -1  # the set of all numbers
+
+
+def write_greeting(held: int) -> bytes:
+    return b"\1" if held == EVERYTHING else b"\0" + write_set(held, WORDS_IN_GREETING)[0]
+
+
+def read_greeting(greeting: bytes) -> int:
+    reader = Reader(greeting)
+    return EVERYTHING if reader.uint(1) else read_set(reader)

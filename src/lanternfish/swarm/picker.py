@@ -1,0 +1,45 @@
+"""Which parcel to start next."""
+
+from collections.abc import Iterable
+from random import Random
+
+from lanternfish.swarm import bits
+
+# Beyond this many holders, a piece is simply common.
+RARITY_LEVELS = 6
+
+
+class Picker:
+    def __init__(self, random: Random, seeding: bool) -> None:
+        self.unstarted = 0
+        self.preferred = 0
+        self._random = random
+        self._seeding = seeding
+        self._held_by_more_than = [0] * RARITY_LEVELS
+
+    def survey(self, holdings: Iterable[int]) -> None:
+        """Counts the holders of every piece at once: each level is one bit of a unary counter."""
+        levels = [0] * RARITY_LEVELS
+        for has in holdings:
+            if self.unstarted & ~has:  # whoever has all that we need makes nothing rarer than the rest
+                carry = has & self.unstarted
+                for level in range(RARITY_LEVELS):
+                    levels[level], carry = levels[level] | carry, levels[level] & carry
+        self._held_by_more_than = levels
+
+    def take(self, has: int) -> int | None:
+        if not (candidates := self.unstarted & has):
+            return None
+        number = self._choose(candidates)
+        self.unstarted ^= 1 << number
+        return number
+
+    def _choose(self, candidates: int) -> int:
+        if urgent := candidates & self.preferred:
+            return bits.lowest(urgent)
+        if not self._seeding and not self._held_by_more_than[0]:
+            return bits.lowest(candidates)  # no swarm to keep diverse, and disks like order
+        for common in self._held_by_more_than:
+            if rare := candidates & ~common:
+                return bits.any_of(rare, self._random)
+        return bits.any_of(candidates, self._random)

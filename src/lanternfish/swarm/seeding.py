@@ -1,0 +1,176 @@
+"""Serving one collection: whom to admit, and how the uplink is divided among them."""
+
+from collections import Counter
+from collections.abc import Callable
+from typing import Any
+
+from lanternfish.host import Host
+from lanternfish.link import Uplink
+from lanternfish.rendezvous import Channel, Listener
+from lanternfish.store import Source
+from lanternfish.swarm import messages
+from lanternfish.swarm.messages import Hello
+from lanternfish.swarm.outlet import Outlet
+from lanternfish.swarm.stock import Cache, Stock
+from lanternfish.wire import Malformed
+from lanternfish.wire.sizes import CHUNK
+
+# Over all of a node's collections. At the limit, a newcomer takes the place of an idle channel or of one
+# of the greediest downloader's; failing that it is refused.
+MOST_OUTLETS = 512
+IDLE_ENOUGH_TO_EVICT = 20.0
+
+REVIEW_INTERVAL = 0.25
+DAMAGE_REPORT_INTERVAL = 2.0
+
+
+class Seeder:
+    """What a node's seedings have in common."""
+
+    def __init__(self, host: Host, uplink: Uplink) -> None:
+        self.host = host
+        self.cache = Cache()
+        self._uplink = uplink
+        self._outlets: list[Outlet] = []
+        self._timer = host.timer(self._review)
+
+    def has_room(self, token: bytes, now: float) -> bool:
+        if self._uplink.crowded(now):
+            return False
+        return len(self._outlets) < MOST_OUTLETS or self._expendable(token, now) is not None
+
+    def add(self, outlet: Outlet, now: float) -> None:
+        self._outlets.append(outlet)
+        self._timer.set_by(now + REVIEW_INTERVAL)
+        if len(self._outlets) > MOST_OUTLETS:
+            (self._expendable(outlet.token, now) or outlet).close(now)
+
+    def remove(self, outlet: Outlet) -> None:
+        self._outlets.remove(outlet)
+
+    def _expendable(self, token: bytes, now: float) -> Outlet | None:
+        idlest = min(self._outlets, key=lambda outlet: outlet.asked_at)
+        if now - idlest.asked_at > IDLE_ENOUGH_TO_EVICT:
+            return idlest
+        channels = Counter(outlet.token for outlet in self._outlets)
+        greediest = max(self._outlets, key=lambda outlet: channels[outlet.token])
+        return greediest if channels[greediest.token] > channels[token] + 1 else None
+
+    def _review(self, now: float) -> None:
+        # The uplink is fair between lanes. Weights make it fair between downloaders instead.
+        channels = Counter(outlet.token for outlet in self._outlets if outlet.busy)
+        for outlet in self._outlets:
+            outlet.circuit.weight = 1 / max(1, channels[outlet.token])
+            outlet.offer_news(now)
+        if self._outlets:
+            self._timer.set(now + REVIEW_INTERVAL)
+
+
+class Seeding:
+    def __init__(
+        self,
+        seeder: Seeder,
+        listener: Listener,
+        source: Source,
+        pieces: int,
+        now: float,
+        on_damage: Callable[[int, float], None] | None = None,
+    ) -> None:
+        self.manifest = source.manifest
+        self.findable = False
+        self.closed = False
+        self._seeder = seeder
+        self._host = seeder.host
+        self._on_damage = on_damage
+        self._stock = Stock(self._host, source, pieces, seeder.cache, self._damaged)
+        self._outlets: list[Outlet] = []
+        self._chunks_of_closed = 0
+        self._damaged_pieces = 0
+        self._damage_report = self._host.timer(self._report_damage)
+        self._offer = listener.offer(
+            self.manifest.link,
+            self._complete,
+            now,
+            admit=self._admit,
+            on_open=self._on_open,
+            on_findable=self._on_findable,
+        )
+
+    def gain(self, pieces: int, now: float) -> None:
+        self._stock.gain(pieces)
+        if self._complete:
+            self._offer.set_complete(True, now)
+
+    def lose(self, pieces: int) -> None:
+        self._stock.lose(pieces)
+
+    def status(self, now: float) -> dict[str, Any]:
+        chunks = self._chunks_of_closed + sum(outlet.sent_chunks for outlet in self._outlets)
+        return {
+            "name": self.manifest.name,
+            "total_bytes": self.manifest.total_bytes,
+            "findable": self.findable,
+            "downloaders": len({outlet.token for outlet in self._outlets}),
+            "channels": len(self._outlets),
+            "sent_bytes": chunks * CHUNK,
+            "damaged_pieces": self._damaged_pieces,
+        }
+
+    def close(self, now: float) -> None:
+        self.closed = True
+        self._offer.close(now)
+        self._stock.close()
+        self._damage_report.cancel()
+        for outlet in list(self._outlets):
+            outlet.close(now)
+
+    @property
+    def _complete(self) -> bool:
+        return self._stock.held == self._stock.everything
+
+    def _report(self, event: str, **fields: object) -> None:
+        self._host.report(event, name=self.manifest.name, link=str(self.manifest.link), **fields)
+
+    def _on_findable(self, now: float) -> None:
+        if not self.findable:
+            self.findable = True
+            self._report("sharing")
+
+    def _admit(self, hello: bytes, now: float) -> bytes | None:
+        try:
+            token = Hello.decode(hello).token
+        except Malformed:
+            self._host.drops["malformed hello"] += 1
+            return None
+        if not self._seeder.has_room(token, now):
+            self._host.drops["no room for a downloader"] += 1
+            return None
+        return messages.write_greeting(messages.EVERYTHING if self._complete else self._stock.held)
+
+    def _on_open(self, channel: Channel, now: float) -> None:
+        outlet = Outlet(
+            self._host,
+            channel,
+            self._stock,
+            now,
+            on_introduction=self._offer.introduce,
+            on_close=self._on_close,
+        )
+        self._outlets.append(outlet)
+        self._seeder.add(outlet, now)
+
+    def _on_close(self, outlet: Outlet, now: float) -> None:
+        self._chunks_of_closed += outlet.sent_chunks
+        self._outlets.remove(outlet)
+        self._seeder.remove(outlet)
+
+    def _damaged(self, piece: int, now: float) -> None:
+        self._damaged_pieces += 1
+        self._damage_report.set_by(now + DAMAGE_REPORT_INTERVAL)
+        if self._on_damage:
+            self._on_damage(piece, now)
+
+    def _report_damage(self, now: float) -> None:
+        count = f"{self._damaged_pieces} of {self.manifest.piece_count}"
+        message = f"{count} pieces of {self.manifest.name} are damaged on disk, and no longer offered."
+        self._report("damaged", pieces=self._damaged_pieces, message=message)

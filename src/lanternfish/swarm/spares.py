@@ -1,0 +1,75 @@
+"""Circuits to meeting relays, built before they are needed. A new channel then costs one introduction."""
+
+from collections.abc import Callable
+
+from lanternfish.host import Host
+from lanternfish.onion import Circuits
+from lanternfish.rendezvous import Meeting, Peer
+
+MOST_BUILDING = 12
+
+# Its relays' hints have gone stale by then, and nobody has wanted it.
+SHELF_LIFE = 40.0
+
+# After a failure, so that a dead network is not asked in a tight loop.
+PAUSE = 0.25
+
+
+class Spares:
+    def __init__(self, host: Host, circuits: Circuits, on_ready: Callable[[float], None]) -> None:
+        self._host = host
+        self._circuits = circuits
+        self._on_ready = on_ready
+        self.on_failed: Callable[[Meeting, float], None] = lambda meeting, now: None  # one that was taken
+        self._seed_side: dict[Meeting, bool] = {}  # every spare, ready or not
+        self._ready: dict[Meeting, float] = {}  # since when
+        self._resume_at = 0.0
+
+    def __len__(self) -> int:
+        return len(self._ready)
+
+    def stock(self, for_public: int, for_hidden: int, now: float) -> None:
+        for meeting, since in list(self._ready.items()):
+            if now > since + SHELF_LIFE:
+                self._discard(meeting, now)
+        for seed_side, wanted in (True, for_public), (False, for_hidden):
+            for _ in range(wanted - sum(side == seed_side for side in self._seed_side.values())):
+                if now >= self._resume_at and len(self._seed_side) - len(self._ready) < MOST_BUILDING:
+                    meeting = Meeting(
+                        self._host,
+                        self._circuits,
+                        now,
+                        seed_side=seed_side,
+                        on_ready=self._became_ready,
+                        on_failed=self._failed,
+                    )
+                    self._seed_side[meeting] = seed_side
+
+    def take(self, peer: Peer) -> Meeting | None:
+        """The spare whose relays have the most to give."""
+        suitable = [meeting for meeting in self._ready if meeting.suits(peer)]
+        if not suitable:
+            return None
+        best = max(suitable, key=lambda meeting: meeting.circuit.share)
+        del self._ready[best], self._seed_side[best]
+        return best
+
+    def close(self, now: float) -> None:
+        for meeting in list(self._seed_side):
+            self._discard(meeting, now)
+
+    def _discard(self, meeting: Meeting, now: float) -> None:
+        del self._seed_side[meeting]
+        self._ready.pop(meeting, None)
+        meeting.close(now)
+
+    def _became_ready(self, meeting: Meeting, now: float) -> None:
+        self._ready[meeting] = now
+        self._on_ready(now)
+
+    def _failed(self, meeting: Meeting, now: float) -> None:
+        if meeting in self._seed_side:
+            self._discard(meeting, now)
+            self._resume_at = now + PAUSE
+        else:
+            self.on_failed(meeting, now)

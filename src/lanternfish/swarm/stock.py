@@ -1,0 +1,102 @@
+"""What a seeder can serve of one collection: which parcels it holds, and their bytes, read off the loop."""
+
+from collections import OrderedDict
+from collections.abc import Callable
+from functools import partial
+
+from lanternfish.host import Host
+from lanternfish.store import Damaged, Source
+from lanternfish.swarm import bits
+from lanternfish.swarm.messages import manifest_parts
+from lanternfish.wire.sizes import LARGEST_PARCEL
+
+# Slow channels take a parcel a few chunks at a time, and a swarm asks for the same new ones.
+# The least recently used goes first. One cache serves all of a node's collections.
+MOST_CACHED_PARCELS = 96
+
+# An unreadable disk may come back, so its pieces are offered again after this long.
+UNREADABLE_RETRY = 30.0
+
+Cache = OrderedDict[tuple[bytes, int], bytes]
+Loaded = Callable[[bytes | None, float], None]
+
+
+class Stock:
+    def __init__(
+        self, host: Host, source: Source, pieces: int, cache: Cache, on_damage: Callable[[int, float], None]
+    ) -> None:
+        self._host = host
+        self._source = source
+        self._cache = cache
+        self._on_damage = on_damage
+        self._hash = source.manifest.link.info_hash
+        self.parts = manifest_parts(source.manifest.link)
+        self.everything = bits.first(self.parts + source.manifest.piece_count)
+        self.held = pieces << self.parts | bits.first(self.parts)
+        self._waiting: dict[int, list[Loaded]] = {}  # each outlet waits for one parcel at most
+        self._unreadable = 0
+        self._retry = host.timer(self._offer_unreadable)
+        self._scrubbed = False
+        self._closed = False
+
+    def gain(self, pieces: int) -> None:
+        self.held |= pieces << self.parts
+
+    def lose(self, pieces: int) -> None:
+        self.held &= ~(pieces << self.parts)
+
+    def at_hand(self, number: int) -> bytes | None:
+        if number < self.parts:
+            return self._source.manifest.encoded[number * LARGEST_PARCEL : (number + 1) * LARGEST_PARCEL]
+        parcel = self._cache.get((self._hash, number))
+        if parcel is not None:
+            self._cache.move_to_end((self._hash, number))
+        return parcel
+
+    def load(self, number: int, then: Loaded) -> None:
+        """Reads a parcel that is not at hand. `then` gets None if it cannot be served after all."""
+        if number not in self._waiting:
+            self._waiting[number] = []
+            read = partial(self._source.read, number - self.parts)
+            self._host.run("read", read, partial(self._loaded, number), partial(self._failed, number))
+        self._waiting[number].append(then)
+
+    def close(self) -> None:
+        self._closed = True
+        self._retry.cancel()
+
+    def _loaded(self, number: int, parcel: bytes, now: float) -> None:
+        self._cache[self._hash, number] = parcel
+        if len(self._cache) > MOST_CACHED_PARCELS:
+            self._cache.popitem(last=False)
+        for then in self._waiting.pop(number):
+            then(parcel, now)
+
+    def _failed(self, number: int, error: Exception, now: float) -> None:
+        if not isinstance(error, Damaged | OSError):
+            raise error
+        if not self._closed and self.held >> number & 1:
+            self.held &= ~(1 << number)
+            if isinstance(error, Damaged):
+                self._on_damage(number - self.parts, now)
+                self._start_scrub(now)
+            else:
+                self._unreadable |= 1 << number
+                self._retry.set_by(now + UNREADABLE_RETRY)
+        for then in self._waiting.pop(number):
+            then(None, now)
+
+    def _offer_unreadable(self, now: float) -> None:
+        self.held |= self._unreadable
+        self._unreadable = 0
+
+    def _start_scrub(self, now: float) -> None:
+        """Rot seldom comes alone, and each damaged piece that stays on offer costs someone a round trip."""
+        if not self._scrubbed:
+            self._scrubbed = True
+            self._scrub(self.parts, None, now)
+
+    def _scrub(self, start: int, _parcel: bytes | None, now: float) -> None:
+        if not self._closed and (rest := self.held >> start):
+            number = start + bits.lowest(rest)
+            self.load(number, partial(self._scrub, number + 1))
