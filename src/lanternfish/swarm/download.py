@@ -131,17 +131,13 @@ class Download:
 
     def _open(self, manifest: Manifest) -> tuple[PieceStore, set[int], set[int]]:
         store = self._destination.open(manifest, self._files)
-        if self._files is None:
-            wanted = set(range(manifest.piece_count))
-        else:
-            wanted = {piece for index in self._files for piece in manifest.pieces_of(index)}
-        return store, store.pieces(), wanted
+        return store, store.pieces(), store.wanted()
 
     def _on_open(self, opened: tuple[PieceStore, set[int], set[int]], now: float) -> None:
         self.store, self.held, self._wanted = opened
         self.total_bytes = self._size(self._wanted)
         self._progress(self._size(self.held))
-        self._keeper = Keeper(self._host, self._errand, self.store, self._wanted - self.held, self)
+        self._keeper = Keeper(self._host, self._errand, self.store, self.held, self._wanted, self)
         self._want(self._wanted - self.held, now)
         if self._new_seeding:
             self.seeding = self._new_seeding(self.store, bits.of(self.held), now, self._keeper.forget)
@@ -171,7 +167,7 @@ class Download:
         message = f"{len(pieces)} stored pieces were damaged, and will be fetched again."
         self._report("repairing", pieces=len(pieces), message=message)
         self._progress(-self._size(pieces))
-        self._want(pieces, now)
+        self._want(self._wanted.intersection(pieces), now)
         if self.seeding:
             self.seeding.lose(bits.of(pieces))
 

@@ -96,10 +96,10 @@ class Fleet:
             feed.measure(now)
             if feed.silence(now) > DEAD_SILENCE:
                 self.drop(feed, now)
-        if now >= self._replace_at and (feed := self._least_useful(now)):
+        if now >= self._replace_at and (worst := self._least_useful(now)):
             self._replace_at = now + REPLACE_INTERVAL
-            feed.supplier.rest_until = now + (LONGEST_REST / 4 if self._starved(feed, now) else 0)
-            self.drop(feed, now)
+            worst.supplier.rest_until = now + (LONGEST_REST / 4 if self._starved(worst, now) else 0)
+            self.drop(worst, now)
         self._invite(now)
 
     def drop(self, feed: Feed, now: float) -> None:

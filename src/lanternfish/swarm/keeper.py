@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 from lanternfish.host import Host
-from lanternfish.store import PieceStore, StoreError
+from lanternfish.store import Damaged, PieceStore, StoreError
 
 T = TypeVar("T")
 
@@ -69,11 +69,18 @@ class Owner(Protocol):
 
 class Keeper:
     def __init__(
-        self, host: Host, errand: DiskErrand, store: PieceStore, lacking: set[int], owner: Owner
+        self,
+        host: Host,
+        errand: DiskErrand,
+        store: PieceStore,
+        held: set[int],
+        wanted: set[int],
+        owner: Owner,
     ) -> None:
         self._errand = errand
         self._store = store
-        self._lacking = lacking  # wanted, and not durable
+        self._wanted = wanted
+        self._lacking = wanted - held
         self._owner = owner
         self._checked: dict[int, bytes] = {}  # bounded by the schedule, which counts these as in memory
         self._suspected: list[int] = []
@@ -106,7 +113,7 @@ class Keeper:
         elif self._checked:
             self._timer.set_by(commit_at)
         elif not self._lacking and not self._saved:
-            self._errand.run(self._store.publish, self._on_published)
+            self._errand.run(self._publish, self._on_published)
 
     def close(self) -> None:
         self._timer.cancel()
@@ -134,11 +141,19 @@ class Keeper:
     def _on_damaged(self, pieces: list[int], now: float) -> None:
         if pieces:
             self._saved = False
-            self._lacking.update(pieces)
+            self._lacking.update(self._wanted.intersection(pieces))
             self._owner.on_damaged(pieces, now)
         self.proceed(now)
 
-    def _on_published(self, path: Path, now: float) -> None:
-        self._saved = True
-        self._owner.on_saved(path, now)
-        self.proceed(now)
+    def _publish(self) -> list[int]:
+        try:
+            self._store.publish()
+        except Damaged as damage:
+            return damage.pieces
+        return []
+
+    def _on_published(self, damaged: list[int], now: float) -> None:
+        if not damaged:
+            self._saved = True
+            self._owner.on_saved(self._store.path, now)
+        self._on_damaged(damaged, now)

@@ -75,7 +75,7 @@ def read_spans(reader: Reader) -> list[tuple[int, int]]:
 
 def write_set(numbers: int, most_words: int) -> tuple[bytes, int]:
     """As many of the numbers as fit in that many 64-bit words, and the numbers left over."""
-    words = []
+    words: list[bytes] = []
     while numbers and len(words) < most_words:
         index = bits.lowest(numbers) // 64
         word = numbers >> 64 * index & bits.first(64)
