@@ -1,0 +1,50 @@
+"""A volunteer's relay, put together from its parts."""
+
+from typing import Any
+
+from lanternfish.link import Links
+
+from lanternfish import rendezvous
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import Follower, Mirror, Network, Registrar, Side
+from lanternfish.host import Host
+from lanternfish.relay import Forwarder
+from lanternfish.wire import Address
+
+
+class RelayNode:
+    def __init__(
+        self,
+        host: Host,
+        network: Network,
+        identity: PrivateKey,
+        address: Address,
+        upload: float,
+        side: Side,
+        now: float,
+        family: str | None = None,
+    ) -> None:
+        self.host = host
+        self.links = Links(host, identity=identity, ceiling=upload)
+        self.links.is_relay = self._is_listed
+        self.receive = self.links.receive
+        self.follower = Follower(host, self.links, network, now, mirrors=None)
+        self.mirror = Mirror(host, self.links, self.follower)
+        self.registrar = Registrar(
+            host, self.links, self.follower, network, identity, address, side, upload, family, now
+        )
+        self.forwarder = Forwarder(host, self.links, identity, self.follower, rendezvous.services(host))
+
+    def status(self, now: float) -> dict[str, Any]:
+        return {
+            "role": "relay",
+            **self.forwarder.status(),
+            "links": self.links.status(now),
+            "list": self.follower.status(now),
+            "registration": self.registrar.status(now),
+            "drops": dict(self.host.drops),
+        }
+
+    def _is_listed(self, address: Address) -> bool:
+        listed = self.follower.current
+        return listed is not None and listed.has_address(address)

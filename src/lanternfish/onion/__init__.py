@@ -1,0 +1,22 @@
+"""Circuits as their users see them, and the formats that users and relays share.
+
+A circuit is built in one pass and then carries cells under one authenticated layer for each hop. Nothing
+here repairs loss, except that the originator repeats its own CREATE and its own pings.
+"""
+
+from lanternfish.onion.circuit import Circuit, Closed
+from lanternfish.onion.circuits import Circuits
+from lanternfish.onion.handshake import LARGEST_REPLY, LARGEST_REQUEST
+from lanternfish.onion.layers import CARRY
+from lanternfish.onion.terminus import Service, Terminus
+
+__all__ = [
+    "CARRY",
+    "LARGEST_REPLY",
+    "LARGEST_REQUEST",
+    "Circuit",
+    "Circuits",
+    "Closed",
+    "Service",
+    "Terminus",
+]

@@ -1,0 +1,237 @@
+"""One circuit, at the user who builds it: the repeats of its CREATE, its layers, and its keepalive."""
+
+from collections.abc import Callable, Sequence
+from enum import Enum
+from typing import Protocol
+
+from lanternfish.crypto import Opener, Sealer
+from lanternfish.directory import Relay
+from lanternfish.host import Host
+from lanternfish.link import Kind, Link
+from lanternfish.onion.handshake import Progress, Proposal, Report, Verdict
+from lanternfish.onion.inlet import Inlet, ignore
+from lanternfish.onion.layers import CARRY, KEEPALIVE, PING, PONG, core, layer_size
+
+# A CREATE and its answer cross six lossy links. Waiting out a round trip to learn of a loss would double
+# the build, so copies are sent before any could be missed. journal/circuit-building.md has the figures.
+SECOND_COPY_AFTER = 0.03
+REPEAT_EVERY = 0.4
+ENTRY_PATIENCE = 3.0  # for any sign of life: a live entry answers every repeat
+BUILD_PATIENCE = 8.0  # hops give up on each other sooner, so only a faulty entry lets this run out
+
+# A ping fails one time in four on the worst links, so this many in a row fail once in 50,000.
+PINGS = 8
+SHORTEST_PING_GAP = 0.4
+
+
+class Closed(Enum):
+    """Why a circuit ended. The values are for people."""
+
+    BUSY = "a relay is too busy"
+    UNREACHABLE = "a relay does not answer"
+    NOT_LISTED = "a relay is no longer listed"
+    REFUSED = "the last relay refused the request"
+    GARBLED = "a relay's answer was not authentic"
+    TIMED_OUT = "building the circuit took too long"
+    ENTRY_LOST = "the first relay does not answer"
+    DESTROYED = "a relay closed the circuit"
+    SILENT = "the circuit went silent"
+
+
+_NEXT_HOP_FAILURES = {
+    Verdict.NEXT_BUSY: Closed.BUSY,
+    Verdict.NEXT_UNREACHABLE: Closed.UNREACHABLE,
+    Verdict.NEXT_NOT_LISTED: Closed.NOT_LISTED,
+}
+
+
+class Owner(Protocol):
+    def opened(self, circuit: "Circuit", reports: list[Report], now: float) -> None: ...
+
+    def ended(self, circuit: "Circuit", why: Closed | None, now: float) -> None: ...
+
+
+class Circuit:
+    def __init__(
+        self,
+        host: Host,
+        owner: Owner,
+        link: Link,
+        path: Sequence[Relay],
+        request: bytes,
+        now: float,
+        on_open: Callable[[bytes, float], object],
+        on_cell: Callable[[int, bytes, float], object],
+        on_close: Callable[[Closed, float], object],
+    ) -> None:
+        self.path = tuple(path)
+        self.is_open = False
+        self.closed = False
+        self.share = 0.0  # the lowest of the hops' hints, in cells/s
+        self.rtt = 0.0  # to the last hop, without queues
+        self.failed_at: int | None = None  # the position of the hop at which it failed, if that is known
+        self.on_cell = on_cell
+        self.on_close = on_close
+        self.source: Callable[[float], bytes | None] | None = None  # of CARRY payloads; see `wake`
+
+        self._host = host
+        self._owner = owner
+        self._on_open = on_open
+        self._proposal: Proposal | None = Proposal(path, request, host.random)
+        self._sealers: list[Sealer] = []  # innermost first
+        self._openers: list[Opener] = []  # outermost first
+        self._size = layer_size(len(path) - 1)
+        self._started_at = self._heard_at = self._sent_at = now
+        self._quiet_allowed = KEEPALIVE
+        self._pings = 0  # since the last hop was heard
+        self._pinged_at = now
+
+        self._link = link
+        self._id = Inlet(self._receive, self._lose_link).attach(link, host.random)
+        self._lane = link.lane(self._id)
+        self._lane.push(Kind.CREATE, self._proposal.create, now)
+        self._timer = host.timer(self._expire, now + SECOND_COPY_AFTER)
+
+    @property
+    def blamed(self) -> Relay | None:
+        return None if self.failed_at is None else self.path[self.failed_at]
+
+    @property
+    def weight(self) -> float:
+        """This circuit's claim on our own uplink, against the others'."""
+        return self._lane.weight
+
+    @weight.setter
+    def weight(self, weight: float) -> None:
+        self._lane.weight = weight
+
+    def send(self, command: int, payload: bytes, now: float) -> None:
+        """Unreliable, and does nothing unless the circuit is open."""
+        if self.is_open:
+            self._lane.push(Kind.DATA, self._wrap(command, payload, now), now)
+
+    def wake(self, now: float) -> None:
+        """`source` has something. It is asked whenever the uplink has room, until it returns None."""
+        if self.is_open:
+            self._lane.wake(now)
+
+    def watch(self, interval: float, now: float) -> None:
+        """Pings the last hop after this much silence, and closes the circuit if it stays silent."""
+        self._quiet_allowed = interval
+        if self.is_open:
+            self._timer.set_by(max(now, self._heard_at + interval))
+
+    def close(self, now: float) -> None:
+        self._end(None, now)
+
+    def _expire(self, now: float) -> None:
+        if self._proposal is None:
+            self._check_alive(now)
+        elif now - max(self._started_at, self._link.heard_at) > ENTRY_PATIENCE:
+            self._lose_link(now)
+        elif now - self._started_at > BUILD_PATIENCE:
+            self._end(Closed.TIMED_OUT, now)
+        else:
+            # Until the link opens, copies only pile up behind the first two.
+            if self._link.is_open or now - self._started_at < REPEAT_EVERY:
+                self._lane.push(Kind.CREATE, self._proposal.create, now)
+            self._timer.set(now + REPEAT_EVERY)
+
+    def _receive(self, kind: Kind, body: bytes, now: float) -> None:
+        if kind is Kind.DATA and self.is_open:
+            self._unwrap(body, now)
+        elif kind is Kind.DESTROY:
+            self._end(Closed.DESTROYED, now)
+        elif kind is Kind.CREATED and self._proposal is not None:
+            if body[0] == Progress.ANSWERED:
+                self._finish(self._proposal.read(body[1:]), now)
+            elif body[0] == Progress.BUSY:
+                self._fail(Closed.BUSY, 0, now)
+
+    def _finish(self, reports: list[Report], now: float) -> None:
+        verdict = reports[-1].verdict if reports else Verdict.ACCEPTED
+        if verdict is Verdict.REFUSED:
+            self._end(Closed.REFUSED, now)
+        elif len(reports) < len(self.path):
+            self._fail(_NEXT_HOP_FAILURES.get(verdict, Closed.GARBLED), len(reports), now)
+        else:
+            self._open(reports, now)
+
+    def _open(self, reports: list[Report], now: float) -> None:
+        self._proposal = None
+        self._sealers = [Sealer(report.keys.send) for report in reversed(reports)]
+        self._openers = [Opener(report.keys.receive) for report in reports]
+        self.share = min(report.share for report in reports)
+        # The build's own time includes link handshakes and repeats, so it only caps what the hops claim.
+        self.rtt = min(self._link.rtt + sum(report.rtt for report in reports), now - self._started_at)
+        self.is_open = True
+        self._heard_at = self._sent_at = now
+        self._lane.source = self._pull
+        self._timer.set(now + min(self._quiet_allowed, KEEPALIVE))
+        self._owner.opened(self, reports, now)
+        on_open, self._on_open = self._on_open, ignore
+        on_open(reports[-1].inner, now)
+        if self.source is not None:
+            self.wake(now)
+
+    def _pull(self, now: float) -> bytes | None:
+        payload = self.source(now) if self.source is not None else None
+        return None if payload is None else self._wrap(CARRY, payload, now)
+
+    def _wrap(self, command: int, payload: bytes, now: float) -> bytes:
+        self._sent_at = now
+        body = core(command, payload)
+        for sealer in self._sealers:
+            body = sealer.seal(body)
+        return body
+
+    def _unwrap(self, body: bytes, now: float) -> None:
+        body = body[: self._size]
+        for opener in self._openers:
+            inner = opener.open(body)
+            if inner is None:
+                self._host.drops["layer forged or replayed"] += 1
+                return
+            body = inner
+        self._heard_at = now
+        self._pings = 0
+        if body[0] != PONG:
+            self.on_cell(body[0], body[1:], now)
+
+    def _check_alive(self, now: float) -> None:
+        due = min(self._heard_at + self._quiet_allowed, self._sent_at + KEEPALIVE)
+        gap = max(SHORTEST_PING_GAP, self.rtt / 2, self._quiet_allowed / (2 * PINGS))
+        if self._pings:
+            due = self._pinged_at + gap + (self.rtt if self._pings == PINGS else 0)
+        if now < due:
+            self._timer.set(due)
+        elif self._pings == PINGS:
+            self._end(Closed.SILENT, now)
+        else:
+            self._pings += 1
+            self._pinged_at = now
+            self._timer.set(now + gap)
+            self.send(PING, b"", now)
+
+    def _lose_link(self, now: float) -> None:
+        self._fail(Closed.ENTRY_LOST, 0, now)
+
+    def _fail(self, why: Closed, position: int, now: float) -> None:
+        self.failed_at = position
+        self._end(why, now)
+
+    def _end(self, why: Closed | None, now: float) -> None:
+        if self.closed:
+            return
+        self.closed, self.is_open = True, False
+        self._timer.cancel()
+        self._link.circuits.pop(self._id, None)
+        if why is not Closed.DESTROYED:
+            self._lane.push(Kind.DESTROY, b"", now)
+        self._lane.close()
+        on_close = self.on_close
+        self._proposal = self.source = self._lane.source = None
+        self._on_open = self.on_cell = self.on_close = ignore
+        self._owner.ended(self, why, now)
+        if why is not None:
+            on_close(why, now)

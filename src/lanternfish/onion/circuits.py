@@ -1,0 +1,58 @@
+"""A user's circuits in one role, and what their fates teach about relays."""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+
+from lanternfish.directory import Paths, Relay
+from lanternfish.host import Host
+from lanternfish.link import Links
+from lanternfish.onion.circuit import Circuit, Closed
+from lanternfish.onion.handshake import Report
+from lanternfish.onion.strays import Strays
+
+
+class Circuits:
+    def __init__(self, host: Host, links: Links, paths: Paths) -> None:
+        self.paths = paths
+        self.busy: Counter[bytes] = Counter()  # open or building circuits through each relay, by id
+        self._host = host
+        self._links = links
+        links.on_stray = Strays(links).disown
+
+    def build(
+        self,
+        path: Sequence[Relay],
+        request: bytes,
+        now: float,
+        *,
+        on_open: Callable[[bytes, float], object],
+        on_cell: Callable[[int, bytes, float], object],
+        on_close: Callable[[Closed, float], object],
+    ) -> Circuit:
+        """The request's first byte names a service at the last hop, whose reply goes to `on_open`."""
+        link = self._links.connect(path[0].address, path[0].key, now)
+        circuit = Circuit(self._host, self, link, path, request, now, on_open, on_cell, on_close)
+        self.busy.update(relay.id for relay in path)
+        return circuit
+
+    def opened(self, circuit: Circuit, reports: list[Report], now: float) -> None:
+        for relay, report in zip(circuit.path, reports, strict=True):
+            self.paths.observed(relay, report.share, now)
+
+    def ended(self, circuit: Circuit, why: Closed | None, now: float) -> None:
+        for relay in circuit.path:
+            self.busy[relay.id] -= 1
+            if not self.busy[relay.id]:
+                del self.busy[relay.id]
+        if circuit.blamed is not None:
+            self._blame(circuit, circuit.blamed, why, now)
+
+    def _blame(self, circuit: Circuit, relay: Relay, why: Closed | None, now: float) -> None:
+        """An entry relay is judged on our own link to it alone, or others could herd us off it."""
+        if circuit.failed_at == 0:
+            if why is Closed.ENTRY_LOST and len(circuit.path) > 1:
+                self.paths.entry_failed(relay, now)
+            else:
+                self.paths.failed(relay, now)
+        elif all(relay.id != entry.id for entry in self.paths.entries(now)):
+            self.paths.failed(relay, now)

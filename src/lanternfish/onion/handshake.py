@@ -1,0 +1,141 @@
+"""The CREATE and CREATED that build a whole circuit in one round trip.
+
+CREATE nests a Noise first message for each hop, and CREATED nests the replies. The size of each depends
+only on the hop's depth, so no hop can tell what is asked of a later one, or what it answered.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import IntEnum
+from random import Random
+
+from lanternfish.crypto import HANDSHAKE_OVERHEAD, Initiator, Keys, PrivateKey, Responder
+from lanternfish.directory import Relay
+from lanternfish.wire import Malformed, Reader, sizes
+from lanternfish.wire.reader import sized
+
+RELAY_ID = 16
+DEEPEST = sizes.HOPS - 1
+
+_REPORT = 1 + 4 + 2  # verdict, share, round trip
+_CREATE_STEP = HANDSHAKE_OVERHEAD + RELAY_ID
+_CREATED_STEP = HANDSHAKE_OVERHEAD + _REPORT
+
+LARGEST_REQUEST = sizes.BODY - 1 - DEEPEST * _CREATE_STEP - HANDSHAKE_OVERHEAD - 2
+LARGEST_REPLY = sizes.BODY - 1 - sizes.HOPS * _CREATED_STEP - 2
+
+_SHARE_UNITS = 256  # to a cell a second: a crowded relay's share is about two cells
+
+
+class Progress(IntEnum):
+    """The first byte of CREATED. It is for the neighbour alone, and costs the sender no handshake."""
+
+    ANSWERED = 0
+    WAITING = 1  # for the next hop; shows that this one is alive
+    BUSY = 2
+
+
+class Verdict(IntEnum):
+    """What a hop tells the originator, under their handshake."""
+
+    ACCEPTED = 0
+    REFUSED = 1  # by the service
+    NEXT_BUSY = 2
+    NEXT_UNREACHABLE = 3
+    NEXT_NOT_LISTED = 4
+
+
+@dataclass(frozen=True, slots=True)
+class Report:
+    """One hop's part of CREATED."""
+
+    verdict: Verdict
+    share: float  # cells/s that one more bulk circuit would get there
+    rtt: float  # to its next hop
+    keys: Keys
+    inner: bytes = field(repr=False)  # the next hop's part; at the last hop, the service's reply
+
+
+def _prologue(depth: int) -> bytes:
+    return b"lanternfish hop 1" + depth.to_bytes()
+
+
+def _first_message_size(depth: int) -> int:
+    return HANDSHAKE_OVERHEAD + 2 + LARGEST_REQUEST + depth * _CREATE_STEP
+
+
+def reply_size(depth: int) -> int:
+    return (depth + 1) * _CREATED_STEP + 2 + LARGEST_REPLY
+
+
+class Proposal:
+    """The originator's side of the handshakes."""
+
+    __slots__ = ("_initiators", "create")
+
+    def __init__(self, path: Sequence[Relay], request: bytes, random: Random) -> None:
+        if len(request) > LARGEST_REQUEST or not 1 <= len(path) <= sizes.HOPS:
+            raise ValueError("the request or the path is too long for a CREATE")
+        self._initiators: list[Initiator] = []  # by depth
+        payload = sized(request).ljust(2 + LARGEST_REQUEST, b"\0")
+        for depth, relay in enumerate(reversed(path)):
+            initiator = Initiator(relay.key, _prologue(depth), payload, random)
+            self._initiators.append(initiator)
+            payload = relay.id + initiator.message
+        self.create = depth.to_bytes() + initiator.message
+
+    def read(self, answer: bytes) -> list[Report]:
+        """The reports, from the entry on. They stop after a refusal, or before one that is not authentic."""
+        reports = []
+        for depth in reversed(range(len(self._initiators))):
+            try:
+                report = self._read_report(depth, answer)
+            except Malformed:
+                break
+            reports.append(report)
+            if report.verdict is not Verdict.ACCEPTED:
+                break
+            answer = report.inner
+        return reports
+
+    def _read_report(self, depth: int, answer: bytes) -> Report:
+        keys, payload = self._initiators[depth].finish(answer[: reply_size(depth)])
+        reader = Reader(payload)
+        verdict = reader.uint(1)
+        # Only the last hop has a service to refuse, and only the others have a next hop to complain of.
+        if verdict > max(Verdict) or (verdict and (verdict == Verdict.REFUSED) != (depth == 0)):
+            raise Malformed("impossible verdict")
+        share, rtt = reader.uint(4) / _SHARE_UNITS, reader.uint(2) / 1000
+        return Report(Verdict(verdict), share, rtt, keys, reader.rest() if depth else reader.sized())
+
+
+class Request:
+    """A hop's side of its handshake. Raises `Malformed` unless the CREATE was made for this relay."""
+
+    __slots__ = ("_responder", "depth", "inner", "next_id")
+
+    def __init__(self, identity: PrivateKey, create: bytes) -> None:
+        depth = self.depth = create[0]
+        if depth > DEEPEST:
+            raise Malformed("path too long")
+        self._responder = Responder(identity, _prologue(depth), create[1 : 1 + _first_message_size(depth)])
+        reader = Reader(self._responder.payload)
+        self.next_id = reader.take(RELAY_ID) if depth else b""
+        # The next hop's CREATE; at the last hop, the request for a service.
+        self.inner = (depth - 1).to_bytes() + reader.rest() if depth else reader.sized()
+
+    def answer(
+        self, verdict: Verdict, share: float, rtt: float, inner: bytes, random: Random
+    ) -> tuple[Keys, bytes]:
+        """The hop's keys, and the body of its CREATED. `inner` is as in `Report`."""
+        room = reply_size(self.depth) - _CREATED_STEP
+        if self.depth == 0 and len(inner) > LARGEST_REPLY:
+            raise ValueError("the reply is too long for a CREATED")
+        payload = (
+            verdict.to_bytes()
+            + int(min(share * _SHARE_UNITS, 2**32 - 1)).to_bytes(4)
+            + int(min(rtt * 1000, 2**16 - 1)).to_bytes(2)
+            + (inner[:room] if self.depth else sized(inner)).ljust(room, b"\0")
+        )
+        keys, reply = self._responder.reply(payload, random)
+        return keys, Progress.ANSWERED.to_bytes() + reply

@@ -1,0 +1,26 @@
+"""Where a link delivers the cells of a circuit that we began on it, as a user or as a relay extending."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from random import Random
+
+from lanternfish.link import Kind, Link
+
+ID_BITS = 24
+
+
+@dataclass(frozen=True, slots=True)
+class Inlet:
+    on_cell: Callable[[Kind, bytes, float], None]
+    on_link_lost: Callable[[float], None]
+
+    def attach(self, link: Link, random: Random) -> int:
+        """Returns the circuit's id: random, so a late cell of a closed circuit rarely meets a new one."""
+        while (circuit_id := random.getrandbits(ID_BITS)) in link.circuits or not circuit_id:
+            pass
+        link.circuits[circuit_id] = self
+        return circuit_id
+
+
+def ignore(*_: object) -> None:
+    """Takes a callback's place once it must no longer be called, and lets go of its owner."""

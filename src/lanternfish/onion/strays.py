@@ -1,0 +1,41 @@
+"""Answers to cells for circuits that do not exist here.
+
+DESTROY is sent once and may be lost. Whoever missed it goes on sending, and is told again.
+"""
+
+from lanternfish.link import Kind, Link, Links
+from lanternfish.wire import sizes
+
+# Each answer takes a new lane, which the uplink serves ahead of busy ones, so answers are rationed.
+PERIOD = 0.25
+UPLINK_FRACTION = 0.05
+FEWEST_ALLOWED, MOST_ALLOWED = 8, 256  # in a period; one link may have half. The rest go unanswered
+
+
+class Strays:
+    def __init__(self, links: Links) -> None:
+        self._links = links
+        self._period_ends = 0.0
+        self._allowed = self._left = 0
+        self._answered: dict[Link, list[int]] = {}
+
+    def disown(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
+        if kind is not Kind.DESTROY:
+            self.answer(link, circuit_id, Kind.DESTROY, b"", now)
+
+    def answer(self, link: Link, circuit_id: int, kind: Kind, body: bytes, now: float) -> None:
+        if now >= self._period_ends:
+            cells = self._links.uplink.rate * UPLINK_FRACTION * PERIOD / sizes.CELL
+            self._allowed = self._left = int(min(max(cells, FEWEST_ALLOWED), MOST_ALLOWED))
+            self._period_ends = now + PERIOD
+            self._answered.clear()
+        if not self._left:
+            return
+        answered = self._answered.setdefault(link, [])
+        if circuit_id in answered or 2 * len(answered) >= self._allowed:
+            return
+        answered.append(circuit_id)
+        self._left -= 1
+        lane = link.lane(circuit_id)
+        lane.push(kind, body, now)
+        lane.close()

@@ -1,0 +1,113 @@
+"""Which new circuits a relay takes on, so that its uplink, processor and memory suffice for those it has.
+
+Limits apply to each source: a listed relay, or a user's address with all its links. When the table is
+full, the source that holds most gives way, so that a few addresses cannot lock everyone else out.
+"""
+
+import ipaddress
+from dataclasses import dataclass, field
+from enum import Enum
+
+from lanternfish.host import Host
+from lanternfish.link import Link, Links
+from lanternfish.relay.hop import Hop
+from lanternfish.wire import Address
+
+MOST_HOPS = 6000  # benchmarks/circuit_flood.py measures what they weigh
+MOST_LOAD = 0.9  # beyond this, cells would wait for the processor, where nothing is fair
+
+# A source is forgotten once it holds nothing and its allowance is whole again. Beyond this, busy.
+MOST_SOURCES = 2 * MOST_HOPS
+IPV6_SITE_PREFIX = 56
+
+
+@dataclass(frozen=True, slots=True)
+class Limits:
+    hops: int
+    handshakes_per_second: float  # each costs about a quarter of a millisecond
+    handshake_burst: float
+
+
+# A download uses up to 64 circuits, and a public seeder has one for each circuit of each downloader.
+USER = Limits(hops=1024, handshakes_per_second=40, handshake_burst=256)
+RELAY = Limits(hops=MOST_HOPS, handshakes_per_second=250, handshake_burst=1000)
+
+
+class Refusal(Enum):
+    LEAVING = "leaving"
+    UPLINK = "uplink crowded"
+    PROCESSOR = "processor busy"
+    MEMORY = "table full"
+    SOURCE_HOPS = "too many from one source"
+    SOURCE_RATE = "too fast from one source"
+
+
+@dataclass(slots=True, repr=False)
+class Source:
+    limits: Limits
+    rested_at: float  # when its whole burst of handshakes is available again
+    hops: dict[Hop, None] = field(default_factory=dict)  # oldest first
+
+
+class Admission:
+    def __init__(self, host: Host, links: Links) -> None:
+        self.hops: dict[Hop, Source] = {}
+        self.leaving = False
+        self._host = host
+        self._links = links
+        self._sources: dict[Address | str, Source] = {}
+        self._largest: Source | None = None  # exact after a sweep, and kept up as sources grow
+
+    def consider(self, link: Link, now: float) -> Source | Refusal:
+        """Decides before any cryptography, and charges the source for the handshake that follows."""
+        if self.leaving:
+            return Refusal.LEAVING
+        if self._host.load > MOST_LOAD:
+            return Refusal.PROCESSOR
+        if self._links.uplink.crowded(now):
+            return Refusal.UPLINK
+        source = self._source_of(link, now)
+        if source is None or (len(self.hops) >= MOST_HOPS and self._who_yields_to(source) is None):
+            return Refusal.MEMORY
+        limits = source.limits
+        if len(source.hops) >= limits.hops:
+            return Refusal.SOURCE_HOPS
+        if (source.rested_at - now) * limits.handshakes_per_second >= limits.handshake_burst:
+            return Refusal.SOURCE_RATE
+        source.rested_at = max(source.rested_at, now) + 1 / limits.handshakes_per_second
+        return source
+
+    def add(self, hop: Hop, source: Source, now: float) -> None:
+        if len(self.hops) >= MOST_HOPS and (largest := self._who_yields_to(source)):
+            # Its newest: a flood that comes through an honest relay must not push out that relay's users.
+            next(reversed(largest.hops)).destroy(now)
+            self._host.drops["circuit evicted"] += 1
+        self.hops[hop] = source
+        source.hops[hop] = None
+        if self._largest is None or len(source.hops) > len(self._largest.hops):
+            self._largest = source
+
+    def remove(self, hop: Hop) -> None:
+        del self.hops.pop(hop).hops[hop]
+
+    def sweep(self, now: float) -> None:
+        self._sources = {key: s for key, s in self._sources.items() if s.hops or s.rested_at > now}
+        self._largest = max(self._sources.values(), key=lambda source: len(source.hops), default=None)
+
+    def _who_yields_to(self, source: Source) -> Source | None:
+        largest = self._largest
+        return largest if largest and len(largest.hops) > 2 * len(source.hops) + 1 else None
+
+    def _source_of(self, link: Link, now: float) -> Source | None:
+        listed = self._links.is_relay(link.address)
+        key = link.address if listed else _subscriber(link.address[0])
+        if key not in self._sources and len(self._sources) < MOST_SOURCES:
+            self._sources[key] = Source(RELAY if listed else USER, now)
+        return self._sources.get(key)
+
+
+def _subscriber(ip: str) -> str:
+    """An IPv6 subscriber has a whole prefix to send from."""
+    if ":" not in ip:
+        return ip
+    return str(ipaddress.ip_network((ip.partition("%")[0], IPV6_SITE_PREFIX), strict=False))

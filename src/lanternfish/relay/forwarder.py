@@ -1,0 +1,129 @@
+"""Turns CREATEs into hops, and ends the hops that are abandoned or that a leaving relay still has."""
+
+import math
+from collections import Counter
+from collections.abc import Mapping
+from typing import Any
+
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import Follower
+from lanternfish.host import Host
+from lanternfish.link import Kind, Link, Links
+from lanternfish.onion import Service
+from lanternfish.onion.handshake import Progress, Request
+from lanternfish.onion.strays import Strays
+from lanternfish.relay.admission import Admission, Refusal
+from lanternfish.relay.hop import Hop
+from lanternfish.relay.last_hop import LastHop
+from lanternfish.relay.replays import Replays
+from lanternfish.relay.transit import Transit
+from lanternfish.wire import Malformed
+
+SWEEP_EVERY = 3.0
+
+# A leaving relay closes its circuits a few at a time, so that each user replaces one while the others work.
+DRAIN_SECONDS = 20.0
+DRAIN_STEP = 0.25
+
+
+class Forwarder:
+    def __init__(
+        self,
+        host: Host,
+        links: Links,
+        identity: PrivateKey,
+        follower: Follower,
+        services: Mapping[int, Service],
+    ) -> None:
+        self.host = host
+        self.links = links
+        self._identity = identity
+        self._follower = follower
+        self._services = services
+        self._admission = Admission(host, links)
+        self._replays = Replays()
+        self._strays = Strays(links)
+        self._admitted = 0
+        self._refused: Counter[str] = Counter()
+        self._sweeper = host.timer(self._sweep)
+        self._drainer = host.timer(self._close_some)
+        self._drained_by = math.inf
+        links.on_stray = self._on_stray
+
+    @property
+    def circuit_count(self) -> int:
+        return len(self._admission.hops)
+
+    def drain(self, now: float) -> None:
+        """Takes no new circuits, and ends the others within `DRAIN_SECONDS`."""
+        if not self._admission.leaving:
+            self._admission.leaving = True
+            self._drained_by = now + DRAIN_SECONDS
+            self._drainer.set(now)
+
+    def resume(self) -> None:
+        self._admission.leaving = False
+        self._drainer.cancel()
+
+    def status(self) -> dict[str, Any]:
+        return {
+            "circuits": self.circuit_count,
+            "circuits_admitted": self._admitted,
+            "circuits_refused": dict(self._refused),
+            "draining": self._admission.leaving,
+        }
+
+    def forget(self, hop: Hop) -> None:
+        self._admission.remove(hop)
+
+    def _on_stray(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
+        if kind is Kind.CREATE and not link.outgoing and body not in self._replays:
+            self._create(link, circuit_id, body, now)
+        else:
+            self.host.drops["no such circuit"] += 1
+            self._strays.disown(link, kind, circuit_id, body, now)
+
+    def _create(self, link: Link, circuit_id: int, create: bytes, now: float) -> None:
+        self._sweeper.set_by(now + SWEEP_EVERY)
+        source = self._admission.consider(link, now)
+        if isinstance(source, Refusal):
+            self._refused[source.value] += 1
+            self._strays.answer(link, circuit_id, Kind.CREATED, Progress.BUSY.to_bytes(), now)
+            return
+        try:
+            request = Request(self._identity, create)
+        except Malformed:
+            self.host.drops["bad CREATE"] += 1
+            self._strays.disown(link, Kind.CREATE, circuit_id, create, now)
+            return
+        self._replays.add(create)
+        self._admitted += 1
+        if request.depth:
+            transit = Transit(self, link, circuit_id, request, now)
+            self._admission.add(transit, source, now)
+            transit.extend(self._link_to(request.next_id, now), now)
+        else:
+            last = LastHop(self, link, circuit_id, request, now)
+            self._admission.add(last, source, now)
+            service = self._services.get(request.inner[0]) if request.inner else None
+            last.serve(service, request.inner[1:], now)
+
+    def _link_to(self, relay_id: bytes, now: float) -> Link | None:
+        """Only the signed list says where a relay is, so no user can aim us at an address."""
+        listed = self._follower.current
+        relay = listed.get(relay_id) if listed is not None else None
+        return self.links.connect(relay.address, relay.key, now) if relay else None
+
+    def _sweep(self, now: float) -> None:
+        for hop in list(self._admission.hops):
+            hop.sweep(now)
+        self._admission.sweep(now)
+        self._sweeper.set(now + SWEEP_EVERY)
+
+    def _close_some(self, now: float) -> None:
+        hops = list(self._admission.hops)
+        steps_left = max(1.0, (self._drained_by - now) / DRAIN_STEP)
+        for hop in self.host.random.sample(hops, math.ceil(len(hops) / steps_left)):
+            hop.destroy(now)
+        if self._admission.hops:
+            self._drainer.set(now + DRAIN_STEP)

@@ -1,0 +1,114 @@
+"""A circuit's place at one relay: what is common to every position in a path.
+
+A hop has no timer. It acts on the originator's repeats, and `Forwarder` sweeps away the abandoned.
+"""
+
+from typing import Protocol
+
+from lanternfish.crypto import Opener, Sealer
+from lanternfish.crypto.sealing import CELLS_PER_KEY
+from lanternfish.host import Host
+from lanternfish.link import Kind, Link, Links
+from lanternfish.onion.handshake import Request, Verdict
+from lanternfish.onion.layers import KEEPALIVE, layer_size
+
+ANSWER_KEPT = 12.0  # longer than any originator repeats its CREATE
+IDLE_LIMIT = 3 * KEEPALIVE
+
+
+class Table(Protocol):
+    host: Host
+    links: Links
+
+    def forget(self, hop: "Hop") -> None: ...
+
+
+class Hop:
+    """The side that faces the originator."""
+
+    __slots__ = (
+        "_answer",
+        "_circuit_id",
+        "_lane",
+        "_link",
+        "_opener",
+        "_request",
+        "_sealer",
+        "_size",
+        "_table",
+        "closed",
+        "heard_at",
+    )
+
+    def __init__(self, table: Table, link: Link, circuit_id: int, request: Request, now: float) -> None:
+        self.heard_at = now  # from the originator: nobody else can keep a circuit alive
+        self.closed = False
+        self._table = table
+        self._link = link
+        self._circuit_id = circuit_id
+        self._lane = link.lane(circuit_id)
+        self._size = layer_size(request.depth)
+        self._request: Request | None = request  # until answered
+        self._answer: bytes | None = None  # until the originator must have it
+        self._opener: Opener | None = None  # these two only while the circuit carries cells
+        self._sealer: Sealer | None = None
+        link.circuits[circuit_id] = self
+
+    def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
+        if kind is Kind.DATA:
+            inner = self._opener.open(body[: self._size]) if self._opener is not None else None
+            if inner is None:
+                self._table.host.drops["layer forged or replayed"] += 1
+                return
+            self.heard_at = now
+            self._answer = None
+            self._forward(inner, now)
+        elif kind is Kind.CREATE:
+            self._repeat(now)
+        elif kind is Kind.DESTROY:
+            self.destroy(now, tell_previous=False)
+
+    def on_link_lost(self, now: float) -> None:
+        self.destroy(now, tell_previous=False)
+
+    def sweep(self, now: float) -> None:
+        quiet = now - self.heard_at
+        if quiet > ANSWER_KEPT:
+            self._answer = None
+            if self._sealer is None or quiet > IDLE_LIMIT:
+                self.destroy(now)
+        elif self._sealer and self._opener and max(self._sealer.count, self._opener.number) >= CELLS_PER_KEY:
+            self.destroy(now)
+
+    def destroy(self, now: float, tell_previous: bool = True) -> None:
+        if self.closed:
+            return
+        self.closed = True
+        self._request = self._answer = self._opener = self._sealer = None
+        self._link.circuits.pop(self._circuit_id, None)
+        if tell_previous:
+            self._lane.push(Kind.DESTROY, b"", now)
+        self._lane.close()
+        self._table.forget(self)
+        self._release(now)
+
+    def _conclude(self, verdict: Verdict, rtt: float, inner: bytes, now: float) -> None:
+        """After a refusal the hop lingers without keys, only to repeat it."""
+        assert self._request is not None
+        share = self._table.links.uplink.share(now)
+        keys, self._answer = self._request.answer(verdict, share, rtt, inner, self._table.host.random)
+        self._request = None
+        if verdict is Verdict.ACCEPTED:
+            self._opener, self._sealer = Opener(keys.receive), Sealer(keys.send)
+        self._lane.push(Kind.CREATED, self._answer, now)
+
+    def _repeat(self, now: float) -> None:
+        if self._answer is not None:
+            self._lane.push(Kind.CREATED, self._answer, now)
+
+    def _forward(self, inner: bytes, now: float) -> None:
+        raise NotImplementedError
+
+    def _release(self, now: float) -> None:
+        """Lets go of whatever lies beyond this hop."""
+        raise NotImplementedError

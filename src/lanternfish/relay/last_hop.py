@@ -1,0 +1,79 @@
+"""Where a circuit ends: at a service, or spliced to another circuit at a meeting."""
+
+from collections.abc import Callable
+
+from lanternfish.link import Kind, Link
+from lanternfish.onion import Service, Terminus
+from lanternfish.onion.handshake import Request, Verdict
+from lanternfish.onion.inlet import ignore
+from lanternfish.onion.layers import PING, PONG, core
+from lanternfish.relay.hop import Hop, Table
+
+
+class LastHop(Hop):
+    """Answers pings, and gives everything else to its service or to the circuit it is spliced with."""
+
+    __slots__ = ("end", "partner")
+
+    def __init__(self, table: Table, link: Link, circuit_id: int, request: Request, now: float) -> None:
+        super().__init__(table, link, circuit_id, request, now)
+        self.end: End | None = None  # None once the service has closed it
+        self.partner: LastHop | None = None
+
+    def serve(self, service: Service | None, request: bytes, now: float) -> None:
+        self.end = End(self)
+        reply = service(self.end, request, now) if service else None
+        if self.closed:
+            return
+        self._conclude(Verdict.REFUSED if reply is None else Verdict.ACCEPTED, 0, reply or b"", now)
+        if reply is None or self.end is None:
+            self.end = self._opener = self._sealer = None
+
+    def send_back(self, inner: bytes, now: float) -> None:
+        if self._sealer is not None:
+            self._lane.push(Kind.DATA, self._sealer.seal(inner), now)
+
+    def hang_up(self, now: float) -> None:
+        self.end = None
+        if self._request is None:
+            self.destroy(now)
+        else:
+            self._release(now)  # the service is still answering, and its reply has yet to get through
+
+    def _forward(self, inner: bytes, now: float) -> None:
+        if inner[0] == PING:
+            self.send_back(core(PONG, b""), now)
+        elif self.partner is not None:
+            self.partner.send_back(inner, now)
+        elif self.end is not None:
+            self.end.on_cell(inner[0], inner[1:], now)
+
+    def _release(self, now: float) -> None:
+        end, partner = self.end, self.partner
+        self.end = self.partner = None
+        if partner is not None:
+            partner.partner = None
+            partner.destroy(now)
+        if end is not None:
+            end.on_close(now)
+
+
+class End:
+    """The `Terminus` that a service holds."""
+
+    __slots__ = ("_hop", "on_cell", "on_close")
+
+    def __init__(self, hop: LastHop) -> None:
+        self._hop = hop
+        self.on_cell: Callable[[int, bytes, float], object] = ignore
+        self.on_close: Callable[[float], object] = ignore
+
+    def send(self, command: int, payload: bytes, now: float) -> None:
+        self._hop.send_back(core(command, payload), now)
+
+    def splice(self, other: Terminus) -> None:
+        assert isinstance(other, End)
+        self._hop.partner, other._hop.partner = other._hop, self._hop
+
+    def close(self, now: float) -> None:
+        self._hop.hang_up(now)

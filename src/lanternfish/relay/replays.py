@@ -1,0 +1,27 @@
+"""The CREATEs that a relay has lately acted on.
+
+A first message can be replayed. Without this, the hop before could make us extend to the same relay, or
+serve the same request, again and again in a pattern that an accomplice might recognise.
+"""
+
+GENERATION = 32_768  # two are kept, in about 6 MiB; when the newer fills, the older is forgotten
+_MARK = 8  # bytes of the ephemeral key: nobody can aim for another user's, which they have not yet seen
+
+
+class Replays:
+    def __init__(self) -> None:
+        self._newer: set[int] = set()
+        self._older: set[int] = set()
+
+    def __contains__(self, create: bytes) -> bool:
+        mark = _mark(create)
+        return mark in self._newer or mark in self._older
+
+    def add(self, create: bytes) -> None:
+        if len(self._newer) >= GENERATION:
+            self._older, self._newer = self._newer, set()
+        self._newer.add(_mark(create))
+
+
+def _mark(create: bytes) -> int:
+    return int.from_bytes(create[1 : 1 + _MARK])
