@@ -1,0 +1,49 @@
+# Needs only Python 3.11+ and make. Everything is installed into .venv, and nothing needs root.
+
+PYTHON ?= python3
+BIN := .venv/bin
+
+.PHONY: demo playground test slow-test lint pins clean
+
+## Download through a small network on this machine, and lose a relay on the way.
+demo: .venv/installed
+	@$(BIN)/python -m lanternfish.lab demo
+
+## Leave such a network running, until Ctrl-C.
+playground: .venv/installed
+	@rm -rf runs/playground
+	@$(BIN)/python -m lanternfish.lab playground runs/playground
+
+test: .venv/installed-dev
+	$(BIN)/pytest -q -n auto --maxprocesses 16 --dist worksteal -m "not slow"
+
+## The tests that start real processes, or run for long.
+slow-test: .venv/installed-dev
+	$(BIN)/pytest -q -n auto --maxprocesses 16 --dist worksteal -m slow --durations 10
+
+lint: .venv/installed-dev
+	$(BIN)/ruff format --check
+	$(BIN)/ruff check
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+## After a change to the dependencies in pyproject.toml. Needs uv.
+pins:
+	uv pip compile -q --no-header --no-annotate --python-version 3.11 pyproject.toml -o requirements.txt
+	uv pip compile -q --no-header --no-annotate --python-version 3.11 pyproject.toml --extra dev \
+		-c requirements.txt -o requirements-dev.txt
+
+clean:
+	rm -rf .venv build runs/playground src/*.egg-info
+
+$(BIN)/pip:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Lanternfish needs Python 3.11 or later: try make PYTHON=python3.11")'
+	$(PYTHON) -m venv .venv
+
+.venv/installed: pyproject.toml requirements.txt | $(BIN)/pip
+	$(BIN)/pip install -q --disable-pip-version-check -r requirements.txt -e .
+	@touch $@
+
+.venv/installed-dev: requirements-dev.txt .venv/installed
+	$(BIN)/pip install -q --disable-pip-version-check -r requirements-dev.txt
+	@touch $@

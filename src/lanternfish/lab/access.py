@@ -1,0 +1,127 @@
+"""The simulator's internet, applied in user space to a real node's real socket. It needs no root.
+
+A sender holds each datagram for its uplink's queue and the route's delay; a receiver, for its downlink's
+queue. Programs that are not the lab's, such as a person's own `lanternfish get`, have their route applied at
+the lab's end in both directions.
+"""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Callable, Container
+from heapq import heappop, heappush
+from random import Random
+from time import monotonic
+from typing import Any
+
+from lanternfish.daemon.udp import Udp
+from lanternfish.host import Host, Node
+from lanternfish.lab.internet import HEADERS, MBIT, Fifo, Route, Weather
+from lanternfish.lab.workload import Member
+from lanternfish.wire import Address
+
+# Datagrams are released on a grid of this many seconds, because waking a process costs more than a cell.
+TICK = 0.002
+LATE = TICK + 0.02  # a machine that often releases datagrams later than this is too busy to be trusted
+MOST_ROUTES = 20_000  # forgetting a route is harmless: it is drawn again, the same
+
+Datagrams = list[tuple[bytes, Address]]
+
+
+class DelayLine:
+    def __init__(self, host: Host, release: Callable[[Datagrams, float], object]) -> None:
+        self.waiting: list[tuple[float, int, bytes, Address]] = []
+        self.released = self.late = 0
+        self._release = release
+        self._order = itertools.count()
+        self._timer = host.timer(self._expire)
+
+    def hold(self, datagram: bytes, address: Address, due: float) -> None:
+        heappush(self.waiting, (due, next(self._order), datagram, address))
+        if due < self._timer.due - TICK:
+            self._timer.set(due - due % TICK + TICK)
+
+    def _expire(self, now: float) -> None:
+        waiting, batch = self.waiting, []
+        while waiting and waiting[0][0] <= now:
+            due, _, datagram, address = heappop(waiting)
+            self.late += now - due > LATE
+            batch.append((datagram, address))
+        self.released += len(batch)
+        if waiting:
+            self._timer.set(waiting[0][0] - waiting[0][0] % TICK + TICK)
+        self._release(batch, now)
+
+
+class EmulatedUdp(Udp):
+    """Stands in for the driver's sockets. `attach` gives what must stand in for its node."""
+
+    def __init__(self, address: Address, member: Member, weather: Weather, seed: int) -> None:
+        super().__init__(address)
+        self.up = Fifo(member.up_mbit * MBIT, member.buffer_ms / 1000)
+        self.down = Fifo(member.down_mbit * MBIT, member.buffer_ms / 1000)
+        self.is_cut = False
+        self.chance = Random()
+        self._address = address
+        self._weather = weather
+        self._seed = seed
+        self._routes: dict[Address, Route] = {}
+
+    def attach(self, node: Node, lab_ports: Container[int]) -> Node:
+        transmit, drops = super().send, node.host.drops
+        self.outgoing = DelayLine(node.host, lambda batch, _: transmit(batch, drops))
+        return _Behind(self, node, lab_ports)
+
+    def shape(self, up_mbit: float, down_mbit: float) -> None:
+        self.is_cut = not up_mbit
+        if not self.is_cut:
+            self.up.rate, self.down.rate = up_mbit * MBIT, down_mbit * MBIT
+
+    def route(self, other: Address) -> Route:
+        route = self._routes.get(other)
+        if route is None:
+            if len(self._routes) >= MOST_ROUTES:
+                self._routes.clear()
+            route = self._routes[other] = self._weather.route(self._seed, str(self._address), str(other))
+        return route
+
+    def send(self, outbox: Datagrams, drops: Counter[str]) -> None:
+        if self.is_cut:
+            return
+        now, up, hold = monotonic(), self.up, self.outgoing.hold
+        for datagram, address in outbox:
+            if up.admit(len(datagram) + HEADERS, now) is not None:
+                arrival = self.route(address).carry(up.idle_at, self.chance)
+                if arrival is not None:
+                    hold(datagram, address, arrival)
+
+
+class _Behind:
+    """A node as seen from the far end of its downlink."""
+
+    def __init__(self, udp: EmulatedUdp, node: Node, lab_ports: Container[int]) -> None:
+        self.host = node.host
+        self._udp = udp
+        self._node = node
+        self._lab_ports = lab_ports
+        self._incoming = DelayLine(node.host, self._deliver)
+
+    def receive(self, datagram: bytes, source: Address, now: float) -> None:
+        udp = self._udp
+        due = None if udp.is_cut else udp.down.admit(len(datagram) + HEADERS, now)
+        if due is None:
+            return
+        if source[1] not in self._lab_ports:
+            route = udp.route(source)
+            due = math.inf if udp.chance.random() < route.loss else due + route.delay
+        if due < now + TICK and not self._incoming.waiting:
+            self._node.receive(datagram, source, now)
+        elif due < math.inf:
+            self._incoming.hold(datagram, source, due)
+
+    def status(self, now: float) -> dict[str, Any]:
+        return self._node.status(now)
+
+    def _deliver(self, batch: Datagrams, now: float) -> None:
+        for datagram, source in batch:
+            self._node.receive(datagram, source, now)
