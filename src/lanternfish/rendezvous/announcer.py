@@ -1,0 +1,268 @@
+"""Keeps a seeder's records at their ring relays.
+
+Every announcement has a circuit of its own, which carries it in the CREATE and closes on the reply. So a ring
+relay cannot tell that two collections have the same seeder, and a seeder at rest holds nothing open there.
+"""
+
+from collections import deque
+from collections.abc import Callable
+
+from lanternfish.crypto import derive
+from lanternfish.directory import Follower, Relay, Side
+from lanternfish.host import Host
+from lanternfish.manifest import ShareLink
+from lanternfish.onion import Circuit, Circuits, Closed
+from lanternfish.rendezvous.messages import ADMISSION_SCORE, CLAIM_SIZE, Announcement, Receipt, Request
+from lanternfish.rendezvous.peer import Peer
+from lanternfish.rendezvous.topic import CLOCK_SLACK, HOT_REPLICAS, REPLICAS, RESERVES, Topic, day_of
+from lanternfish.rendezvous.work import NO_SALT, Price, Proof, Search
+from lanternfish.wire import Malformed, Reader
+
+# Repeats refill a ring relay that has restarted. A large seeder spaces them out to stay within its budget.
+SHORTEST_INTERVAL = 30.0
+REPEATS_PER_SECOND = 1.0
+INTERVALS_PER_LIFETIME = 3
+LONGEST_LIFETIME = 2**16 - 1
+MAX_IN_FLIGHT = 32  # the rest wait their turn; each placement waits at most once
+DAY_CHECK_INTERVAL = 300.0
+
+HOT_EXTRAS = 2  # how many of a hot topic's further relays each seeder adds; an origin takes them all
+CONTESTED_INTERVAL = 15.0
+LOWEST_BID = 4 * ADMISSION_SCORE
+HIGHEST_BID = 2**16  # some six seconds of one core
+
+
+class Announcer:
+    """What all of a seeder's notices share: the way to the ring, and the budget."""
+
+    def __init__(self, host: Host, circuits: Circuits, follower: Follower, public: bool) -> None:
+        self.host = host
+        self.circuits = circuits
+        self.follower = follower
+        self.placement_count = 0
+        self._public = public
+        self._queue: deque[_Placement] = deque()
+        self._in_flight = 0
+        self._timer = host.timer(self._start_some)
+
+    @property
+    def interval(self) -> float:
+        return max(SHORTEST_INTERVAL, self.placement_count / REPEATS_PER_SECOND)
+
+    def path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
+        if self._public and relay.side is Side.SEED:
+            return (relay,)
+        return self.circuits.paths.choose(now, last=relay, busy=self.circuits.busy)
+
+    def enqueue(self, placement: "_Placement", now: float) -> None:
+        self._queue.append(placement)
+        self._timer.set_by(now)
+
+    def landed(self, now: float) -> None:
+        self._in_flight -= 1
+        self._timer.set_by(now)
+
+    def _start_some(self, now: float) -> None:
+        while self._queue and self._in_flight < MAX_IN_FLIGHT:
+            self._in_flight += self._queue.popleft().start(now)
+
+
+class Notice:
+    """One collection's record, wherever it belongs. An origin fights for its places when others take them."""
+
+    def __init__(
+        self,
+        announcer: Announcer,
+        link: ShareLink,
+        secret: bytes,
+        origin: bool,
+        on_stored: Callable[[float], None],
+    ) -> None:
+        self.announcer = announcer
+        self.secret = secret
+        self.origin = origin
+        self.on_stored = on_stored
+        self._link = link
+        self._peer: Peer | None = None
+        self._topics: dict[Topic, bytes] = {}  # each with the record sealed for it
+        self._placements: dict[tuple[Topic, bytes], _Placement] = {}
+        self._timer = announcer.host.timer(self._check_days)
+
+    @property
+    def is_stored(self) -> bool:
+        """In enough places that a lookup at three of the four replicas finds it, or in all that will have it."""
+        for topic in self._topics:
+            places = [each for each in self._placements.values() if each.topic == topic]
+            stored = sum(each.stored for each in places)
+            if stored < 2 and not (stored and all(each.stored or each.failing for each in places)):
+                return False
+        return bool(self._topics)
+
+    def publish(self, peer: Peer, now: float) -> None:
+        self._peer = peer
+        self._topics = {}
+        self._check_days(now)
+        for placement in self._placements.values():
+            placement.renew(now)
+
+    def sealed(self, topic: Topic) -> bytes:
+        return self._topics[topic]
+
+    def review(self, now: float) -> None:
+        """Follows a change in the ring, or in what its relays have answered."""
+        wanted = {(topic, relay.id): relay for topic in self._topics for relay in self._relays_for(topic)}
+        for key in [key for key in self._placements if key not in wanted]:
+            self._placements.pop(key).close(now)
+        for key, relay in wanted.items():
+            if key in self._placements:
+                self._placements[key].relay = relay
+            else:
+                self._placements[key] = _Placement(self, key[0], relay, now)
+
+    def close(self, now: float) -> None:
+        self._timer.cancel()
+        self._topics = {}
+        self.review(now)
+
+    def _check_days(self, now: float) -> None:
+        assert self._peer is not None
+        host = self.announcer.host
+        days = sorted({day_of(self._link, host.unix_time(now) + s) for s in (-CLOCK_SLACK, CLOCK_SLACK)})
+        topics = [Topic.of(self._link, day) for day in days]
+        self._topics = {t: self._topics.get(t) or t.seal(self._peer.encode(), host.random) for t in topics}
+        self._timer.set(now + DAY_CHECK_INTERVAL)
+        self.review(now)
+
+    def _relays_for(self, topic: Topic) -> list[Relay]:
+        relays = self.announcer.follower.current
+        if relays is None:
+            return []
+        chosen: list[Relay] = []
+        sound, hot = 0, False
+        for relay in relays.ring(topic.position, REPLICAS + RESERVES):
+            if sound < REPLICAS:
+                placement = self._placements.get((topic, relay.id))
+                chosen.append(relay)
+                sound += placement is None or not placement.failing
+                hot |= placement is not None and placement.hot
+        if hot:
+            further = relays.ring(topic.position, HOT_REPLICAS)[REPLICAS:]
+            further.sort(key=lambda relay: derive(self.secret, b"extra" + relay.id))
+            chosen += further if self.origin else further[:HOT_EXTRAS]
+        return chosen
+
+
+class _Placement:
+    """One topic at one ring relay. It goes round: rest, work if need be, queue, build."""
+
+    def __init__(self, notice: Notice, topic: Topic, relay: Relay, now: float) -> None:
+        self.topic = topic
+        self.relay = relay
+        self.stored = False
+        self.failing = False
+        self.hot = False
+        self._notice = notice
+        self._announcer = notice.announcer
+        self._claim = derive(notice.secret, b"claim" + topic.position + relay.id, CLAIM_SIZE)
+        self._proof: Proof | None = None
+        self._salt, self._target = NO_SALT, ADMISSION_SCORE
+        self._failures = 0
+        self._sent = b""
+        self._search: Search | None = None
+        self._circuit: Circuit | None = None
+        self._closed = False
+        self._rest = self._announcer.host.timer(self._prepare, now)
+        self._announcer.placement_count += 1
+
+    def renew(self, now: float) -> None:
+        """One under way is left to finish, so that the old record cannot arrive after the new."""
+        if self._rest.armed:
+            self._rest.set(now)
+
+    def close(self, now: float) -> None:
+        self._closed = True
+        self._announcer.placement_count -= 1
+        self._rest.cancel()
+        if self._search is not None:
+            self._search.cancel()
+        self._land(now)
+
+    def _prepare(self, now: float) -> None:
+        if self._proof is not None:
+            self._announcer.enqueue(self, now)
+        else:
+            subject = self.topic.position + self._claim
+            self._search = Search(self._announcer.host, subject, self._salt, self._target, self._proved)
+
+    def _proved(self, proof: Proof, now: float) -> None:
+        self._proof, self._search = proof, None
+        self._announcer.enqueue(self, now)
+
+    def start(self, now: float) -> bool:
+        if self._closed:
+            return False
+        assert self._proof is not None
+        announcer = self._announcer
+        path = announcer.path_to(self.relay, now)
+        if path is None:  # it may be our only entry relay
+            self._fail(True, now)
+            return False
+        self._sent = self._notice.sealed(self.topic)
+        lifetime = min(int(announcer.interval * INTERVALS_PER_LIFETIME), LONGEST_LIFETIME)
+        announcement = Announcement(self.topic.position, self._claim, lifetime, self._proof, self._sent)
+        request = bytes([Request.ANNOUNCE]) + announcement.encode()
+        self._circuit = announcer.circuits.build(
+            path, request, now, on_open=self._answered, on_cell=lambda *_: None, on_close=self._broke
+        )
+        return True
+
+    def _answered(self, reply: bytes, now: float) -> None:
+        self._land(now)
+        try:
+            receipt = Receipt.read(Reader(reply))
+        except Malformed:
+            self._announcer.host.drops["malformed receipt"] += 1
+            self._fail(True, now)
+            return
+        self.stored, self.hot, self.failing, self._failures = receipt.stored, receipt.hot, False, 0
+        pause = self._announcer.interval * self._announcer.host.random.uniform(0.75, 1.25)
+        if self._notice.origin and (receipt.price.score or not receipt.stored):
+            pause = self._bid(receipt.price)
+        else:
+            self._target = ADMISSION_SCORE
+        self._rest.set(now + pause if self._sent == self._notice.sealed(self.topic) else now)
+        self._tell_notice(now)
+
+    def _bid(self, price: Price) -> float:
+        """Stays above the median bid, and doubles whenever that was not enough. Returns the pause to take."""
+        lost_a_bid = not self.stored and self._salt == price.salt
+        target = min(HIGHEST_BID, max(LOWEST_BID, 2 * price.score, 2 * self._target * lost_a_bid))
+        enough = self._target >= HIGHEST_BID or (self.stored and self._target > price.score)
+        if enough and self._salt == price.salt:
+            return CONTESTED_INTERVAL
+        self._salt, self._target, self._proof = price.salt, target, None
+        # A ring relay that lies about its prices must not keep us working without a break.
+        return 1.0 if not self.stored else CONTESTED_INTERVAL / 3
+
+    def _broke(self, why: Closed, now: float) -> None:
+        assert self._circuit is not None
+        its_fault = why is Closed.REFUSED or self._circuit.failed_at == len(self._circuit.path) - 1
+        self._land(now)
+        self._fail(its_fault or (self._failures > 0 and why is not Closed.ENTRY_LOST), now)
+
+    def _fail(self, its_fault: bool, now: float) -> None:
+        self._failures += 1
+        self.failing |= its_fault
+        patience = self._announcer.interval / SHORTEST_INTERVAL if self.failing else 1.0
+        self._rest.set(now + patience * min(SHORTEST_INTERVAL / 2, 0.25 * 2 ** min(self._failures, 8)))
+        self._tell_notice(now)
+
+    def _land(self, now: float) -> None:
+        if self._circuit is not None:
+            self._circuit.close(now)
+            self._circuit = None
+            self._announcer.landed(now)
+
+    def _tell_notice(self, now: float) -> None:
+        self._notice.review(now)
+        self._notice.on_stored(now)

@@ -1,0 +1,34 @@
+"""Two circuits joined at a meeting, as either end sees them once the handshake is done."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from lanternfish.crypto import Keys
+from lanternfish.onion import CARRY, Circuit
+
+
+@dataclass(frozen=True, slots=True)
+class Channel:
+    """Its owner sends through `circuit.source` and `circuit.wake`, and ends it with `circuit.close`."""
+
+    circuit: Circuit
+    keys: Keys
+    hello: bytes = field(repr=False)
+    greeting: bytes = field(repr=False)
+    _on_first_payload: Callable[[], object] | None = field(default=None, repr=False)
+
+    def attach(
+        self, on_payload: Callable[[bytes, float], object], on_close: Callable[[float], object]
+    ) -> None:
+        def on_cell(command: int, payload: bytes, now: float) -> None:
+            if command == CARRY:  # anything else is a late copy of the greeting
+                on_payload(payload, now)
+
+        def on_first_cell(command: int, payload: bytes, now: float) -> None:
+            self.circuit.on_cell = on_cell
+            if self._on_first_payload is not None:
+                self._on_first_payload()
+            on_cell(command, payload, now)
+
+        self.circuit.on_cell = on_first_cell
+        self.circuit.on_close = lambda _why, now: on_close(now)

@@ -1,0 +1,119 @@
+"""Takes one introduction to a seeder's mailboxes, in the CREATE of circuits that close on the reply."""
+
+from collections.abc import Callable
+from functools import partial
+
+from lanternfish.host import Host
+from lanternfish.onion import Circuit, Circuits, Closed
+from lanternfish.rendezvous.introduction import weight
+from lanternfish.rendezvous.messages import Delivery, Request
+from lanternfish.rendezvous.peer import Mailbox, Peer
+from lanternfish.rendezvous.work import Price, Proof, Search
+from lanternfish.wire import Malformed, Reader
+from lanternfish.wire.reader import sized
+
+COPIES = 2  # the last leg, from the introduction point to the seeder, is one cell that nobody repeats
+LOWEST_BID = 64
+HIGHEST_BID = 2**15  # some three seconds of one core
+
+
+class Courier:
+    def __init__(
+        self,
+        host: Host,
+        circuits: Circuits,
+        peer: Peer,
+        introduction: bytes,
+        on_undeliverable: Callable[[float], None],
+        on_delayed: Callable[[float], None],
+    ) -> None:
+        self._host = host
+        self._circuits = circuits
+        self._introduction = introduction
+        self._on_undeliverable = on_undeliverable  # every mailbox is gone
+        self._on_delayed = on_delayed
+        self._mailboxes = host.random.sample(list(dict.fromkeys(peer.mailboxes)), len(set(peer.mailboxes)))
+        self._errands: dict[Mailbox, Circuit | Search] = {}
+        self._accepted = False
+        self._bid = 0
+
+    def send(self, now: float, copies: int = COPIES) -> None:
+        """The mailboxes take turns."""
+        for mailbox in [mailbox for mailbox in self._mailboxes if mailbox not in self._errands]:
+            if copies and self._post(mailbox, Proof(), now):
+                copies -= 1
+        if not self._mailboxes and not self._accepted:
+            self._on_undeliverable(now)
+
+    def close(self, now: float) -> None:
+        for errand in self._errands.values():
+            if isinstance(errand, Search):
+                errand.cancel()
+            else:
+                errand.close(now)
+        self._errands.clear()
+
+    def _post(self, mailbox: Mailbox, proof: Proof, now: float) -> bool:
+        paths = self._circuits.paths
+        self._mailboxes.remove(mailbox)
+        relay = paths.listed(mailbox.relay_id)
+        path = None if relay is None else paths.choose(now, last=relay, busy=self._circuits.busy)
+        if path is None:  # it has left the list, or is our only entry relay
+            return False
+        self._mailboxes.append(mailbox)
+        self._errands[mailbox] = self._circuits.build(
+            path,
+            bytes([Request.INTRODUCE]) + mailbox.id + proof.encode() + sized(self._introduction),
+            now,
+            on_open=partial(self._answered, mailbox),
+            on_cell=lambda *_: None,
+            on_close=partial(self._broke, mailbox),
+        )
+        return True
+
+    def _answered(self, mailbox: Mailbox, reply: bytes, now: float) -> None:
+        self._finish(mailbox, now)
+        reader = Reader(reply)
+        try:
+            delivery = reader.uint(1)
+            price = Price.read(reader) if delivery == Delivery.BUSY else None
+        except Malformed:
+            self._host.drops["malformed delivery report"] += 1
+            delivery, price = Delivery.NO_MAILBOX, None
+        if delivery == Delivery.ACCEPTED:
+            self._accepted = True
+        elif price is not None:
+            self._outbid(mailbox, price, now)
+        else:
+            self._give_up_on(mailbox, now)
+
+    def _outbid(self, mailbox: Mailbox, price: Price, now: float) -> None:
+        if any(isinstance(errand, Search) for errand in self._errands.values()):
+            return  # one good bid is worth more than two poor ones
+        self._bid = min(HIGHEST_BID, max(LOWEST_BID, 2 * price.score, 2 * self._bid))
+        subject, target = mailbox.id + self._introduction, self._bid * weight(self._introduction)
+        self._errands[mailbox] = Search(
+            self._host, subject, price.salt, target, partial(self._proved, mailbox)
+        )
+        self._on_delayed(now)
+
+    def _proved(self, mailbox: Mailbox, proof: Proof, now: float) -> None:
+        del self._errands[mailbox]
+        self._on_delayed(now)
+        if not self._post(mailbox, proof, now):
+            self.send(now, copies=1)
+
+    def _broke(self, mailbox: Mailbox, why: Closed, now: float) -> None:
+        circuit = self._finish(mailbox, now)
+        if why is Closed.REFUSED or (why is not Closed.BUSY and circuit.failed_at == len(circuit.path) - 1):
+            self._give_up_on(mailbox, now)
+
+    def _finish(self, mailbox: Mailbox, now: float) -> Circuit:
+        circuit = self._errands.pop(mailbox)
+        assert isinstance(circuit, Circuit)
+        circuit.close(now)
+        return circuit
+
+    def _give_up_on(self, mailbox: Mailbox, now: float) -> None:
+        self._mailboxes.remove(mailbox)
+        self.send(now, copies=1)

@@ -1,0 +1,251 @@
+"""A downloader's search for seeders: it reads a collection's announcements at three ring relays at once."""
+
+from collections.abc import Callable
+from typing import Any
+
+from lanternfish.directory import Follower, Relay
+from lanternfish.host import Host
+from lanternfish.manifest import ShareLink
+from lanternfish.onion import Circuit, Circuits, Closed
+from lanternfish.rendezvous.messages import Command, Page, Request
+from lanternfish.rendezvous.peer import Peer
+from lanternfish.rendezvous.topic import HOT_REPLICAS, REPLICAS, RESERVES, Topic, day_of
+from lanternfish.wire import Malformed, Reader
+
+READERS = 3
+EAGER_INTERVAL = 2.5  # for each reader, so news comes three times as often
+CALM_INTERVAL = 15.0
+POLLS_UNANSWERED = 4  # then the circuit is taken for dead
+UNANSWERED_AFTER = 1.5
+EMPTY_PATIENCE = 5.0  # a ring relay that has nothing may be new, or lying; then another gets a turn
+SHUN_FOR = 20.0
+RETRY_PAUSE = 0.5
+
+# A hot topic's first relays are left at once, and its further relays visited briefly and seldom.
+HOT_PAUSE = 20.0
+HOT_MEMORY = 300.0
+
+MAX_PEERS = 2048  # remembered, to report each record once; the longest unchanged is forgotten
+# What one ring relay may tell us, so that it cannot bury the others' records under its own inventions.
+RECORD_BURST = 96.0
+RECORDS_PER_SECOND = 1.0
+
+
+class Finder:
+    def __init__(
+        self,
+        host: Host,
+        circuits: Circuits,
+        follower: Follower,
+        link: ShareLink,
+        now: float,
+        on_peer: Callable[[Peer, float], object],
+    ) -> None:
+        self._host = host
+        self._circuits = circuits
+        self._follower = follower
+        self._link = link
+        self._on_peer = on_peer
+        self._eager = True
+        self._closed = False
+        self._answered = False
+        self._versions: dict[bytes, int] = {}
+        self._records: dict[bytes, None] = {}  # those whose signatures need no second look
+        self._shunned_until: dict[bytes, float] = {}
+        self._allowances: dict[bytes, tuple[float, float]] = {}  # by ring relay: how many, and as of when
+        self._readers = [_Reader(self, now) for _ in range(READERS)]
+        follower.listeners.append(self._list_changed)
+
+    @property
+    def eager(self) -> bool:
+        """Whether more seeders would help. It decides how often we ask."""
+        return self._eager
+
+    @eager.setter
+    def eager(self, eager: bool) -> None:
+        if eager and not self._eager:
+            for reader in self._readers:
+                reader.hurry()
+        self._eager = eager
+
+    @property
+    def waiting(self) -> str:
+        """Why there may be no seeder to download from, for people."""
+        if self._follower.current is None:
+            return self._follower.waiting or "there is no list of relays yet"
+        if not self._answered:
+            return "no relay that would know of seeders has answered yet"
+        return "the seeders that were announced do not answer" if self._versions else "nobody is seeding this"
+
+    def close(self, now: float) -> None:
+        if not self._closed:
+            self._closed = True
+            self._follower.listeners.remove(self._list_changed)
+            for reader in self._readers:
+                reader.close(now)
+
+    def _list_changed(self, now: float) -> None:
+        for reader in self._readers:
+            reader.hurry_if_idle(now)
+
+    def _topic(self, now: float) -> Topic:
+        return Topic.of(self._link, day_of(self._link, self._host.unix_time(now)))
+
+    def _ring(self, topic: Topic, count: int) -> list[Relay]:
+        return [] if self._follower.current is None else self._follower.current.ring(topic.position, count)
+
+    def _candidates(self, topic: Topic, hot: bool, now: float) -> list[Relay]:
+        """The best first: the replicas, those that stand in for them, and last those that failed us."""
+        ring = self._ring(topic, HOT_REPLICAS if hot else REPLICAS + RESERVES)
+        first, rest = (ring[REPLICAS:], ring[:REPLICAS]) if hot else (ring[:REPLICAS], ring[REPLICAS:])
+        self._host.random.shuffle(first)
+        self._shunned_until = {id: until for id, until in self._shunned_until.items() if until > now}
+        taken = [reader.relay_id for reader in self._readers]
+        free = [relay for relay in first + rest if relay.id not in taken]
+        return sorted(free, key=lambda relay: self._shunned_until.get(relay.id, 0))
+
+    def _learn(self, topic: Topic, relay_id: bytes, sealed: bytes, now: float) -> bool:
+        """False if this relay has told us too much for now. Raises `Malformed`."""
+        record = topic.open(sealed)
+        if record in self._records:
+            return True
+        allowance, as_of = self._allowances.pop(relay_id, (RECORD_BURST, now))
+        allowance = min(RECORD_BURST, allowance + (now - as_of) * RECORDS_PER_SECOND)
+        self._allowances[relay_id] = (allowance - (allowance >= 1), now)
+        _trim(self._allowances, 2 * HOT_REPLICAS)
+        if allowance < 1:
+            return False
+        peer = Peer.decode(record)
+        self._records[record] = None
+        _trim(self._records, MAX_PEERS)
+        if peer.version > self._versions.get(peer.key, -1):
+            self._versions.pop(peer.key, None)
+            self._versions[peer.key] = peer.version
+            _trim(self._versions, MAX_PEERS)
+            self._on_peer(peer, now)
+        return True
+
+
+class _Reader:
+    """One circuit at a time, to one ring relay."""
+
+    def __init__(self, finder: Finder, now: float) -> None:
+        self.relay_id = b""
+        self._finder = finder
+        self._topic = finder._topic(now)
+        self._circuit: Circuit | None = None
+        self._cursor = 0  # we have every record up to this serial number
+        self._unanswered = 0
+        self._found = False
+        self._visiting = False  # one of a hot topic's further relays
+        self._hot_until = self._resting_until = self._built_at = self._polled_at = now
+        self._timer = finder._host.timer(self._act, now)
+
+    def hurry(self) -> None:
+        if self._circuit is not None and self._circuit.is_open:
+            self._timer.set_by(self._polled_at + EAGER_INTERVAL)
+
+    def hurry_if_idle(self, now: float) -> None:
+        if self._circuit is None:
+            self._timer.set_by(max(now, self._resting_until))
+
+    def close(self, now: float) -> None:
+        self._timer.cancel()
+        if self._circuit is not None:
+            self._circuit.close(now)
+        self._circuit, self.relay_id = None, b""
+
+    def _act(self, now: float) -> None:
+        finder = self._finder
+        if self._circuit is None:
+            self._build(now)
+        elif self._unanswered >= POLLS_UNANSWERED or self._is_misplaced(now):
+            self._leave(0, now)
+        elif not self._found and now > self._built_at + EMPTY_PATIENCE * (1 if finder.eager else 12):
+            finder._shunned_until[self.relay_id] = now + EMPTY_PATIENCE
+            self._leave(0, now)
+        else:
+            self._unanswered += 1
+            self._polled_at = now
+            self._circuit.send(Command.POLL, self._cursor.to_bytes(4), now)
+            self._timer.set(now + self._circuit.rtt + UNANSWERED_AFTER)
+
+    def _is_misplaced(self, now: float) -> bool:
+        topic = self._finder._topic(now)
+        ring = self._finder._ring(topic, HOT_REPLICAS if self._visiting else REPLICAS + RESERVES)
+        if topic != self._topic or all(relay.id != self.relay_id for relay in ring):
+            return True
+        # A relay that only stands in for a replica hears no more from seeders once the replica is back.
+        stands_in = all(relay.id != self.relay_id for relay in ring[:REPLICAS])
+        return stands_in and now > self._built_at + SHUN_FOR
+
+    def _build(self, now: float) -> None:
+        finder, circuits = self._finder, self._finder._circuits
+        self._topic, self._visiting = finder._topic(now), now < self._hot_until
+        for relay in finder._candidates(self._topic, self._visiting, now):
+            if path := circuits.paths.choose(now, last=relay, busy=circuits.busy):
+                self.relay_id, self._built_at = relay.id, now
+                self._cursor, self._unanswered, self._found = 0, 0, False
+                request = bytes([Request.LOOK_UP]) + self._topic.position
+                self._circuit = circuits.build(
+                    path, request, now, on_open=self._read, on_cell=self._receive, on_close=self._broke
+                )
+                return
+        self._timer.set(now + EAGER_INTERVAL)
+
+    def _receive(self, command: int, payload: bytes, now: float) -> None:
+        if command == Command.PAGE:
+            self._read(payload, now)
+
+    def _read(self, encoded: bytes, now: float) -> None:
+        finder = self._finder
+        try:
+            page = Page.read(Reader(encoded))
+        except Malformed:
+            finder._host.drops["malformed page"] += 1
+            finder._shunned_until[self.relay_id] = now + SHUN_FOR
+            self._leave(RETRY_PAUSE, now)
+            return
+        finder._answered, self._unanswered, self._polled_at = True, 0, now
+        whole = self._take(page, now)
+        if self._circuit is None:
+            return  # our owner has closed us
+        if whole and page.after <= self._cursor:
+            self._cursor = max(self._cursor, page.through)
+        behind = whole and self._cursor < page.latest
+        if page.hot:
+            self._hot_until = now + HOT_MEMORY
+        if (page.hot and self._found and not self._visiting) or (
+            self._visiting and not (behind and finder.eager)
+        ):
+            self._leave(HOT_PAUSE * finder._host.random.uniform(0.5, 1.5) * (1 if finder.eager else 4), now)
+        elif behind:
+            self._timer.set(now + RETRY_PAUSE / 2)  # the rest of this poll's pages may be on their way
+        else:
+            self._timer.set(now + (EAGER_INTERVAL if finder.eager else CALM_INTERVAL) - self._circuit.rtt / 2)
+
+    def _take(self, page: Page, now: float) -> bool:
+        for sealed in page.records:
+            try:
+                if self._finder._closed or not self._finder._learn(self._topic, self.relay_id, sealed, now):
+                    return False
+                self._found = True
+            except Malformed:
+                self._finder._host.drops["malformed announcement"] += 1
+        return True
+
+    def _broke(self, why: Closed, now: float) -> None:
+        assert self._circuit is not None
+        if why is Closed.REFUSED or self._circuit.failed_at == len(self._circuit.path) - 1:
+            self._finder._shunned_until[self.relay_id] = now + SHUN_FOR
+        self._leave(max(0, self._built_at + RETRY_PAUSE - now), now)
+
+    def _leave(self, pause: float, now: float) -> None:
+        self.close(now)
+        self._resting_until = now + pause
+        self._timer.set(self._resting_until)
+
+
+def _trim(table: dict[bytes, Any], limit: int) -> None:
+    if len(table) > limit:
+        del table[next(iter(table))]

@@ -1,0 +1,51 @@
+"""The first message of a channel's handshake, which tells a seeder where a downloader is waiting.
+
+    label (8) | Noise NK first message of:  day (4) | meeting relay (16) | cookie (16) | hello
+
+The label picks one of the collections that share a mailbox. Label and prologue both need the link, so an
+introduction point can neither write an introduction nor tell which collection one is for.
+"""
+
+from dataclasses import dataclass, field
+
+from lanternfish.crypto import HANDSHAKE_OVERHEAD, derive
+from lanternfish.directory.relays import ID_SIZE
+from lanternfish.manifest import ShareLink
+from lanternfish.rendezvous.messages import COOKIE_SIZE
+from lanternfish.wire import Reader
+
+LABEL_SIZE = 8
+LARGEST_HELLO = 500
+LARGEST_GREETING = 600
+SMALLEST_INTRODUCTION = LABEL_SIZE + HANDSHAKE_OVERHEAD + 4 + ID_SIZE + COOKIE_SIZE
+LARGEST_INTRODUCTION = SMALLEST_INTRODUCTION + LARGEST_HELLO
+
+
+def label(link: ShareLink, peer_key: bytes) -> bytes:
+    return derive(link.info_hash, b"lanternfish label" + peer_key, LABEL_SIZE)
+
+
+def prologue(link: ShareLink, peer_key: bytes) -> bytes:
+    return b"lanternfish channel" + link.info_hash + peer_key
+
+
+def weight(introduction: bytes) -> int:
+    """A long introduction takes the room of several short ones, and must bid for all of it."""
+    return len(introduction) // SMALLEST_INTRODUCTION
+
+
+@dataclass(frozen=True, slots=True)
+class Invitation:
+    """What an introduction holds."""
+
+    day: int  # limits how long it can be replayed, and says next to nothing about the sender's clock
+    meeting_id: bytes = field(repr=False)
+    cookie: bytes = field(repr=False)
+    hello: bytes = field(repr=False)
+
+    def encode(self) -> bytes:
+        return self.day.to_bytes(4) + self.meeting_id + self.cookie + self.hello
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Invitation":
+        return cls(reader.uint(4), reader.take(ID_SIZE), reader.take(COOKIE_SIZE), reader.rest())

@@ -1,0 +1,80 @@
+"""A seeder's way to one meeting, from the introduction until the downloader is heard there."""
+
+from collections.abc import Callable
+
+from lanternfish.crypto import Keys
+from lanternfish.directory import Relay
+from lanternfish.host import Host
+from lanternfish.onion import Circuit, Circuits, Closed
+from lanternfish.rendezvous.channel import Channel
+from lanternfish.rendezvous.introduction import Invitation
+from lanternfish.rendezvous.messages import Command, Request
+from lanternfish.wire.reader import sized
+
+BUILDS = 2
+GREETING_REPEATS = 6  # at gaps that grow by half each time; then the swarm's own patience decides
+SHORTEST_GREETING_GAP = 0.5
+
+
+class Join:
+    def __init__(
+        self,
+        host: Host,
+        circuits: Circuits,
+        route: Callable[[float], tuple[Relay, ...] | None],
+        invitation: Invitation,
+        keys: Keys,
+        reply: bytes,
+        greeting: bytes,
+        now: float,
+        done: Callable[["Join", Channel | None, float], None],
+    ) -> None:
+        self._circuits = circuits
+        self._route = route
+        self._invitation = invitation
+        self._keys = keys
+        self._reply = reply  # the handshake's second message, which holds the greeting
+        self._greeting = greeting
+        self._done = done
+        self._builds = self._repeats = 0
+        self._circuit: Circuit | None = None
+        self._builder = host.timer(self._build, now)
+        self._greeter = host.timer(self._greet)
+
+    def abandon(self, now: float) -> None:
+        self._builder.cancel()
+        if self._circuit is not None:
+            self._circuit.close(now)
+
+    def _build(self, now: float) -> None:
+        path = self._route(now)
+        if path is None:
+            self._done(self, None, now)
+            return
+        self._builds += 1
+        request = bytes([Request.JOIN]) + self._invitation.cookie + sized(self._reply)
+        self._circuit = self._circuits.build(
+            path, request, now, on_open=self._opened, on_cell=lambda *_: None, on_close=self._broke
+        )
+
+    def _broke(self, why: Closed, now: float) -> None:
+        assert self._circuit is not None
+        hopeless = why is Closed.REFUSED or self._circuit.failed_at == len(self._circuit.path) - 1
+        if hopeless or self._builds == BUILDS:
+            self._done(self, None, now)
+        else:
+            self._builder.set(now)
+
+    def _opened(self, _reply: bytes, now: float) -> None:
+        assert self._circuit is not None
+        self._circuit.on_close = lambda *_: None
+        self._greeter.set(now + SHORTEST_GREETING_GAP)
+        hello = self._invitation.hello
+        self._done(self, Channel(self._circuit, self._keys, hello, self._greeting, self._greeter.cancel), now)
+
+    def _greet(self, now: float) -> None:
+        assert self._circuit is not None
+        self._repeats += 1
+        if self._circuit.is_open and self._repeats < GREETING_REPEATS:
+            self._greeter.set(now + SHORTEST_GREETING_GAP * 1.5**self._repeats)
+        self._circuit.send(Command.GREETING, sized(self._reply), now)

@@ -1,0 +1,41 @@
+"""A relay's meetings: it joins two circuits that know the same cookie. Each waiting one is a circuit."""
+
+from functools import partial
+
+from lanternfish.host import Host
+from lanternfish.onion import Terminus
+from lanternfish.rendezvous.messages import COOKIE_SIZE, Command
+from lanternfish.wire import Reader
+from lanternfish.wire.reader import sized
+
+GREETING_COPIES = 2
+
+
+class MeetingPoint:
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._waiting: dict[bytes, Terminus] = {}
+
+    def wait(self, terminus: Terminus, request: Reader, now: float) -> bytes | None:
+        cookie = request.take(COOKIE_SIZE)
+        if cookie in self._waiting:
+            self._host.drops["meeting cookie in use"] += 1
+            return None
+        self._waiting[cookie] = terminus
+        terminus.on_close = partial(self._left, cookie, terminus)
+        return b""
+
+    def join(self, terminus: Terminus, request: Reader, now: float) -> bytes | None:
+        cookie, reply = request.take(COOKIE_SIZE), request.sized()
+        downloader = self._waiting.pop(cookie, None)
+        if downloader is None:
+            self._host.drops["nobody at the meeting"] += 1
+            return None
+        for _ in range(GREETING_COPIES):
+            downloader.send(Command.GREETING, sized(reply), now)
+        downloader.splice(terminus)
+        return b""
+
+    def _left(self, cookie: bytes, terminus: Terminus, now: float) -> None:
+        if self._waiting.get(cookie) is terminus:
+            del self._waiting[cookie]

@@ -1,0 +1,112 @@
+"""What users and the last hops of their circuits say to each other (docs/protocol.md, section 5)."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from enum import IntEnum
+
+from lanternfish.host import Host
+from lanternfish.onion import Service, Terminus
+from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
+from lanternfish.rendezvous.work import Price, Proof
+from lanternfish.wire import Malformed, Reader, sizes
+
+CLAIM_SIZE = 16  # a secret that makes a slot or a mailbox its owner's
+COOKIE_SIZE = 16  # a secret that the two circuits of a meeting share
+
+ADMISSION_SCORE = 16  # the least work behind any announcement
+RECORDS_PER_REPLY = 3
+RECORDS_PER_CELL = (sizes.PAYLOAD - 14) // SEALED_SIZE
+
+
+class Request(IntEnum):
+    """The first byte of the request that a circuit is built with."""
+
+    ANNOUNCE = 1
+    LOOK_UP = 2
+    LISTEN = 3
+    INTRODUCE = 4
+    WAIT = 5
+    JOIN = 6
+
+
+class Command(IntEnum):
+    """Cells on an open circuit."""
+
+    POLL = 16
+    PAGE = 17
+    INTRODUCTIONS = 18
+    GREETING = 19
+
+
+class Delivery(IntEnum):
+    """The reply to `Request.INTRODUCE`."""
+
+    ACCEPTED = 0
+    NO_MAILBOX = 1
+    BUSY = 2  # followed by a price
+
+
+def service(host: Host, handle: Callable[[Terminus, Reader, float], bytes | None]) -> Service:
+    def serve(terminus: Terminus, request: bytes, now: float) -> bytes | None:
+        try:
+            return handle(terminus, Reader(request), now)
+        except Malformed:
+            host.drops["malformed rendezvous request"] += 1
+            return None
+
+    return serve
+
+
+@dataclass(frozen=True, slots=True)
+class Announcement:
+    position: bytes = field(repr=False)
+    claim: bytes = field(repr=False)  # differs at each ring relay, so none can overwrite the slot at another
+    lifetime: int  # seconds
+    proof: Proof  # of work on `position + claim`
+    sealed: bytes = field(repr=False)
+
+    def encode(self) -> bytes:
+        return self.position + self.claim + self.lifetime.to_bytes(2) + self.proof.encode() + self.sealed
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Announcement":
+        position, claim, lifetime = reader.take(POSITION_SIZE), reader.take(CLAIM_SIZE), reader.uint(2)
+        return cls(position, claim, lifetime, Proof.read(reader), reader.take(SEALED_SIZE))
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt:
+    """The reply to an announcement."""
+
+    stored: bool
+    hot: bool
+    price: Price  # a score of 0 unless places are being bid for
+
+    def encode(self) -> bytes:
+        return bytes([self.stored, self.hot]) + self.price.encode()
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Receipt":
+        return cls(bool(reader.uint(1)), bool(reader.uint(1)), Price.read(reader))
+
+
+@dataclass(frozen=True, slots=True)
+class Page:
+    """A topic's announcements with serial numbers above `after`, up to and including `through`."""
+
+    after: int
+    through: int
+    latest: int
+    hot: bool
+    records: tuple[bytes, ...] = field(repr=False)
+
+    def encode(self) -> bytes:
+        serials = self.after.to_bytes(4) + self.through.to_bytes(4) + self.latest.to_bytes(4)
+        return serials + bytes([self.hot, len(self.records)]) + b"".join(self.records)
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Page":
+        after, through, latest, hot = reader.uint(4), reader.uint(4), reader.uint(4), bool(reader.uint(1))
+        return cls(
+            after, through, latest, hot, tuple(reader.take(SEALED_SIZE) for _ in range(reader.uint(1)))
+        )

@@ -1,0 +1,225 @@
+"""A ring relay's announcements. It can read none of them, and keeps them in memory only.
+
+Seeders repeat their announcements, so a relay that comes back empty fills up again. Until then it is one
+replica of four, and an empty answer never means that there are no seeders.
+"""
+
+import math
+from collections import OrderedDict
+from dataclasses import dataclass
+from functools import partial
+from statistics import median_low
+
+from lanternfish.host import Host
+from lanternfish.onion import Terminus
+from lanternfish.rendezvous import work
+from lanternfish.rendezvous.messages import (
+    ADMISSION_SCORE,
+    RECORDS_PER_CELL,
+    RECORDS_PER_REPLY,
+    Announcement,
+    Command,
+    Page,
+    Receipt,
+)
+from lanternfish.rendezvous.topic import POSITION_SIZE
+from lanternfish.wire import Reader
+
+# At either limit, a newcomer displaces the lowest bid if it bids more, and is refused otherwise.
+MAX_SLOTS_PER_TOPIC = 96  # few enough for a downloader to try every one within a minute
+MAX_SLOTS = 20_000
+LONGEST_LIFETIME = 4 * 3600
+SWEEP_INTERVAL = 10.0
+
+PAGES_PER_POLL = 4
+SHORTEST_POLL_INTERVAL = 0.2  # faster polls are dropped
+FOLLOW_UP_DELAY = 0.02  # lets the reply that opens the circuit get ahead
+
+# A topic is hot above either figure. Its readers are then sent on to a wider part of the ring.
+HOT_LOOKUPS_PER_SECOND = 5.0
+HOT_READERS = 200
+HEAT_MEMORY = 20.0
+
+
+@dataclass(slots=True, repr=False)
+class _Slot:
+    sealed: bytes
+    serial: int
+    expires_at: float = 0.0
+    bid: int = 0
+    bid_lapses_at: float = 0.0
+
+    def worth(self, now: float) -> int:
+        return self.bid if now < self.bid_lapses_at else 0
+
+
+class _Board:
+    """One topic. It lasts for as long as it has slots or readers."""
+
+    __slots__ = ("_heat", "_heat_at", "latest", "readers", "slots")
+
+    def __init__(self, now: float) -> None:
+        self.slots: dict[bytes, _Slot] = {}  # by claim, the longest held first
+        self.latest = 0
+        self.readers = 0
+        self._heat = 0.0
+        self._heat_at = now
+
+    def count_lookup(self, now: float) -> None:
+        self._heat = self._lookups_per_second(now) + 1 / HEAT_MEMORY
+        self._heat_at = now
+
+    def is_hot(self, now: float) -> bool:
+        return self.readers > HOT_READERS or self._lookups_per_second(now) > HOT_LOOKUPS_PER_SECOND
+
+    def pages(self, after: int, size: int, count: int, now: float) -> list[Page]:
+        """At least one, and at most `count`."""
+        news = sorted((slot for slot in self.slots.values() if slot.serial > after), key=lambda s: s.serial)
+        pages: list[Page] = []
+        while len(pages) < count and (news or not pages):
+            slots, news = news[:size], news[size:]
+            through = slots[-1].serial if news else self.latest
+            pages.append(Page(after, through, self.latest, self.is_hot(now), tuple(s.sealed for s in slots)))
+            after = through
+        return pages
+
+    def _lookups_per_second(self, now: float) -> float:
+        return self._heat * math.exp((self._heat_at - now) / HEAT_MEMORY)
+
+
+class RingStore:
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._salts = work.Salts(host)
+        self._boards: OrderedDict[bytes, _Board] = OrderedDict()
+        self.slot_count = 0
+        self._sweeper = host.timer(self._sweep)
+
+    def announce(self, terminus: Terminus, request: Reader, now: float) -> bytes | None:
+        announcement = Announcement.read(request)
+        position, claim, proof = announcement.position, announcement.claim, announcement.proof
+        score = work.score(position + claim, proof.salt, proof.nonce)
+        if score < ADMISSION_SCORE:
+            self._host.drops["announcement without work"] += 1
+            return None
+        lapses_at = self._salts.lapses_at(proof.salt, now)
+        bid = score if lapses_at > now else 0
+
+        board = self._board(position, now)
+        rivals = self._rivals(board)
+        price = median_low(slot.worth(now) for slot in rivals.slots.values()) if rivals else 0
+        stored = claim in board.slots or rivals is None or self._displace(rivals, bid, now)
+        if stored:
+            slot = self._write(board, claim, announcement.sealed)
+            slot.expires_at = now + min(announcement.lifetime, LONGEST_LIFETIME)
+            slot.bid, slot.bid_lapses_at = bid, lapses_at
+            self._sweeper.set_by(now + SWEEP_INTERVAL)
+        else:
+            self._host.drops["announcement outbid"] += 1
+            self._forget_if_unused(position)
+        return Receipt(stored, board.is_hot(now), work.Price(self._salts.current(now), price)).encode()
+
+    def look_up(self, terminus: Terminus, request: Reader, now: float) -> bytes:
+        position = request.take(POSITION_SIZE)
+        board = self._board(position, now)
+        board.readers += 1
+        board.count_lookup(now)
+        reader = _Reading(self._host, terminus, board)
+        terminus.on_cell = reader.on_cell
+        terminus.on_close = partial(self._reader_left, position, reader)
+        if board.is_hot(now):
+            # Everybody getting the same first records would send everybody to the same seeders.
+            records = [slot.sealed for slot in board.slots.values()]
+            sample = self._host.random.sample(records, min(len(records), RECORDS_PER_REPLY))
+            return Page(0, 0, board.latest, True, tuple(sample)).encode()
+        [page] = board.pages(0, RECORDS_PER_REPLY, 1, now)
+        if page.through < page.latest:
+            reader.follow_up(page.through, now)
+        return page.encode()
+
+    def _board(self, position: bytes, now: float) -> _Board:
+        if position not in self._boards:
+            self._boards[position] = _Board(now)
+        return self._boards[position]
+
+    def _rivals(self, board: _Board) -> _Board | None:
+        """The board that must give up a slot before this one can have another, if any."""
+        if len(board.slots) >= MAX_SLOTS_PER_TOPIC:
+            return board
+        if self.slot_count < MAX_SLOTS:
+            return None
+        while True:  # the topics take turns
+            position, other = next(iter(self._boards.items()))
+            self._boards.move_to_end(position)
+            if other.slots:
+                return other
+
+    def _displace(self, board: _Board, bid: int, now: float) -> bool:
+        claim = min(reversed(board.slots), key=lambda claim: board.slots[claim].worth(now))
+        if board.slots[claim].worth(now) >= bid:
+            return False
+        del board.slots[claim]
+        self.slot_count -= 1
+        return True
+
+    def _write(self, board: _Board, claim: bytes, sealed: bytes) -> _Slot:
+        slot = board.slots.get(claim)
+        if slot is None:
+            slot = board.slots[claim] = _Slot(b"", 0)
+            self.slot_count += 1
+        if slot.sealed != sealed:
+            board.latest += 1
+            slot.sealed, slot.serial = sealed, board.latest
+        return slot
+
+    def _reader_left(self, position: bytes, reader: "_Reading", now: float) -> None:
+        reader.close()
+        self._boards[position].readers -= 1
+        self._forget_if_unused(position)
+
+    def _forget_if_unused(self, position: bytes) -> None:
+        board = self._boards[position]
+        if not board.slots and not board.readers:
+            del self._boards[position]
+
+    def _sweep(self, now: float) -> None:
+        for position, board in list(self._boards.items()):
+            for claim in [claim for claim, slot in board.slots.items() if slot.expires_at <= now]:
+                del board.slots[claim]
+                self.slot_count -= 1
+            self._forget_if_unused(position)
+        if self.slot_count:
+            self._sweeper.set(now + SWEEP_INTERVAL)
+
+
+class _Reading:
+    """One lookup's circuit. The reader says how far it has got, so nothing here is ever resent unasked."""
+
+    __slots__ = ("_after", "_board", "_host", "_polled_at", "_terminus", "_timer")
+
+    def __init__(self, host: Host, terminus: Terminus, board: _Board) -> None:
+        self._host = host
+        self._terminus = terminus
+        self._board = board
+        self._after = 0
+        self._polled_at = -math.inf
+        self._timer = host.timer(self._send_pages)
+
+    def follow_up(self, after: int, now: float) -> None:
+        self._after = after
+        self._timer.set(now + FOLLOW_UP_DELAY)
+
+    def on_cell(self, command: int, payload: bytes, now: float) -> None:
+        if command != Command.POLL or now < self._polled_at + SHORTEST_POLL_INTERVAL:
+            self._host.drops["unwanted cell at a ring relay"] += 1
+            return
+        self._polled_at = now
+        self._after = int.from_bytes(payload[:4])
+        self._send_pages(now)
+
+    def close(self) -> None:
+        self._timer.cancel()
+
+    def _send_pages(self, now: float) -> None:
+        for page in self._board.pages(self._after, RECORDS_PER_CELL, PAGES_PER_POLL, now):
+            self._terminus.send(Command.PAGE, page.encode(), now)

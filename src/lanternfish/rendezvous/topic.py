@@ -1,0 +1,48 @@
+"""Where a collection is announced on a given day, and under which key. Both follow from its link."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from lanternfish.crypto import derive
+from lanternfish.manifest import ShareLink
+from lanternfish.rendezvous.peer import RECORD_SIZE
+from lanternfish.wire import Malformed, sizes
+
+DAY = 86_400
+CLOCK_SLACK = 2 * 3600 + 600  # a seeder an hour slow, a downloader an hour fast, and time to announce
+POSITION_SIZE = 32
+NONCE_SIZE = 12
+SEALED_SIZE = NONCE_SIZE + RECORD_SIZE + sizes.TAG
+
+REPLICAS = 4
+RESERVES = 4  # the next relays on the ring, which stand in for replicas that do not answer
+HOT_REPLICAS = 32
+
+
+def day_of(link: ShareLink, unix_time: float) -> int:
+    """Each collection has its own midnight, so that they do not all move at once."""
+    return int(unix_time + int.from_bytes(derive(link.info_hash, b"lanternfish midnight", 4)) % DAY) // DAY
+
+
+@dataclass(frozen=True, slots=True)
+class Topic:
+    position: bytes = field(repr=False)  # on the ring; all that a ring relay learns of the collection
+    _key: bytes = field(repr=False)
+
+    @classmethod
+    def of(cls, link: ShareLink, day: int) -> "Topic":
+        secrets = derive(link.info_hash, b"lanternfish topic" + day.to_bytes(4), POSITION_SIZE + 32)
+        return cls(secrets[:POSITION_SIZE], secrets[POSITION_SIZE:])
+
+    def seal(self, record: bytes, random: Random) -> bytes:
+        nonce = random.randbytes(NONCE_SIZE)
+        return nonce + AESGCM(self._key).encrypt(nonce, record, None)
+
+    def open(self, sealed: bytes) -> bytes:
+        try:
+            return AESGCM(self._key).decrypt(sealed[:NONCE_SIZE], sealed[NONCE_SIZE:], None)
+        except InvalidTag:
+            raise Malformed("an announcement is not for this topic") from None
