@@ -11,6 +11,7 @@ from typing import NoReturn
 
 import click
 
+from lanternfish import __version__
 from lanternfish.cli import federation, relay, status, transfers
 from lanternfish.cli.output import printable
 from lanternfish.daemon import Refused, explain
@@ -21,7 +22,7 @@ INTERRUPTED = 130
 
 
 @click.group(context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100})
-@click.version_option(package_name="lanternfish")
+@click.version_option(__version__)
 def lanternfish() -> None:
     """Share and download files without anyone learning who shares or reads what."""
 
