@@ -1,0 +1,12 @@
+"""Reliability and congestion control between the two ends of one channel.
+
+Downstream, from seeder to downloader, messages are paced, unordered and delivered at least once. Upstream,
+small ordered messages ride in the acknowledgements. Nothing here knows of circuits, relays or pieces.
+"""
+
+from lanternfish.transport.congestion import Controller, Sample
+from lanternfish.transport.frames import LARGEST_UPSTREAM
+from lanternfish.transport.receiver import Receiver
+from lanternfish.transport.sender import Sender
+
+__all__ = ["LARGEST_UPSTREAM", "Controller", "Receiver", "Sample", "Sender"]

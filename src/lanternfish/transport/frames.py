@@ -1,0 +1,95 @@
+"""The plaintext of a channel's cells, in both directions. See docs/protocol.md, section 6."""
+
+import math
+import struct
+from dataclasses import dataclass
+from typing import Final
+
+from lanternfish.wire import Malformed, Reader
+from lanternfish.wire.reader import sized
+from lanternfish.wire.sizes import LAYER, MESSAGE, PAYLOAD
+
+PLAINTEXT = PAYLOAD - LAYER
+HEADER = PLAINTEXT - MESSAGE
+
+# Downstream kinds. Plain integers, because they are compared for every cell.
+DATA: Final = 0
+ANSWER: Final = 1  # just the header, when there is no data to carry it
+PONG: Final = 2
+
+# Upstream kinds.
+ACK: Final = 0
+KEEPALIVE: Final = 1  # an acknowledgement that wants an answer
+PING: Final = 2
+
+# Each acknowledgement repeats what the last several said, so that losing a few costs nothing.
+BITMAP_BITS = 1536
+MARKS = 16
+LARGEST_SPACING = 6  # an acknowledgement at least every 2**6 cells
+
+LARGEST_UPSTREAM = 900
+
+_ACK = struct.Struct(f">BQIB{BITMAP_BITS // 8}sBIB")
+_MARK = struct.Struct(">II")
+MESSAGE_ROOM = PLAINTEXT - _ACK.size - MARKS * _MARK.size
+
+_LONGEST_AGE = 2**32 - 1
+_DOWNLINK_UNIT = 0.004
+
+# A duration in one byte: from a millisecond to a minute, in steps of 4%.
+DURATIONS = tuple(0.001 * 2 ** (code / 16) for code in range(256))
+
+
+def _duration_code(seconds: float) -> int:
+    return min(255, round(16 * math.log2(max(1.0, seconds * 1000))))
+
+
+def header(kind: int, spacing: int, hold: float, rtt: float, confirmed: int) -> bytes:
+    """Asks for an acknowledgement within 2**spacing cells or `hold` seconds, whichever comes first."""
+    return bytes((kind << 4 | spacing, _duration_code(hold), _duration_code(rtt), confirmed & 255))
+
+
+@dataclass(frozen=True, slots=True)
+class Ack:
+    """Times are seconds on the channel's own clock, which started with the receiver."""
+
+    wants_answer: bool
+    time: float
+    end: int  # one above the highest data cell that has arrived
+    bitmap: int  # bit i: data cell `end - 1 - i` has arrived
+    marks: tuple[tuple[int, float], ...]  # (number, arrival) of some recent cells, oldest first
+    downlink_delay: float
+    first_message: int
+    messages: tuple[bytes, ...]
+
+    def encode(self) -> bytes:
+        fixed = _ACK.pack(
+            KEEPALIVE if self.wants_answer else ACK,
+            round(self.time * 1e6),
+            self.end,
+            min(255, round(self.downlink_delay / _DOWNLINK_UNIT)),
+            self.bitmap.to_bytes(BITMAP_BITS // 8),
+            len(self.marks),
+            self.first_message,
+            len(self.messages),
+        )
+        marks = [_MARK.pack(n, min(_LONGEST_AGE, round((self.time - at) * 1e6))) for n, at in self.marks]
+        return b"".join([fixed, *marks, *map(sized, self.messages)]).ljust(PLAINTEXT, b"\0")
+
+    @classmethod
+    def parse(cls, plaintext: bytes) -> "Ack":
+        reader = Reader(plaintext)
+        kind, micros, end, downlink, bitmap, mark_count, first, count = _ACK.unpack(reader.take(_ACK.size))
+        if kind not in (ACK, KEEPALIVE) or mark_count > MARKS:
+            raise Malformed("not an acknowledgement")
+        marks = _MARK.iter_unpack(reader.take(mark_count * _MARK.size))
+        return cls(
+            kind == KEEPALIVE,
+            micros / 1e6,
+            end,
+            int.from_bytes(bitmap),
+            tuple([(number, (micros - age) / 1e6) for number, age in marks]),
+            downlink * _DOWNLINK_UNIT,
+            first,
+            tuple([reader.sized() for _ in range(count)]),
+        )

@@ -1,0 +1,243 @@
+"""The downloader's end of a channel: it hands messages up, and reports what arrived and when.
+
+It decides nothing about the rate. The sender says in every cell how soon it wants to hear.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+
+from lanternfish.crypto import Keys, Opener, Sealer
+from lanternfish.host import Host
+from lanternfish.transport.frames import (
+    ANSWER,
+    BITMAP_BITS,
+    DATA,
+    DURATIONS,
+    HEADER,
+    LARGEST_SPACING,
+    MARKS,
+    PING,
+    PLAINTEXT,
+    PONG,
+    Ack,
+)
+from lanternfish.transport.upstream import Outbox, Run
+from lanternfish.wire.sizes import PAYLOAD
+
+KEEPALIVE = 10.0
+
+# Messages written within this time of each other share a cell.
+GATHER = 0.005
+
+# Unanswered cells are repeated after half a round trip, then ever more slowly, down to this.
+SLOWEST_RETRY = 4.0
+
+# A clock's error in speed is a fingerprint of its machine, so each channel adds a larger one of its own.
+CLOCK_DISGUISE = 100e-6
+
+MAX_PINGS_WAITING = 8  # the oldest is dropped
+_BITMAP_MASK = (1 << BITMAP_BITS) - 1
+
+
+class Receiver:
+    def __init__(
+        self,
+        host: Host,
+        keys: Keys,
+        now: float,
+        *,
+        wake: Callable[[float], object],
+        on_message: Callable[[bytes, float], object],
+        rtt: float,
+        downlink_delay: Callable[[float], float] = lambda now: 0.0,
+    ) -> None:
+        self.rtt = rtt
+        self.heard_at = now
+        self.on_pong: Callable[[int, float], object] = lambda seq, now: None
+        self._drops = host.drops
+        self._sealer = Sealer(keys.send)
+        self._opener = Opener(keys.receive)
+        self._wake = wake
+        self._on_message = on_message
+        self._downlink_delay = downlink_delay
+        self._closed = False
+
+        self._started = now
+        self._clock_speed = 1 + host.random.uniform(-CLOCK_DISGUISE, CLOCK_DISGUISE)
+        self._newest = -1  # of any kind of cell
+        self._header = b""
+        self._every = 1
+        self._mark_every = 1
+        self._hold = 0.0
+
+        self._end = 0
+        self._end_at = now
+        self._bitmap = 0
+        self._unreported = 0
+        self._marks: deque[tuple[int, float]] = deque(maxlen=MARKS)
+        self._meter = _Meter(now)
+
+        self._outbox = Outbox()
+        self._runs: deque[Run] = deque()  # one for each acknowledgement about to leave
+        self._pings: deque[int] = deque(maxlen=MAX_PINGS_WAITING)
+        self._due = False
+        self._copies = 1
+        self._retries = 0
+        self._timer = host.timer(self._acknowledge, now)
+
+    @property
+    def backlog(self) -> int:
+        """Bytes of messages that the seeder has not confirmed."""
+        return self._outbox.backlog
+
+    @property
+    def rate(self) -> float:
+        """Cells a second, lately. On a silent channel it decays with each keepalive."""
+        return self._meter.rate
+
+    @property
+    def loss(self) -> float:
+        return self._meter.loss
+
+    def send(self, message: bytes, now: float, urgent: bool = False) -> None:
+        self._outbox.add(message)
+        self._retries = 0
+        if urgent:
+            self._copies = 2
+        if not self._closed:
+            # While data flows, an acknowledgement is about to leave anyway.
+            self._timer.set_by(now if urgent else max(now + GATHER, self._end_at + self._hold))
+
+    def ping(self, seq: int, now: float) -> None:
+        if not self._closed:
+            self._pings.append(seq)
+            self._wake(now)
+
+    def close(self) -> None:
+        self._closed = True
+        self._timer.cancel()
+
+    def receive(self, payload: bytes, now: float) -> None:
+        if self._closed:
+            return
+        plaintext = self._opener.open(payload) if len(payload) == PAYLOAD else None
+        number = self._opener.number
+        if plaintext is None or number >= 2**32 - 1:
+            self._drops["channel cell forged or repeated"] += 1
+            return
+        self.heard_at = now
+        if number > self._newest:
+            self._newest = number
+            if plaintext[:HEADER] != self._header:
+                self._obey(plaintext[:HEADER], now)
+        kind = plaintext[0] >> 4
+        if kind == DATA:
+            self._record(number, now)
+            self._on_message(plaintext[HEADER:], now)
+        elif kind == PONG:
+            self.on_pong(int.from_bytes(plaintext[HEADER : HEADER + 8]), now)
+        elif kind != ANSWER:
+            self._drops["channel cell malformed"] += 1
+
+    def _obey(self, header: bytes, now: float) -> None:
+        self._header = header
+        self._every = 1 << min(header[0] & 15, LARGEST_SPACING)
+        self._mark_every = max(1, self._every // 8)
+        self._hold = DURATIONS[header[1]]
+        self.rtt = DURATIONS[header[2]]
+        if self._outbox.confirm(header[3]):
+            self._retries = 0
+        if self._unreported or self._outbox.has_unsent:
+            self._timer.set_by(now + self._hold)
+        elif not self._outbox.backlog:
+            self._timer.set(now + KEEPALIVE)
+
+    def _record(self, number: int, now: float) -> None:
+        self._unreported = unreported = self._unreported + 1
+        ahead = number + 1 - self._end
+        if ahead > 0:
+            self._bitmap = self._bitmap << ahead | 1 if ahead < BITMAP_BITS else 1
+            self._end = number + 1
+            self._end_at = now
+            if not unreported % self._mark_every:
+                self._marks.append((number, self._clock(now)))
+                self._bitmap &= _BITMAP_MASK
+        elif -ahead < BITMAP_BITS:
+            self._bitmap |= 1 << -ahead
+        if unreported >= self._every:
+            self._acknowledge(now)
+        elif unreported == 1:
+            self._timer.set(min(now + self._hold, self._timer.due))
+
+    def _clock(self, now: float) -> float:
+        return (now - self._started) * self._clock_speed
+
+    def _acknowledge(self, now: float) -> None:
+        if not self._due:
+            self._due = True
+            self._wake(now)
+
+    def poll(self, now: float) -> bytes | None:
+        """The next payload, if any. An acknowledgement is written as it leaves, so it is not stale."""
+        if self._closed:
+            return None
+        if self._pings:
+            return self._sealer.seal(
+                (bytes([PING]) + self._pings.popleft().to_bytes(8)).ljust(PLAINTEXT, b"\0")
+            )
+        if not self._runs:
+            if not self._due:
+                return None
+            self._begin_round(now)
+        ack = Ack(
+            self._unanswered(now),
+            self._clock(now),
+            self._end,
+            self._bitmap & _BITMAP_MASK,
+            tuple(self._marks),
+            self._downlink_delay(now),
+            *self._runs.popleft(),
+        )
+        return self._sealer.seal(ack.encode())
+
+    def _unanswered(self, now: float) -> bool:
+        return self._newest < 0 or now - self.heard_at > 0.9 * KEEPALIVE
+
+    def _begin_round(self, now: float) -> None:
+        self._runs.extend(self._outbox.runs() * self._copies)
+        if self._end and (not self._marks or self._marks[-1][0] < self._end - 1):
+            self._marks.append((self._end - 1, self._clock(self._end_at)))
+        self._meter.add(self._unreported, self._end, self.rtt, now)
+        wait = KEEPALIVE
+        if self._outbox.backlog or self._unanswered(now):
+            retry = min(SLOWEST_RETRY, max(0.02, self.rtt / 2) * 1.5 ** min(self._retries, 16))
+            # The hold is there to save cells on a slow channel, which retries must not undo.
+            wait = max(retry, 2 * self._hold if self._unreported else 0)
+            self._retries += not self._unreported
+        self._timer.set(now + min(wait, KEEPALIVE))
+        self._unreported = 0
+        self._copies = 1
+        self._due = False
+
+
+class _Meter:
+    """The arrival rate and the loss, averaged over the last few seconds."""
+
+    __slots__ = ("_arrived", "_at", "_end", "_seconds", "_sent", "loss", "rate")
+
+    def __init__(self, now: float) -> None:
+        self.rate = self.loss = 0.0
+        self._arrived = self._sent = self._seconds = 0.0
+        self._end = 0
+        self._at = now
+
+    def add(self, arrived: int, end: int, rtt: float, now: float) -> None:
+        kept = math.exp((self._at - now) / max(1.0, 2 * rtt))
+        self._arrived = self._arrived * kept + arrived
+        self._sent = self._sent * kept + end - self._end
+        self._seconds = self._seconds * kept + now - self._at
+        self._end, self._at = end, now
+        self.rate = self._arrived / max(self._seconds, 0.1)
+        if arrived:
+            self.loss = max(0.0, 1 - self._arrived / max(self._sent, 1))

@@ -1,0 +1,128 @@
+"""What became of each data cell: which arrived, which must be sent again, and whether the receiver lies.
+
+Every transmission takes a new number, so no acknowledgement is ambiguous.
+"""
+
+from collections import deque
+from collections.abc import Callable
+
+from lanternfish.transport.congestion import Sample
+from lanternfish.transport.frames import BITMAP_BITS, Ack
+from lanternfish.wire import Malformed
+
+# A cell is lost once it is this much later than one sent after it, or a quarter of a round trip if less.
+REORDERING = 0.03
+
+
+class Message:
+    __slots__ = ("body", "copies")
+
+    def __init__(self, body: bytes) -> None:
+        self.body: bytes | None = body  # None once it has arrived, or is no longer wanted
+        self.copies = 0  # in flight, or waiting to be sent again
+
+
+class Flight:
+    """The sender bounds this: it takes no new message while too many cells or messages are outstanding."""
+
+    def __init__(self) -> None:
+        self.sent = 0  # data cells, ever
+        self.reported = 0  # how many had been sent when the highest acknowledged one left
+        self.unacknowledged = 0  # messages
+        self.lost: deque[Message] = deque()
+        self._cells: deque[tuple[int, int, float, Message]] = deque()  # number, ordinal, when sent, content
+        self._skipped: deque[int] = deque()
+        self._spares: list[Message] | None = None
+        self._arrived = 0
+
+    def admit(self, body: bytes) -> Message:
+        self.unacknowledged += 1
+        self._spares = None
+        return Message(body)
+
+    def record(self, message: Message, number: int, now: float) -> None:
+        message.copies += 1
+        self.sent += 1
+        self._cells.append((number, self.sent, now, message))
+
+    def skip(self, number: int) -> None:
+        """That number was never sent, which only a receiver that reports truthfully can know."""
+        self._skipped.append(number)
+
+    def next_lost(self) -> Message | None:
+        while self.lost:
+            message = self.lost.popleft()
+            message.copies -= 1
+            if message.body is not None:
+                return message
+        return None
+
+    def next_spare(self, copies: int) -> Message | None:
+        """A message with fewer copies in flight than that. The newest first: its repair would come last."""
+        if self._spares is None:
+            self._spares = [cell[3] for cell in self._cells if cell[3].copies < copies] * (copies - 1)
+        while self._spares:
+            message = self._spares.pop()
+            if message.body is not None and message.copies < copies:
+                return message
+        return None
+
+    def next_probe(self) -> Message | None:
+        """The message that gains most from one more copy."""
+        if (lost := self.next_lost()) is not None:
+            return lost
+        waiting = (cell[3] for cell in reversed(self._cells) if cell[3].body is not None)
+        best = None
+        for message in waiting:
+            if message.copies == 1:
+                return message
+            best = best or message
+        return best
+
+    def withdraw(self, unwanted: Callable[[bytes], bool]) -> None:
+        for message in [*self.lost, *(cell[3] for cell in self._cells)]:
+            if message.body is not None and unwanted(message.body):
+                message.body = None
+                self.unacknowledged -= 1
+
+    def settle(self, ack: Ack, rtt: float) -> list[Sample]:
+        """Applies an acknowledgement, and returns what it newly tells about the path."""
+        top = ack.end - 1
+        bits = f"{ack.bitmap:0{BITMAP_BITS}b}"[::-1]  # indexing a string is much cheaper than shifting
+        self._check_skipped(top, bits)
+        cells, marks = self._cells, dict(ack.marks)
+        samples, missing = [], []
+        while cells and cells[0][0] <= top:
+            number, ordinal, sent, message = cell = cells.popleft()
+            if top - number >= BITMAP_BITS or bits[top - number] == "0":
+                missing.append(cell)
+                continue
+            self._arrived += 1
+            if message.body is not None:
+                message.body = None
+                self.unacknowledged -= 1
+            if ordinal > self.reported:
+                self.reported = ordinal
+                if number in marks:
+                    samples.append(Sample(ordinal, self._arrived, sent, marks[number]))
+        if missing:
+            # Without news of a later cell, the missing ones have been missing since the last acknowledgement.
+            overdue = samples[-1].sent + ack.time - samples[-1].arrived if samples else float("inf")
+            self._judge(missing, overdue - min(REORDERING, rtt / 4))
+        self._spares = None
+        return samples
+
+    def _check_skipped(self, top: int, bits: str) -> None:
+        while self._skipped and self._skipped[0] <= top:
+            age = top - self._skipped.popleft()
+            if age < BITMAP_BITS and bits[age] == "1":
+                raise Malformed("acknowledged a cell that was never sent")
+
+    def _judge(self, missing: list[tuple[int, int, float, Message]], overdue: float) -> None:
+        while missing and missing[-1][2] > overdue:
+            self._cells.appendleft(missing.pop())
+        for _, _, _, message in missing:
+            if message.body is not None and message.copies == 1:
+                self.lost.append(message)
+            else:
+                message.copies -= 1

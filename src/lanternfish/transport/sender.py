@@ -1,0 +1,227 @@
+"""The seeder's end of a channel: what to send next, when, and how often to hear back.
+
+The uplink pulls cells with `poll`. How fast they may go is the controller's business, and what became of them
+is the flight's. This module joins the two, and sees to it that a silent path is probed and then given up.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+
+from lanternfish.crypto import Keys, Opener, Sealer
+from lanternfish.host import Host
+from lanternfish.transport.backlog import BacklogController
+from lanternfish.transport.congestion import Controller
+from lanternfish.transport.frames import ANSWER, DATA, LARGEST_SPACING, PING, PLAINTEXT, PONG, Ack, header
+from lanternfish.transport.recovery import Flight, Message
+from lanternfish.transport.upstream import Inbox
+from lanternfish.wire import Malformed
+from lanternfish.wire.sizes import MESSAGE, PAYLOAD
+
+# No new message is taken beyond this many in flight: 20 MB, or 90 Mbit/s over a round trip of two seconds.
+MAX_IN_FLIGHT = 16384
+MAX_PONGS_WAITING = 8  # the oldest is dropped
+
+DEAD_AFTER = 60.0  # of silence; a live receiver speaks every ten seconds, and repeats itself if unanswered
+
+# Timers are late and coarse. A sender may catch up on this much of its schedule, and is woken no more often.
+CATCH_UP = 0.02
+TICK = 0.004
+
+# When nothing more is coming, the receiver is asked to answer within this time.
+PROMPT_HOLD = 0.025
+LONGEST_HOLD = 10.0
+
+ACKS_A_ROUND_TRIP = 4
+ACK_SECONDS = 0.5
+SLOW_SPACING = 16
+
+# One number in about this many is skipped, to catch a receiver that acknowledges what it never got.
+SKIP_ONE_IN = 256
+
+
+class Sender:
+    def __init__(
+        self,
+        host: Host,
+        keys: Keys,
+        now: float,
+        *,
+        wake: Callable[[float], object],
+        supply: Callable[[float], bytes | None],
+        on_message: Callable[[bytes, float], object],
+        on_dead: Callable[[float], object],
+        share: float,
+        rtt: float,
+        controller: Callable[[float, float], Controller] = BacklogController,
+    ) -> None:
+        self.copies = 1  # of each unacknowledged message to keep in flight, while the supply is dry
+        self.rtt = rtt
+        self._host = host
+        self._sealer = Sealer(keys.send)
+        self._opener = Opener(keys.receive)
+        self._wake = wake
+        self._supply = supply
+        self._on_message = on_message
+        self._on_dead = on_dead
+        self._closed = False
+
+        self._controller = controller(share, rtt)
+        self._flight = Flight()
+        self._inbox = Inbox()
+        self._pongs: deque[bytes] = deque(maxlen=MAX_PONGS_WAITING)
+        self._owes_answer = False
+        self._newest_ack = -1
+        self._next_skip = host.random.randrange(1, SKIP_ONE_IN // 4)
+
+        self._next_at = now
+        self._dry = True
+        self._probe_at = math.inf
+        self._progress_at = now  # when a cell was last acknowledged, or the flight began
+        self._timer = host.timer(wake)
+        self._death = host.timer(self._die, now + DEAD_AFTER)
+        self._plan_feedback()
+
+    @property
+    def rate(self) -> float:
+        """Cells a second that the path is thought to carry."""
+        return self._controller.rate
+
+    @property
+    def unacknowledged(self) -> int:
+        return self._flight.unacknowledged
+
+    def nudge(self, now: float) -> None:
+        """The supply has something again, or `copies` has changed."""
+        if not self._closed:
+            self._timer.set_by(max(now, self._next_at))
+
+    def withdraw(self, unwanted: Callable[[bytes], bool]) -> None:
+        self._flight.withdraw(unwanted)
+
+    def close(self) -> None:
+        self._closed = True
+        self._timer.cancel()
+        self._death.cancel()
+
+    def poll(self, now: float) -> bytes | None:
+        """The next payload, if one may leave now. Otherwise `wake` will be called when it is worth asking."""
+        if self._closed:
+            return None
+        if self._pongs:
+            return self._control(PONG, self._pongs.popleft())
+        if now < self._next_at:
+            self._timer.set(max(self._next_at, now + TICK))
+            return self._control(ANSWER) if self._owes_answer and self._dry else None
+        flight = self._flight
+        if flight.sent - flight.reported >= self._window and flight.unacknowledged:
+            return self._stalled(now)
+        message = flight.next_lost() if flight.lost else None
+        if message is None:
+            body = self._supply(now) if flight.unacknowledged < MAX_IN_FLIGHT else None
+            if self._closed:
+                return None
+            if body is None and not self._dry:
+                self._controller.paused()
+            self._dry = body is None
+            if body is not None:
+                if not flight.unacknowledged:
+                    self._progress_at = now
+                message = flight.admit(body)
+            elif self.copies == 1 or (message := flight.next_spare(self.copies)) is None:
+                return self._stalled(now)
+        self._probe_at = math.inf
+        return self._transmit(message, self._header, now)
+
+    def _transmit(self, message: Message, head: bytes, now: float) -> bytes:
+        sealer = self._sealer
+        if sealer.count >= self._next_skip:
+            self._flight.skip(sealer.count)
+            sealer.skip()
+            self._next_skip = sealer.count + self._host.random.randrange(2 * SKIP_ONE_IN)
+        self._flight.record(message, sealer.count, now)
+        earliest = now - CATCH_UP
+        self._next_at = (self._next_at if self._next_at > earliest else earliest) + self._controller.sent(now)
+        self._owes_answer = False
+        assert message.body is not None
+        return sealer.seal(head + message.body.ljust(MESSAGE, b"\0"))
+
+    def _control(self, kind: int, content: bytes = b"") -> bytes:
+        self._owes_answer = False
+        head = header(kind, self._spacing, self._hold, self.rtt, self._inbox.delivered)
+        return self._sealer.seal((head + content).ljust(PLAINTEXT, b"\0"))
+
+    def _stalled(self, now: float) -> bytes | None:
+        """Nothing more may go. Loss shows only when a later cell arrives, so probes follow the last one."""
+        if self._flight.unacknowledged:
+            pause = max(PROMPT_HOLD, 2 / self.rate, (now - self._progress_at) / 4)
+            if self._probe_at == math.inf:
+                self._probe_at = now + max(PROMPT_HOLD, 2 / self.rate, self.rtt / 16)
+            elif now >= self._probe_at and (message := self._flight.next_probe()) is not None:
+                self._probe_at = now + max(pause, self.rtt / 3)
+                head = header(DATA, self._spacing, PROMPT_HOLD, self.rtt, self._inbox.delivered)
+                return self._transmit(message, head, now)
+            self._timer.set(max(self._probe_at, now + TICK))
+        return self._control(ANSWER) if self._owes_answer else None
+
+    def receive(self, payload: bytes, now: float) -> None:
+        if self._closed:
+            return
+        plaintext = self._opener.open(payload) if len(payload) == PAYLOAD else None
+        if plaintext is None:
+            self._host.drops["channel cell forged or repeated"] += 1
+            return
+        self._death.set(now + DEAD_AFTER)
+        if plaintext[0] == PING:
+            self._pongs.append(plaintext[1:9])
+            self._wake(now)
+            return
+        try:
+            ack = Ack.parse(plaintext)
+            if self._opener.number > self._newest_ack:
+                self._newest_ack = self._opener.number
+                self._learn(ack, now)
+        except Malformed:
+            # The cell was authentic, so this is the receiver's own doing.
+            self._host.drops["acknowledgement false or malformed"] += 1
+            self._die(now)
+            return
+        if self._sealer.exhausted:
+            self._die(now)
+            return
+        messages = self._inbox.accept(ack.first_message, ack.messages)
+        self._owes_answer |= ack.wants_answer or bool(ack.messages)
+        self._plan_feedback()
+        for message in messages:
+            if not self._closed:
+                self._on_message(message, now)
+        if not self._closed:
+            self._wake(now)
+
+    def _learn(self, ack: Ack, now: float) -> None:
+        if ack.end > self._sealer.count:
+            raise Malformed("acknowledged a cell that was never sent")
+        flight = self._flight
+        first = not flight.reported
+        samples = flight.settle(ack, self.rtt)
+        if samples:
+            last = samples[-1]
+            rtt = max(0.001, now - last.sent - max(0.0, ack.time - last.arrived))
+            self.rtt = rtt if first else self.rtt + (rtt - self.rtt) / 8
+            self._progress_at = now
+            self._controller.acknowledged(samples, rtt, ack.downlink_delay, now)
+
+    def _plan_feedback(self) -> None:
+        """Acknowledgements cost relays as much as data, so they are as rare as the controller can bear."""
+        rate = self._controller.rate
+        wanted = max(rate * self.rtt / ACKS_A_ROUND_TRIP, min(32, rate * ACK_SECONDS), SLOW_SPACING)
+        wanted = min(wanted, 4 + self._flight.reported / 2)  # a new channel has everything to learn
+        self._spacing = min(LARGEST_SPACING, int(math.log2(wanted)))
+        every = 1 << self._spacing
+        self._hold = min(LONGEST_HOLD, max(PROMPT_HOLD, 2 * every / rate))
+        self._header = header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)
+        self._window = min(MAX_IN_FLIGHT, self._controller.window + 4 * every)
+
+    def _die(self, now: float) -> None:
+        self.close()
+        self._on_dead(now)

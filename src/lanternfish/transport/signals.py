@@ -1,0 +1,116 @@
+"""Separates the two signs of congestion, delay and loss, from what the path has even when idle."""
+
+import math
+from collections import deque
+
+from lanternfish.transport.congestion import Sample
+
+# The baseline is the lowest delay of the last few epochs, so that it follows drifting clocks and new routes.
+EPOCH = 30.0
+EPOCHS = 3
+NEAR_BASELINE = 0.03
+LONGEST_DRAIN = 0.5
+
+# Loss is judged over at least this many cells, and a round trip.
+ROUND_CELLS = 200
+USUAL_LOSS = 0.25  # assumed until measured
+WORST_LOSS = 0.4  # more than this is congestion, whatever the path seems to say
+
+
+class Baseline:
+    """The one-way delay of an empty path, offset between the two clocks included.
+
+    A standing queue would in time pass for the baseline. So if an epoch never came near it, the channel
+    drains its backlog once. Epochs count from the channel's start, and tell nothing of any clock.
+    """
+
+    __slots__ = ("_drain_until", "_epoch_ends", "_lowest", "_lows", "wants_drain")
+
+    def __init__(self) -> None:
+        self.wants_drain = False
+        self._lows: deque[float] = deque([math.inf], maxlen=EPOCHS)
+        self._lowest = math.inf
+        self._epoch_ends = math.inf
+        self._drain_until = -math.inf
+
+    def queue(self, sample: Sample, now: float) -> float:
+        """The seconds that the cell spent in queues."""
+        delay = sample.arrived - sample.sent
+        if self._epoch_ends == math.inf:
+            self._epoch_ends = now + EPOCH
+        elif now > self._epoch_ends:
+            if self._lows[-1] > self._lowest + NEAR_BASELINE:
+                self._drain_until = now + LONGEST_DRAIN
+            self._epoch_ends = now + EPOCH
+            self._lows.append(math.inf)
+            self._lowest = min(self._lows)
+        self.wants_drain = now < self._drain_until
+        if delay < self._lows[-1]:
+            self._lows[-1] = delay
+            self._lowest = min(self._lowest, delay)
+        return delay - self._lowest
+
+
+class LossWatch:
+    """Learns the path's random loss, and caps the rate when there is clearly more: the only sign that a
+    short buffer or a policer gives.
+
+    The cap is an experiment. If the loss stays as it was, it was not ours, and becomes the new normal.
+    """
+
+    __slots__ = (
+        "_growth",
+        "_normal",
+        "_overflowed",
+        "_start",
+        "_suspect",
+        "_valid_from",
+        "_weight",
+        "ceiling",
+    )
+
+    def __init__(self) -> None:
+        self.ceiling = math.inf
+        self._normal = USUAL_LOSS
+        self._weight = 20.0  # how many cells `_normal` rests on
+        self._start: Sample | None = None
+        self._valid_from = 0
+        self._overflowed = False
+        self._suspect = 0.0  # the loss that brought the cap, until the next round has judged it
+        self._growth = 0.0
+
+    def carried(self, start: Sample, end: Sample, overflowing: bool) -> float:
+        """How many cells the bottleneck passed between two samples. Those lost at random count."""
+        sent, received = end.ordinal - start.ordinal, end.received - start.received
+        margin = self._margin(sent) / (3 if overflowing else 1)
+        return received / (1 - self._normal) if 1 - received / sent > self._normal + margin else sent
+
+    def _margin(self, cells: int) -> float:
+        # About three standard deviations if losses come in runs of three, the doubt in `_normal` included.
+        return 0.03 + 5 * math.sqrt(max(self._normal, 0.02) * (1 / cells + 0.2 / self._weight))
+
+    def observe(self, sample: Sample, overflowing: bool, rtt: float, sent: int) -> None:
+        start = self._start
+        if start is None or overflowing or start.ordinal < self._valid_from:
+            self._start = sample  # a long queue explains any loss, and the delay already answers for it
+            return
+        cells, seconds = sample.ordinal - start.ordinal, sample.arrived - start.arrived
+        if cells < ROUND_CELLS or seconds < max(rtt, 0.1):
+            return
+        self._start = sample
+        received = sample.received - start.received
+        loss = 1 - received / cells
+        suspect, self._suspect = self._suspect, 0.0
+        limit = min(self._normal + self._margin(cells), WORST_LOSS + 1 / math.sqrt(cells))
+        if suspect and (suspect + self._normal) / 2 < loss <= WORST_LOSS:
+            self._normal, self._weight, self.ceiling = loss, cells, math.inf
+        elif loss > limit:
+            self._suspect, self._valid_from, self._growth = loss, sent, 0.01
+            self.ceiling = 0.9 * received / (1 - self._normal) / seconds
+            self._weight = min(self._weight, ROUND_CELLS)
+        else:
+            if self.ceiling == math.inf or suspect or loss < self._normal:
+                self._weight = min(self._weight + cells, 10 * cells)
+                self._normal += (min(loss, WORST_LOSS) - self._normal) * cells / self._weight
+            self._growth *= 1.5
+            self.ceiling = self.ceiling * (1 + self._growth) if self._growth < 1 else math.inf
