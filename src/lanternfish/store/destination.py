@@ -11,6 +11,7 @@ download is saved, so that the collection can be verified and served without ask
 """
 
 import contextlib
+import errno
 import hashlib
 from collections.abc import Collection, Iterator
 from pathlib import Path
@@ -22,6 +23,9 @@ from lanternfish.store.pieces import PieceStore
 from lanternfish.store.places import Places
 from lanternfish.store.source import WORKSHOP, StoreError, read_or_nothing, require
 
+# Far above a destination there may be folders that cannot be read, or that are not on a disk at all.
+_NOT_OURS_TO_SYNC = errno.EACCES, errno.EINVAL, errno.EROFS
+
 
 class Destination:
     def __init__(self, link: ShareLink, directory: Path, *, disk: Disk = LOCAL, repair: bool = False) -> None:
@@ -32,12 +36,11 @@ class Destination:
         self._repair = repair
         self._workshop = self.directory / WORKSHOP / _workshop_name(link)
         self._ledger = Ledger(disk, self._workshop)
-        self._made = []  # folders whose names are not synced yet
+        self._fresh = not disk.stat(self._workshop)
         for folder in [*reversed(self._workshop.parents), self._workshop]:
             entry = disk.stat(folder)
             if not entry:
                 disk.make_folder(folder)
-                self._made.append(folder)
             elif entry.kind is not Kind.FOLDER:
                 raise StoreError(f"{shown(folder)} is not a folder; choose another place to save to")
         try:
@@ -63,9 +66,12 @@ class Destination:
         if files is not None and not all(0 <= file < len(manifest.files) for file in files):
             raise StoreError(f"{manifest.name} has no such file; choose from its list")
         # Even folders that were there already: the run that made them may have been killed just afterwards.
-        for folder in dict.fromkeys([*self._made, self.directory, self._workshop.parent, self._workshop]):
-            with contextlib.suppress(PermissionError):  # a parent that we may enter but not read
-                disk.sync(folder.parent)
+        for folder in self._workshop.parents:
+            try:
+                disk.sync(folder)
+            except OSError as error:
+                if error.errno not in _NOT_OURS_TO_SYNC:
+                    raise
         places = Places(disk, manifest, self._workshop / "draft", self.directory / manifest.name)
         store = PieceStore(disk, manifest, self._ledger, places, files, self._repair)
         if self._stored() != manifest.encoded:
@@ -77,7 +83,7 @@ class Destination:
         """Call it when no job is using the store. A download that never began leaves nothing behind."""
         self._ledger.close()
         with contextlib.suppress(OSError):
-            if self._workshop in self._made and not self._disk.stat(self._workshop / "manifest"):
+            if self._fresh and not self._disk.stat(self._workshop / "manifest"):
                 self._clear()
         self._unlock()
 
@@ -90,7 +96,7 @@ class Destination:
             self._unlock()
 
     def _clear(self) -> None:
-        self._made.clear()
+        self._fresh = False
         remove_tree(self._disk, self._workshop)
         with contextlib.suppress(OSError):  # other downloads may be using it
             self._disk.remove(self._workshop.parent)

@@ -10,7 +10,8 @@ from pathlib import Path
 from lanternfish.store.disk import Disk
 from lanternfish.store.source import require
 
-_SCHEMA = "CREATE TABLE IF NOT EXISTS pieces (piece INTEGER PRIMARY KEY, proof BLOB NOT NULL)"
+_TABLE = "pieces (piece INTEGER PRIMARY KEY, proof BLOB NOT NULL)"
+_UNSOUND = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
 
 
 class Ledger:
@@ -70,21 +71,21 @@ class Ledger:
                 if name.startswith(self._path.name):
                     self._disk.remove(self._path.with_name(name))
         database = self._disk.connect(self._path)
-        database.execute(_SCHEMA)
+        database.execute(f"CREATE TABLE IF NOT EXISTS {_TABLE}")
         self._disk.sync(self._path.parent)
         return database
 
     def _sound(self) -> bool:
         try:
             with contextlib.closing(self._disk.connect(self._path)) as database:
-                database.execute(_SCHEMA)
-                database.execute("SELECT piece, proof FROM pieces LIMIT 0")
-                return bool(database.execute("PRAGMA quick_check").fetchone() == ("ok",))
+                tables = database.execute("SELECT sql FROM sqlite_master").fetchall()
+                verdict = database.execute("PRAGMA quick_check").fetchall()
+                return tables == [(f"CREATE TABLE {_TABLE}",)] and verdict == [("ok",)]
         except UnicodeDecodeError:
             return False
         except sqlite3.DatabaseError as error:
             code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF
-            if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
+            if code in _UNSOUND:
                 return False
             raise
 
