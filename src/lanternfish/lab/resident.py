@@ -70,6 +70,8 @@ class Resident:
                 host, site.network, identity, address, member.up_mbit * MBIT, Side(member.side), now
             )
         user = UserNode(host, site.network, now)
+        if member.role == "idler":
+            user.circuits(Side.DOWNLOAD)  # gives it entry relays, through which it follows the list
         for name in member.collections:
             if member.role == "seeder":
                 shelf = Shelf.open(site.originals / name, site.originals / ".hashes")

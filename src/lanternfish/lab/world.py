@@ -141,6 +141,8 @@ class World:
         def make(host: Host, now: float) -> Node:
             user.disk.kill()
             node = UserNode(host, self.network, now)
+            if not shared:
+                node.circuits(Side.DOWNLOAD)  # gives it entry relays, through which it follows the list
             shelves = [Shelf.open(SHELF / original.name, HASHES, disk=user.disk) for original in shared]
             user.seedings = [node.share(shelf, now, public=public) for shelf in shelves]
             return node

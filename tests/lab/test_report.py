@@ -1,0 +1,65 @@
+"""The lab's verdict is only worth having if it notices each broken promise."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from lanternfish.lab import originals, records
+from lanternfish.lab.layout import Layout
+from lanternfish.lab.report import MachineFault, Report
+from lanternfish.lab.workload import Cast, Workload
+
+WORKLOAD = Workload.load(Path(__file__).parents[2] / "yardstick" / "workloads" / "single-hidden.json")
+STARTED, SAVED = {"event": "started"}, {"event": "saved"}
+
+
+def progress(verified):
+    return {"event": "progress", "verified_bytes": verified}
+
+
+def verdict(folder, story, *, spoil=None, away=()):
+    """`story` is what the only downloader reports, a hundred seconds apart."""
+    originals.write(folder / "originals" / "recording", [1000, 0])
+    copy = folder / "downloader0" / "out" / "recording"
+    shutil.copytree(folder / "originals" / "recording", copy)
+    if spoil:
+        spoil(copy / originals.file_path(0))
+    record = records.Record(folder, 0)
+    cast = {"event": "cast", "role": "downloader", "collections": ["recording"]}
+    for t, event in enumerate([cast, *story], -1):
+        record.now = lambda t=t: 100 * t
+        record.write("downloader0", **event)
+    records.digest(folder, folder).save(folder / "digest")
+    layout = Layout(Cast(WORKLOAD, 1), machines=17)  # one each: the seeder is on 15, the downloader on 16
+    return Report(
+        layout, [records.Digest.load(folder / "digest")], [*map(MachineFault.parse, away)]
+    ).figures()
+
+
+def test_a_clean_run_is_timed_against_the_ideal(tmp_path):
+    figures = verdict(tmp_path, [STARTED, progress(5), STARTED, progress(5), SAVED])
+    assert figures["violations"] == []
+    assert figures["ratio_p95"] == pytest.approx(400 / 110.4, rel=0.01)
+    assert (figures["downloads_checked"], figures["resumed"]) == (1, 1)
+
+
+@pytest.mark.parametrize(
+    ("story", "spoil", "complaint"),
+    [
+        ([STARTED, progress(5), STARTED, progress(4), SAVED], None, "lost 1 verified bytes"),
+        ([STARTED, SAVED], lambda path: path.write_bytes(bytes(1000)), "1 wrong files"),
+        ([STARTED, SAVED], Path.unlink, "1 missing"),
+        ([STARTED, progress(5)], Path.unlink, "1 of 1 downloads with a live source were not saved"),
+        ([STARTED, SAVED, {"event": "crashed", "trace": "KeyError"}], None, "KeyError"),
+    ],
+)
+def test_each_broken_promise_is_a_violation(tmp_path, story, spoil, complaint):
+    [violation] = verdict(tmp_path, story, spoil=spoil)["violations"]
+    assert complaint in violation
+
+
+@pytest.mark.parametrize(("away", "judged"), [("16@5", 0), ("15@5", 0), ("15-16@5+60", 1), ("3,4@5", 1)])
+def test_a_download_is_excused_only_if_it_or_its_sources_are_gone_for_good(tmp_path, away, judged):
+    figures = verdict(tmp_path, [STARTED], spoil=Path.unlink, away=[away])
+    assert figures["downloads_judged"] == figures["violation_count"] == judged

@@ -1,0 +1,40 @@
+from pathlib import Path
+
+import pytest
+
+from lanternfish.lab import Weather, originals
+from lanternfish.lab.rehearsal import Rehearsal
+from lanternfish.lab.workload import Cast, Workload
+from lanternfish.lab.world import OUT, Original, World
+
+SMOKE = Path(__file__).parents[2] / "yardstick" / "workloads" / "smoke.json"
+
+
+def download(seed):
+    world = World(seed, Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05), jitter=0.005))
+    talk = Original.make("talk", [300_000, 0, 500])
+    world.seeder(talk)
+    world.settle()
+    datagrams = []
+    world.sim.taps.append(lambda sender, to, datagram, now: datagrams.append((datagram, now)))
+    reader = world.downloader(talk)
+    world.sim.run_until(lambda: reader.saved_at)
+    return reader, datagrams
+
+
+def test_a_whole_network_repeats_datagram_for_datagram():
+    assert download(1)[1] == download(1)[1]
+
+
+def test_a_wrong_byte_in_a_saved_file_is_noticed():
+    reader, _ = download(2)
+    reader.disk.rot(OUT / "talk" / originals.file_path(2), 499)
+    with pytest.raises(AssertionError, match="wrong or missing"):
+        reader.check()
+
+
+def test_the_smoke_workload_finishes_through_its_faults():
+    rehearsal = Rehearsal(Cast(Workload.load(SMOKE), seed=1, scale=0.1))
+    assert rehearsal.play()
+    assert sum(len(relay.outages) for relay in rehearsal.cast.of("relay")) == 1
+    assert rehearsal.figures()["relay_bytes_per_verified_byte"] > 5

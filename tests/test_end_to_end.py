@@ -1,0 +1,120 @@
+"""Real processes, sockets and disks, driven as a person or a script would drive them."""
+
+import json
+import random
+import subprocess
+import sys
+import time
+
+import pytest
+
+from lanternfish.lab import originals
+
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(400)]
+
+
+class Shell:
+    def __init__(self, folder):
+        self.folder = folder
+        self.host = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1"
+        self.children = []
+
+    def command(self, home, *argv):
+        return [sys.executable, "-m", "lanternfish", *map(str, argv), "--home", self.folder / home]
+
+    def ask(self, home, *argv):
+        return subprocess.run(self.command(home, *argv), stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    def start(self, home, *argv):
+        argv = self.command(home, *argv, "--network", self.folder / "network.toml", "--json")
+        self.children.append(subprocess.Popen(argv, stdout=subprocess.PIPE))
+        return self.children[-1]
+
+
+def wait_for(process, event, having=lambda event: True):
+    for heard in map(json.loads, process.stdout):
+        if heard["event"] == event and having(heard):
+            return heard
+    raise AssertionError(f"it ended with status {process.wait()} before saying {event}")
+
+
+@pytest.fixture(scope="module")
+def shell(tmp_path_factory):
+    shell = Shell(tmp_path_factory.mktemp("network"))
+    try:
+        addresses = {f"directory{n}": f"{shell.host}:{7000 + n}" for n in range(3)}
+        members = [
+            f"--directory={shell.ask(home, 'directory', 'keygen').strip()}@{address}"
+            for home, address in addresses.items()
+        ]
+        (shell.folder / "network.toml").write_text(
+            shell.ask("admin", "network", "create", "--testing", *members)
+        )
+        for home, address in addresses.items():
+            shell.start(home, "directory", "run", "--listen", address)
+        for n in range(8):
+            flags = ["--listen", f"{shell.host}:{7100 + n}", "--side", ("seed", "download")[n % 2]]
+            shell.start(f"relay{n}", "relay", "--upload", "10Mbit", *flags)
+        for child in shell.children:
+            wait_for(child, "ready")
+        yield shell
+    finally:
+        for child in shell.children:
+            child.kill()
+            child.communicate()
+
+
+@pytest.mark.parametrize("flags", [[], ["--public"]], ids=["hidden", "public"])
+def test_a_download_that_is_killed_resumes_and_matches_the_original(shell, tmp_path, flags):
+    original = tmp_path / f"talk{len(flags)}"
+    originals.write(original, [12_000_000, 0, 16_384, 1])
+    link = wait_for(shell.start(f"seeder{len(flags)}", "share", original, *flags), "sharing")["link"]
+    get = f"reader{len(flags)}", "get", link, "--to", tmp_path / "out"
+
+    first = shell.start(*get)
+    before = wait_for(first, "progress", lambda event: event["verified_bytes"])["verified_bytes"]
+    first.kill()
+    first.wait()
+    assert originals.compare(original, tmp_path / "out" / original.name)[0] == 0
+
+    second = shell.start(*get)
+    assert wait_for(second, "progress")["verified_bytes"] >= before
+    assert wait_for(second, "saved")["path"] == str(tmp_path / "out" / original.name)
+    assert second.wait() == 0
+    assert originals.compare(original, tmp_path / "out" / original.name) == (0, 0)
+
+
+def test_the_demo_succeeds():
+    demo = subprocess.run([sys.executable, "-m", "lanternfish.lab", "demo"], capture_output=True, text=True)
+    assert demo.returncode == 0, demo.stderr
+    assert "Killed relay" in demo.stderr
+
+
+def test_two_machines_shares_merge_into_one_report(tmp_path):
+    def lab(*argv):
+        return [sys.executable, "-m", "lanternfish.lab", *map(str, argv)]
+
+    sizes = "--relays=10", "--users=12", "--downloads=3", "--megabytes=1", "--spread=1"
+    workload = tmp_path / "workload.json"
+    workload.write_bytes(subprocess.check_output(lab("population", *sizes)))
+    subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    shared = workload, f"--hosts={subnet}.1,{subnet}.2", f"--epoch={time.time() + 25}", "--warmup=20"
+    places = [[f"--folder={tmp_path / str(n)}", f"--homes={tmp_path / str(n) / 'homes'}"] for n in range(2)]
+    machines = [subprocess.Popen(lab("machine", *shared, f"--index={n}", *places[n])) for n in range(2)]
+    try:
+        while sum(path.read_text().count('"event": "saved"') for path in tmp_path.glob("*/record.jsonl")) < 3:
+            assert [machine.poll() for machine in machines] == [None, None]
+            time.sleep(0.5)
+    finally:
+        for machine in machines:
+            machine.terminate()
+            machine.wait()
+    digests = [tmp_path / f"digest{n}" for n in range(2)]
+    for place, digest in zip(places, digests, strict=True):
+        subprocess.check_call(lab("digest", *place, "--to", digest))
+    output = subprocess.check_output(
+        lab("report", workload, *digests, "--machines=2", "--plot", tmp_path / "a.png")
+    )
+    figures = json.loads(output.splitlines()[-1])
+    assert (figures["downloads_checked"], figures["relays_listed"], figures["violations"]) == (3, 10, [])
+    assert (tmp_path / "a.png").stat().st_size
