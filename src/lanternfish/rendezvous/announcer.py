@@ -90,7 +90,7 @@ class Notice:
 
     @property
     def is_stored(self) -> bool:
-        """In enough places that a lookup at three of the four replicas finds it, or in all that will have it."""
+        """Widely enough for a lookup at three of the four replicas, or wherever it can be."""
         for topic in self._topics:
             places = [each for each in self._placements.values() if each.topic == topic]
             stored = sum(each.stored for each in places)

@@ -141,7 +141,8 @@ class Meeting:
             self._host.drops["forged greeting"] += 1
             return
         self._stop(now)
-        self.circuit.on_cell = self.circuit.on_close = lambda *_: None
+        self.circuit.on_cell = lambda *_: None
+        self.circuit.on_close = lambda *_: None
         invited.on_open(Channel(self.circuit, keys, invited.hello, greeting), now)
 
     def _broke(self, why: Closed, now: float) -> None:
