@@ -27,7 +27,9 @@ class Actor:
     def __init__(self, world: World, clock_error: float = 0) -> None:
         self.world = world
         self.sim = world.sim
-        self.machine = self.sim.machine(f"user{len(self.sim.machines)}", up=20 * MBIT, down=100 * MBIT, nat=True)
+        self.machine = self.sim.machine(
+            f"user{len(self.sim.machines)}", up=20 * MBIT, down=100 * MBIT, nat=True
+        )
         self.machine.clock_error = clock_error
         self.node = self.machine.start(lambda host, now: UserNode(host, world.network, now))
         self.channels: list[Channel] = []
@@ -84,16 +86,25 @@ class Downloader(Actor):
         self.finder = Finder(self.host, self.circuits, self.node.follower, self.link, self.sim.now, found)
         return self
 
-    def meet(self, peer: Peer, hello: bytes = b"hello", via: Callable[[bytes, float], None] | None = None) -> None:
+    def meet(
+        self, peer: Peer, hello: bytes = b"hello", via: Callable[[bytes, float], None] | None = None
+    ) -> None:
         def ready(meeting: Meeting, now: float) -> None:
             meeting.invite(
-                peer, self.link, hello, now, via=via, on_open=lambda channel, now: self.channels.append(channel)
+                peer,
+                self.link,
+                hello,
+                now,
+                via=via,
+                on_open=lambda channel, now: self.channels.append(channel),
             )
 
         def failed(meeting: Meeting, now: float) -> None:
             self.failures.append(meeting.cause)
 
-        Meeting(self.host, self.circuits, self.sim.now, seed_side=peer.public, on_ready=ready, on_failed=failed)
+        Meeting(
+            self.host, self.circuits, self.sim.now, seed_side=peer.public, on_ready=ready, on_failed=failed
+        )
 
     def reach(self, key: bytes, timeout: float = 30) -> float:
         """Finds the peer and opens one channel to it, trying again as a download would. Returns the time."""

@@ -1,0 +1,187 @@
+"""The relay's side alone, with stand-ins for circuits."""
+
+from random import Random
+
+import pytest
+
+from lanternfish.host import Host
+from lanternfish.rendezvous import introduction_point, ring_store, services, work
+from lanternfish.rendezvous.introduction import SMALLEST_INTRODUCTION
+from lanternfish.rendezvous.messages import Announcement, Command, Delivery, Page, Receipt, Request
+from lanternfish.rendezvous.peer import mailbox_id
+from lanternfish.rendezvous.topic import SEALED_SIZE
+from lanternfish.wire import Reader
+from lanternfish.wire.reader import sized
+
+HERE, THERE = b"h" * 32, b"t" * 32
+CLAIM = b"c" * 16
+
+
+class End:
+    def __init__(self):
+        self.sent = []
+        self.partner = None
+        self.on_cell = self.on_close = lambda *_: None
+
+    def send(self, command, payload, now):
+        self.sent.append((command, payload))
+
+    def splice(self, other):
+        self.partner, other.partner = other, self
+
+
+class Counter:
+    """One relay. A proof's score is simply its nonce."""
+
+    def __init__(self):
+        self.host = Host(Random(1))
+        self.services = services(self.host)
+        self.now = 0.0
+
+    def ask(self, request, body, end=None):
+        return self.services[request](end or End(), body, self.now)
+
+    def wait(self, seconds):
+        until = self.now + seconds
+        while self.host.timers.deadline() <= until:
+            self.now = max(self.now, self.host.timers.deadline())
+            self.host.timers.expire(self.now)
+        self.now = until
+
+    def announce(self, who, score=16, salt=work.NO_SALT, position=HERE, lifetime=900, text=None):
+        sealed = (who if text is None else text).to_bytes(SEALED_SIZE)
+        proof = work.Proof(salt, score.to_bytes(8))
+        reply = self.ask(
+            Request.ANNOUNCE, Announcement(position, who.to_bytes(16), lifetime, proof, sealed).encode()
+        )
+        return reply and Receipt.read(Reader(reply))
+
+    def read_all(self, position=HERE):
+        end = End()
+        page = Page.read(Reader(self.ask(Request.LOOK_UP, position, end)))
+        found = list(page.records)
+        while page.through < page.latest:
+            end.on_cell(Command.POLL, page.through.to_bytes(4), self.now)
+            for _, payload in end.sent:
+                page = Page.read(Reader(payload))
+                found += page.records
+            end.sent.clear()
+            self.now += 0.25
+        end.on_close(self.now)
+        return [int.from_bytes(record) for record in found]
+
+    def introduce(self, number, score=0, salt=work.NO_SALT):
+        proof = work.Proof(salt, score.to_bytes(8))
+        body = mailbox_id(CLAIM) + proof.encode() + sized(number.to_bytes(SMALLEST_INTRODUCTION))
+        return self.ask(Request.INTRODUCE, body)
+
+
+@pytest.fixture
+def relay(monkeypatch):
+    monkeypatch.setattr(work, "score", lambda subject, salt, nonce: int.from_bytes(nonce))
+    return Counter()
+
+
+def delivered(end):
+    numbers = []
+    for _, payload in end.sent:
+        reader = Reader(payload)
+        while reader.remaining:
+            numbers.append(int.from_bytes(reader.sized()))
+    return numbers
+
+
+def test_an_announcement_needs_work(relay):
+    assert relay.announce(1, score=15) is None
+    assert relay.read_all() == []
+
+
+def test_a_slot_is_replaced_by_its_owner_and_lapses(relay):
+    relay.announce(1, lifetime=30)
+    relay.announce(2, lifetime=90)
+    relay.announce(1, lifetime=30, text=3)
+    assert relay.read_all() == [2, 3]
+    relay.wait(45)
+    assert relay.read_all() == [2]
+
+
+def test_a_full_topic_keeps_its_oldest_unless_outbid(relay):
+    limit = ring_store.MAX_SLOTS_PER_TOPIC
+    assert all(relay.announce(n).stored for n in range(limit))
+    refusal = relay.announce(1000, score=10**6)  # unsalted, so it could have been saved up
+    assert not refusal.stored
+    assert relay.announce(1000, salt=refusal.price.salt).stored
+    assert relay.read_all() == [*range(limit - 1), 1000]
+
+
+def test_bids_lapse_with_their_salt(relay):
+    salt = relay.announce(0).price.salt
+    for n in range(ring_store.MAX_SLOTS_PER_TOPIC):
+        relay.announce(n, 5000, salt)
+    refusal = relay.announce(1000, 4000, salt)
+    assert (refusal.stored, refusal.price.score) == (False, 5000)
+    relay.wait(2 * work.SALT_PERIOD)
+    refusal = relay.announce(1000, 6000, salt)
+    assert (refusal.stored, refusal.price.score) == (False, 0)
+    assert relay.announce(1000, 16, refusal.price.salt).stored
+
+
+def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
+    monkeypatch.setattr(ring_store, "MAX_SLOTS", 50)
+    receipts = [relay.announce(n, position=n.to_bytes(32)) for n in range(200)]
+    assert sum(receipt.stored for receipt in receipts) == 50
+    assert relay.announce(1, salt=receipts[-1].price.salt).stored
+    assert sum(len(relay.read_all(n.to_bytes(32))) for n in range(200)) == 49
+
+
+def test_many_lookups_make_a_topic_hot_for_a_while(relay):
+    for _ in range(200):
+        relay.read_all()
+    relay.announce(1)
+    for _ in range(200):
+        relay.read_all()
+    assert relay.announce(1).hot
+    assert not relay.announce(1, position=THERE).hot
+    relay.wait(60)
+    assert not relay.announce(1).hot
+
+
+def test_introductions_share_cells_and_follow_the_newest_circuit(relay):
+    assert relay.introduce(1) == bytes([Delivery.NO_MAILBOX])
+    old, new = End(), End()
+    relay.ask(Request.LISTEN, CLAIM, old)
+    relay.ask(Request.LISTEN, CLAIM, new)
+    old.on_close(relay.now)
+    assert all(relay.introduce(n) == bytes([Delivery.ACCEPTED]) for n in range(40))
+    relay.wait(2)
+    assert (delivered(new), len(new.sent), old.sent) == (list(range(40)), 4, [])
+    new.on_close(relay.now)
+    assert relay.introduce(1) == bytes([Delivery.NO_MAILBOX])
+
+
+def test_a_bid_jumps_a_full_mailbox_once(relay):
+    end = End()
+    relay.ask(Request.LISTEN, CLAIM, end)
+    replies = [relay.introduce(n) for n in range(500)]
+    assert replies.count(bytes([Delivery.ACCEPTED])) == introduction_point.MAX_WAITING_PER_MAILBOX
+    salt = work.Price.read(Reader(replies[-1][1:])).salt
+    assert relay.introduce(999, 100, salt) == bytes([Delivery.ACCEPTED])
+    assert relay.introduce(999, 100, salt)[0] == Delivery.BUSY
+    relay.wait(0.1)
+    assert delivered(end)[0] == 999
+
+
+def test_a_cookie_joins_two_circuits_and_no_third(relay):
+    downloader, seeder = End(), End()
+    assert relay.ask(Request.JOIN, CLAIM + sized(b"hi")) is None
+    assert relay.ask(Request.WAIT, CLAIM, downloader) == b""
+    assert relay.ask(Request.WAIT, CLAIM) is None
+    assert relay.ask(Request.JOIN, CLAIM + sized(b"hi"), seeder) == b""
+    assert downloader.partner is seeder and (Command.GREETING, sized(b"hi")) in downloader.sent
+    assert relay.ask(Request.JOIN, CLAIM + sized(b"hi")) is None
+
+
+@pytest.mark.parametrize("request_", list(Request))
+def test_a_short_request_is_refused_and_counted(relay, request_):
+    assert relay.ask(request_, b"short") is None
+    assert relay.host.drops["malformed rendezvous request"] == 1
