@@ -1,0 +1,164 @@
+"""Answers datagrams that belong to no link: lets neighbours in, and keeps floods out.
+
+Every answer is as long as its question, so nothing is amplified. Under load a HELLO must first return a
+cookie, which proves its address and lets us ration by address. A handshake becomes a link only when a cell
+under its keys arrives; until then it is one entry in a small table.
+"""
+
+import hmac
+import ipaddress
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from lanternfish.crypto import PrivateKey, Responder, derive
+from lanternfish.host import Host
+from lanternfish.link import handshake
+from lanternfish.link.allowance import Allowance
+from lanternfish.link.cell import INDEX, WIRE_BYTES
+from lanternfish.link.session import Session
+from lanternfish.link.uplink import Uplink
+from lanternfish.wire import Address, Malformed
+
+# A handshake takes about 0.2 ms.
+UNPROVEN_HANDSHAKES_PER_S = 50  # beyond it cookies are required
+PROVEN_HANDSHAKES_PER_S = 500
+HANDSHAKES_PER_ORIGIN_PER_S = 4
+BUSY_LOAD = 0.95
+
+# The most of the uplink that each kind of answer may take.
+REPLY_SHARE = 0.1  # for proven addresses, and as much again for the rest
+COOKIE_SHARE = 0.2
+RESET_SHARE = 0.02
+
+COOKIE_PERIOD_S = 120
+
+# In both tables the oldest entry makes way.
+MOST_HALF_OPEN = 2048
+MOST_ORIGINS = 4096
+
+
+def origin(address: Address) -> str:
+    """What one party can be assumed to hold: an IPv4 address, or an IPv6 /64."""
+    if ":" not in address[0]:
+        return address[0]
+    ip = ipaddress.IPv6Address(address[0])
+    return str(ip.ipv4_mapped or ip.packed[:8].hex())
+
+
+@dataclass(frozen=True, slots=True, repr=False)
+class HalfOpen:
+    session: Session
+    address: Address
+    message: bytes
+    reply: bytes
+    since: float
+
+
+class Gate:
+    def __init__(
+        self,
+        host: Host,
+        identity: PrivateKey,
+        uplink: Uplink,
+        new_index: Callable[[], bytes],
+        is_relay: Callable[[Address], bool],
+    ) -> None:
+        self.identity = identity
+        self.half_open: dict[bytes, HalfOpen] = {}  # by our index
+        self._host = host
+        self._uplink = uplink
+        self._new_index = new_index
+        self._is_relay = is_relay
+        # With the address in the key, a HELLO replayed from elsewhere cannot collect this one's reply.
+        self._by_hello: dict[tuple[bytes, Address], HalfOpen] = {}
+        self._reset_key = derive(identity.secret, b"lanternfish reset")  # must outlive a restart
+        self._cookie_key = host.random.randbytes(32)
+        self._origins: dict[str, Allowance] = {}
+        self._unproven, self._proven = Allowance(256), Allowance(256)
+        self._unproven_replies, self._proven_replies = Allowance(128), Allowance(64)
+        self._cookies, self._resets = Allowance(32), Allowance(32)
+
+    def receive(self, datagram: bytes, source: Address, now: float) -> None:
+        index = datagram[:INDEX]
+        hello = handshake.read_hello(self.identity.public, datagram)
+        if hello is None:
+            self._host.drops["unknown link"] += 1
+            if self._affords(self._resets, RESET_SHARE, now):
+                self._answer(handshake.reset(index, self._token(index)), source, now)
+            return
+        message, cookie = hello
+        known = self._by_hello.get((message, source))
+        period = int(now // COOKIE_PERIOD_S)
+        if any(hmac.compare_digest(cookie, self._cookie(source, at)) for at in (period, period - 1)):
+            if not self._admits_proven(source, now):
+                self._host.drops["too many handshakes"] += 1
+                return
+        elif not self._admits_unproven(known is not None, now):
+            self._host.drops["handshake without cookie"] += 1
+            if self._affords(self._cookies, COOKIE_SHARE, now):
+                self._answer(
+                    handshake.cookie_reply(index, message, self._cookie(source, period)), source, now
+                )
+            return
+        try:
+            known = known or self._open(message, source, now)
+        except Malformed:
+            self._host.drops["bad handshake"] += 1
+            return
+        self._answer(index + known.reply, source, now)
+
+    def respond(self, prologue: bytes, message: bytes) -> tuple[Session, bytes]:
+        """Raises `Malformed`."""
+        responder = Responder(self.identity, prologue, message)
+        index = self._new_index()
+        keys, reply = responder.reply(index + self._token(index), self._host.random)
+        return Session(keys, index, responder.payload), reply
+
+    def challenge(self, cell: bytes, address: Address, now: float) -> None:
+        """Sends a cell to an address that a link may have moved to."""
+        if self._affords(self._proven_replies, REPLY_SHARE, now):
+            self._uplink.send_handshake(cell, address, now)
+
+    def forget(self, index: bytes) -> None:
+        entry = self.half_open.pop(index)
+        del self._by_hello[entry.message, entry.address]
+
+    def _open(self, message: bytes, source: Address, now: float) -> HalfOpen:
+        session, reply = self.respond(handshake.PROLOGUE, message)
+        if len(self.half_open) >= MOST_HALF_OPEN:
+            self.forget(next(iter(self.half_open)))
+        entry = HalfOpen(session, source, message, reply, now)
+        self.half_open[session.index] = self._by_hello[message, source] = entry
+        return entry
+
+    def _admits_unproven(self, repeat: bool, now: float) -> bool:
+        if not repeat and (
+            self._host.load > BUSY_LOAD or not self._unproven.take(UNPROVEN_HANDSHAKES_PER_S, now)
+        ):
+            return False
+        return self._affords(self._unproven_replies, REPLY_SHARE, now)
+
+    def _admits_proven(self, source: Address, now: float) -> bool:
+        if not self._is_relay(source):
+            party = origin(source)
+            if party not in self._origins:
+                if len(self._origins) >= MOST_ORIGINS:
+                    del self._origins[next(iter(self._origins))]
+                self._origins[party] = Allowance(16)
+            if not self._origins[party].take(HANDSHAKES_PER_ORIGIN_PER_S, now):
+                return False
+        return self._proven.take(PROVEN_HANDSHAKES_PER_S, now) and self._affords(
+            self._proven_replies, REPLY_SHARE, now
+        )
+
+    def _affords(self, allowance: Allowance, share: float, now: float) -> bool:
+        return allowance.take(share * self._uplink.rate / WIRE_BYTES, now)
+
+    def _answer(self, start: bytes, address: Address, now: float) -> None:
+        self._uplink.send_handshake(handshake.pad(start, self._host.random), address, now)
+
+    def _cookie(self, address: Address, period: int) -> bytes:
+        return handshake.mac(self._cookie_key, b"address", f"{period} {address[0]} {address[1]}".encode())
+
+    def _token(self, index: bytes) -> bytes:
+        return handshake.mac(self._reset_key, b"token", index)

@@ -1,0 +1,95 @@
+"""Measures the queues on one link, both ways, from the delay report in its cells.
+
+    stamp (12 bits) | tag of the last stamp received (8) | its delay (12)
+
+Now and then a sender stamps a cell with a millisecond clock. The receiver subtracts the stamp from its own
+clock, and repeats the result in every cell that it sends. Each end of each link has a clock with its own
+random zero, which wraps every four seconds. So a delay has an unknown offset, and only its rise above the
+least seen means anything: that is time spent in queues.
+"""
+
+import math
+from random import Random
+
+TICKS_PER_S = 1000
+WRAP = 1 << 12
+TAG_TICKS = 16  # a tag is a stamp's high bits
+ECHO_BITS = 20
+
+MOST_MARKS = 48  # awaiting an echo. Beyond it the oldest is forgotten
+
+# The least delay is remembered for one to two of these, so that a new route or a drifting clock is learnt.
+BASE_PERIOD_S = 60
+
+
+class Baseline:
+    __slots__ = ("_least", "_least_before", "_origin", "_until")
+
+    def __init__(self) -> None:
+        self._origin: int | None = None  # the first delay, around which later ones are unwrapped
+        self._least = self._least_before = self._until = -math.inf
+
+    def queued_s(self, delay: int, now: float) -> float | None:
+        """None the first time, when there is nothing to compare with."""
+        if self._origin is None:
+            self._origin, self._least, self._least_before, self._until = delay, 0, 0, now + BASE_PERIOD_S
+            return None
+        delay = (delay - self._origin + WRAP // 4) % WRAP - WRAP // 4
+        if now > self._until:
+            self._least_before, self._least, self._until = self._least, delay, now + BASE_PERIOD_S
+        elif delay < self._least:
+            self._least = delay
+        return (delay - min(self._least, self._least_before)) / TICKS_PER_S
+
+
+class Gauge:
+    __slots__ = (
+        "_echo",
+        "_inward",
+        "_marks",
+        "_outward",
+        "_stamp",
+        "_their_echo",
+        "_zero",
+        "inward_s",
+        "report",
+    )
+
+    def __init__(self, random: Random) -> None:
+        self.report = bytes(4)  # for the cells that we send
+        self.inward_s = 0.0  # how long the last stamped cell queued on its way here
+        self._zero = random.randrange(WRAP)
+        self._stamp = self._echo = self._their_echo = 0
+        self._marks: dict[int, tuple[float, int]] = {}  # by tag: (when sent, the uplink's cells by then)
+        self._inward, self._outward = Baseline(), Baseline()
+
+    def stamp(self, sent_cells: int, now: float) -> None:
+        """Puts the time in `report`, for a cell that leaves now."""
+        self._stamp = self._clock(now)
+        self.report = (self._stamp << ECHO_BITS | self._echo).to_bytes(4)
+        tag = self._stamp // TAG_TICKS
+        self._marks.pop(tag, None)
+        self._marks[tag] = now, sent_cells
+        if len(self._marks) > MOST_MARKS:
+            del self._marks[next(iter(self._marks))]
+
+    def read(self, report: bytes, stamped: bool, now: float) -> tuple[float, int, float | None] | None:
+        """For a new echo: when that cell left, the uplink's count then, and how long it queued."""
+        stamp, echo = divmod(int.from_bytes(report), 1 << ECHO_BITS)
+        if stamped:
+            delay = (self._clock(now) - stamp) % WRAP
+            self.inward_s = self._inward.queued_s(delay, now) or 0.0
+            self._echo = stamp // TAG_TICKS * WRAP + delay
+            self.report = (self._stamp << ECHO_BITS | self._echo).to_bytes(4)
+        if echo == self._their_echo:
+            return None
+        self._their_echo = echo
+        tag, delay = divmod(echo, WRAP)
+        if tag not in self._marks:
+            return None
+        while (oldest := next(iter(self._marks))) != tag:
+            del self._marks[oldest]
+        return *self._marks.pop(tag), self._outward.queued_s(delay, now)
+
+    def _clock(self, now: float) -> int:
+        return (int(now * TICKS_PER_S) + self._zero) % WRAP

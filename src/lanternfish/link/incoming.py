@@ -1,0 +1,76 @@
+"""The end of a link that a neighbour opened to us. It follows the neighbour to new keys and new addresses."""
+
+import hmac
+import math
+
+from lanternfish.link import handshake
+from lanternfish.link.cell import KIND_SHIFT, Kind
+from lanternfish.link.gate import Gate, HalfOpen
+from lanternfish.link.sealed import SealedLink, Table
+from lanternfish.link.session import Session
+from lanternfish.link.uplink import Lane
+from lanternfish.wire import Address, Malformed
+
+IDLE_S = 360  # longer than the other end waits, so that it is the one to close
+CHALLENGE_EVERY_S = 0.1
+REKEY_AT_MOST_EVERY_S = 30
+
+
+class IncomingLink(SealedLink):
+    def __init__(self, table: Table, gate: Gate, opened: HalfOpen, now: float) -> None:
+        super().__init__(table, opened.address, False, now)
+        self.rtt = min(now - opened.since, 1.0)
+        self._gate = gate
+        self._challenge: tuple[Address, bytes] | None = None
+        self._challenged_at = self._rekeyed_at = -math.inf
+        self._offer: tuple[bytes, bytes, Session] | None = None  # a REKEY, our answer, and the keys to come
+        self._add_session(opened.session)
+        self._use(opened.session, now)
+        self._expiry = self._host.timer(self._expire, now + IDLE_S)
+
+    def hold(self, lane: Lane, cell: tuple[int, bytes] | None) -> None:
+        """An incoming link that is not open never will be."""
+
+    def _came_differently(self, session: Session, source: Address, now: float) -> None:
+        if self._offer and session is self._offer[2]:
+            self._offer = None
+            self._use(session, now)
+        if source != self.address and now - self._challenged_at >= CHALLENGE_EVERY_S:
+            # The source may be forged, to aim our traffic at somebody. It has to prove itself first.
+            if not self._challenge or self._challenge[0] != source:
+                self._challenge = source, self._host.random.randbytes(handshake.TOKEN)
+            self._challenged_at = now
+            self._gate.challenge(self._seal(Kind.CHALLENGE << KIND_SHIFT, self._challenge[1]), source, now)
+
+    def _on_control(self, kind: int, body: bytes, now: float) -> None:
+        if kind == Kind.RESPONSE:
+            if self._challenge and hmac.compare_digest(body[: handshake.TOKEN], self._challenge[1]):
+                self.address, self._challenge = self._challenge[0], None
+        elif kind == Kind.REKEY:
+            self._rekey(body[: handshake.MESSAGE], now)
+        else:
+            self._host.drops["unexpected link cell"] += 1
+
+    def _rekey(self, message: bytes, now: float) -> None:
+        if not self._offer or self._offer[0] != message:
+            if now - self._rekeyed_at < REKEY_AT_MOST_EVERY_S:
+                return
+            self._rekeyed_at = now
+            try:
+                session, reply = self._gate.respond(handshake.REKEY_PROLOGUE, message)
+            except Malformed:
+                self._host.drops["bad handshake"] += 1
+                return
+            self._add_session(session)
+            self._offer = message, reply, session
+        self._control.push(Kind.REKEYED, self._offer[1], now)
+
+    def _expire(self, now: float) -> None:
+        if self.circuits or now < self.heard_at + IDLE_S:
+            self._expiry.set(now + IDLE_S / 4)
+        else:
+            self._end(now)
+
+    def _end(self, now: float) -> None:
+        self._expiry.cancel()
+        super()._end(now)

@@ -1,0 +1,131 @@
+"""A link as the layers above see it: circuits, lanes and messages, whatever carries its cells."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from typing import Protocol
+
+from lanternfish.host import Host
+from lanternfish.link.cell import CIRCUIT_KINDS, CIRCUIT_MASK, KIND_SHIFT, Kind
+from lanternfish.link.uplink import Lane, Uplink
+from lanternfish.wire import Address, Malformed, Reader, sizes
+from lanternfish.wire.reader import sized
+
+
+class Carried(Protocol):
+    """One circuit's end of a link."""
+
+    def on_cell(self, kind: Kind, body: bytes, now: float) -> None: ...
+
+    def on_link_lost(self, now: float) -> None: ...
+
+
+class Switchboard(Protocol):
+    """Where a link hands whatever is for none of its circuits."""
+
+    host: Host
+    on_stray: Callable[["Link", Kind, int, bytes, float], None]
+    topics: dict[int, Callable[["Link", bytes, float], None]]
+
+
+class Link(ABC):
+    def __init__(
+        self, switchboard: Switchboard, uplink: Uplink, address: Address, outgoing: bool, now: float
+    ) -> None:
+        self.address = address
+        self.outgoing = outgoing  # only the side that opened a link creates circuits on it
+        self.is_open = False
+        self.closed = False
+        self.rtt = 0.0
+        self.heard_at = now
+        self.circuits: dict[int, Carried] = {}
+        self._switchboard = switchboard
+        self._host = switchboard.host
+        self._uplink = uplink
+        self._common_lane: Lane | None = None  # most links never need one
+
+    def lane(self, circuit_id: int) -> Lane:
+        return Lane(self._uplink, self, circuit_id)
+
+    def send(self, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
+        """For refusals and the like. They share one lane, so provoking many of them gains no priority."""
+        self._common_lane = self._common_lane or self.lane(0)
+        self._common_lane.push_cell(kind << KIND_SHIFT | circuit_id, body, now)
+
+    def send_message(self, topic: int, body: bytes, now: float) -> None:
+        self.send(Kind.MESSAGE, 0, bytes([topic]) + sized(body), now)
+
+    @abstractmethod
+    def close(self, now: float) -> None:
+        """Circuits on the link hear that it is lost."""
+
+    @abstractmethod
+    def transmit(self, head: int, body: bytes, now: float) -> None:
+        """The uplink has given this cell its turn."""
+
+    @abstractmethod
+    def hold(self, lane: Lane, cell: tuple[int, bytes] | None) -> None:
+        """A lane was given a cell, or woken, while the link was not open."""
+
+    def _deliver(self, head: int, body: bytes, now: float) -> None:
+        kind, circuit_id = head >> KIND_SHIFT, head & CIRCUIT_MASK
+        if kind == Kind.MESSAGE:
+            self._deliver_message(body, now)
+        elif carried := self.circuits.get(circuit_id):
+            carried.on_cell(CIRCUIT_KINDS[kind], body, now)
+        else:
+            self._switchboard.on_stray(self, CIRCUIT_KINDS[kind], circuit_id, body, now)
+
+    def _deliver_message(self, body: bytes, now: float) -> None:
+        reader = Reader(body)
+        try:
+            handler, message = self._switchboard.topics[reader.uint(1)], reader.sized()
+        except (KeyError, Malformed):
+            self._host.drops["bad link message"] += 1
+        else:
+            handler(self, message, now)
+
+    def _lose(self, circuit_ids: list[int], now: float) -> None:
+        for circuit_id in circuit_ids:
+            if carried := self.circuits.pop(circuit_id, None):
+                carried.on_link_lost(now)
+
+    def _lose_all_soon(self, now: float) -> None:
+        # Not at once, for the caller of `close` may be one of them.
+        self._host.timer(lambda now: self._lose(list(self.circuits), now), now)
+
+
+class Loop(Link):
+    """One end of a relay's link to itself. Its cells never leave the process."""
+
+    def __init__(
+        self,
+        switchboard: Switchboard,
+        uplink: Uplink,
+        address: Address,
+        now: float,
+        other: "Loop | None" = None,
+    ) -> None:
+        super().__init__(switchboard, uplink, address, other is None, now)
+        self.is_open = True
+        self._other = other or Loop(switchboard, uplink, address, now, self)
+        self._arrived: list[tuple[int, bytes]] = []  # emptied in every turn
+        self._timer = self._host.timer(self._deliver_arrived)
+
+    def close(self, now: float) -> None:
+        for end in (self, self._other):
+            end.is_open, end.closed = False, True
+            end._lose_all_soon(now)
+
+    def transmit(self, head: int, body: bytes, now: float) -> None:
+        self._other._arrived.append((head, body.ljust(sizes.BODY, b"\0")))
+        self._other._timer.set_by(now)
+
+    def hold(self, lane: Lane, cell: tuple[int, bytes] | None) -> None:
+        """A loop that is not open never will be."""
+
+    def _deliver_arrived(self, now: float) -> None:
+        arrived, self._arrived = self._arrived, []
+        self.heard_at = now
+        for head, body in arrived:
+            if self.is_open:
+                self._deliver(head, body, now)

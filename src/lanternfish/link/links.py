@@ -1,0 +1,147 @@
+"""A node's table of links, and the door by which every datagram comes in."""
+
+import itertools
+from collections.abc import Callable
+from typing import Any
+
+from lanternfish.crypto import PrivateKey
+from lanternfish.host import Host
+from lanternfish.link import handshake
+from lanternfish.link.cell import INDEX, Kind
+from lanternfish.link.gate import Gate, origin
+from lanternfish.link.governor import Governor
+from lanternfish.link.incoming import IncomingLink
+from lanternfish.link.link import Link, Loop
+from lanternfish.link.outgoing import OutgoingLink
+from lanternfish.link.sealed import SealedLink
+from lanternfish.link.uplink import Uplink
+from lanternfish.wire import Address, sizes
+
+# At either limit an old link without circuits makes way, and failing that the newcomer is refused.
+# Outgoing links need no limit of their own, as they lead only to listed relays and directories.
+MOST_INCOMING = 8192
+MOST_INCOMING_BY_ORIGIN = 128  # many users may share an address
+EVICTION_SEARCH = 128
+
+WITNESSES_ASKED = 3
+FRESH_S = 0.5
+LOOP_RATE = 1e9
+
+
+class Links:
+    """Without an identity a node accepts no links. Without a ceiling it discovers its uplink's rate."""
+
+    def __init__(
+        self, host: Host, *, identity: PrivateKey | None = None, ceiling: float | None = None
+    ) -> None:
+        self.host = host
+        self.uplink = Uplink(host, Governor(ceiling, self._ask_others))
+        self.on_stray: Callable[[Link, Kind, int, bytes, float], None] = self._drop_stray
+        self.topics: dict[int, Callable[[Link, bytes, float], None]] = {}
+        self.is_relay: Callable[[Address], bool] = lambda address: False
+        self.behind_nat = identity is None
+        self.by_index: dict[bytes, SealedLink] = {}
+        self.by_token: dict[bytes, OutgoingLink] = {}
+        self.held = 0  # cells waiting for links to open
+        self._outgoing: dict[tuple[Address, bytes], OutgoingLink] = {}
+        self._incoming: dict[SealedLink, None] = {}  # ordered sets
+        self._by_origin: dict[str, dict[SealedLink, None]] = {}
+        self._loop: Loop | None = None
+        self._gate = identity and Gate(
+            host, identity, self.uplink, self.new_index, lambda address: self.is_relay(address)
+        )
+
+    def receive(self, datagram: bytes, source: Address, now: float) -> None:
+        if len(datagram) != sizes.CELL:
+            self.host.drops["wrong size"] += 1
+        elif link := self.by_index.get(datagram[:INDEX]):
+            link.receive(datagram, source, now)
+        elif self._gate and datagram[:INDEX] in self._gate.half_open:
+            self._admit(self._gate, datagram, source, now)
+        elif token := handshake.read_reset(datagram):
+            if forgotten := self.by_token.get(token):
+                forgotten.reset(now)
+        elif self._gate:
+            self._gate.receive(datagram, source, now)
+        else:
+            self.host.drops["unknown link"] += 1
+
+    def connect(self, address: Address, key: bytes, now: float) -> Link:
+        """The link to that neighbour, which may have yet to open."""
+        if self._gate and key == self._gate.identity.public:
+            if not self._loop or self._loop.closed:
+                self._loop = Loop(
+                    self, Uplink(self.host, Governor(LOOP_RATE, self._ask_others)), address, now
+                )
+            return self._loop
+        if (address, key) not in self._outgoing:
+            self._outgoing[address, key] = OutgoingLink(self, address, key, now)
+        return self._outgoing[address, key]
+
+    def downlink_delay(self, now: float) -> float:
+        """The queue in a user's own downlink, in seconds: what all its links' cells have in common."""
+        fresh = (link for link in self._outgoing.values() if link.is_open and now - link.heard_at < FRESH_S)
+        return min((link.gauge.inward_s for link in fresh), default=0.0)
+
+    def status(self, now: float) -> dict[str, Any]:
+        uplink = self.uplink
+        return {
+            "links": len(self._outgoing) + len(self._incoming),
+            "uplink_rate": round(uplink.rate),
+            "uplink_utilisation": round(uplink.utilisation, 3),
+            "uplink_cuts": uplink.governor.cuts,
+            "queued_cells": uplink.queued,
+            "sent_bytes": uplink.sent_bytes,
+        }
+
+    def new_index(self) -> bytes:
+        while True:
+            index = self.host.random.randbytes(INDEX)
+            if index not in self.by_index and not (self._gate and index in self._gate.half_open):
+                return index
+
+    def remove(self, link: SealedLink) -> None:
+        if isinstance(link, OutgoingLink):
+            del self._outgoing[link.address, link.key]
+            return
+        del self._incoming[link], self._by_origin[link.origin][link]
+        if not self._by_origin[link.origin]:
+            del self._by_origin[link.origin]
+
+    def _admit(self, gate: Gate, datagram: bytes, source: Address, now: float) -> None:
+        opened = gate.half_open[datagram[:INDEX]]
+        cell = opened.session.opener.open(datagram[INDEX:])
+        if cell is None:
+            self.host.drops["forged or repeated cell"] += 1
+            return
+        gate.forget(opened.session.index)
+        siblings = self._by_origin.get(origin(opened.address), {})
+        fits = self.is_relay(opened.address) or _make_room(siblings, MOST_INCOMING_BY_ORIGIN, now)
+        if not fits or not _make_room(self._incoming, MOST_INCOMING, now):
+            self.host.drops["too many links"] += 1
+            return
+        link = IncomingLink(self, gate, opened, now)
+        self._incoming[link] = self._by_origin.setdefault(link.origin, {})[link] = None
+        link.accept(opened.session, cell, source, now)
+
+    def _ask_others(self, witness: str, now: float) -> bool:
+        links = itertools.chain(self._outgoing.values(), reversed(self._incoming))
+        others = (link for link in links if link.is_open and link.origin != witness)
+        asked = list(itertools.islice(others, WITNESSES_ASKED))
+        for link in asked:
+            link.ping(now)
+        return bool(asked)
+
+    def _drop_stray(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
+        self.host.drops["unknown circuit"] += 1
+
+
+def _make_room(links: dict[SealedLink, None], limit: int, now: float) -> bool:
+    if len(links) < limit:
+        return True
+    for link in list(itertools.islice(links, EVICTION_SEARCH)):
+        if not link.circuits:
+            link.close(now)
+            return True
+        links[link] = links.pop(link)  # to the back, so that the next search looks at others
+    return False

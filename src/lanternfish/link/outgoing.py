@@ -1,0 +1,204 @@
+"""The end of a link that we opened. It does all the retrying: the handshake, new keys, and a fresh start
+when the neighbour says that it has forgotten us.
+"""
+
+from typing import Protocol
+
+from lanternfish.crypto import Initiator
+from lanternfish.link import handshake
+from lanternfish.link.cell import CIRCUIT_MASK, INDEX, KIND_SHIFT, Kind
+from lanternfish.link.sealed import SealedLink, Table
+from lanternfish.link.session import Session
+from lanternfish.link.uplink import Lane
+from lanternfish.wire import Address, Malformed
+
+# Copies of the HELLO in each round, and the wait after it.
+HELLO_ROUNDS = ((2, 0.35), (2, 0.35), (3, 0.4), (3, 0.4), (4, 0.5), (4, 0.5), (5, 0.5), (5, 2.0))
+
+# Cells kept while links open. Beyond either limit new ones are dropped.
+MOST_HELD_BY_LINK = 256
+MOST_HELD = 4096
+
+IDLE_S = 300  # an open link saves the next circuit a round trip, and costs nothing on the wire
+KEEPALIVE_S = 25  # a NAT may forget a mapping after 30
+REKEY_AFTER_S = 600
+REKEY_RETRY_S = 2
+
+
+class Dialler(Table, Protocol):
+    by_token: dict[bytes, "OutgoingLink"]
+    held: int
+    behind_nat: bool
+
+    def new_index(self) -> bytes: ...
+
+
+class OutgoingLink(SealedLink):
+    def __init__(self, table: Dialler, address: Address, key: bytes, now: float) -> None:
+        super().__init__(table, address, True, now)
+        self.key = key
+        self.rtt = 0.3  # until measured
+        self._dialler = table
+        self._initiator: Initiator | None = None
+        self._index = self._token = self._cookie = b""  # `_index` is for the session to come
+        self._held: list[tuple[Lane, tuple[int, bytes] | None]] = []
+        self._unanswered_creates: set[int] = set()
+        self._creating_since = now
+        self._hello_round = 0
+        self._keyed_at = now
+        self._timer = self._host.timer(self._tend, now)
+
+    def receive(self, datagram: bytes, source: Address, now: float) -> None:
+        if self.is_open:
+            super().receive(datagram, source, now)
+            return
+        assert self._initiator
+        if cookie := handshake.read_cookie(self._initiator.message, datagram):
+            if cookie != self._cookie:
+                first, self._cookie = not self._cookie, cookie
+                self._say_hello(2 * first, now)
+        elif self._finish(datagram[INDEX : INDEX + handshake.REPLY], now):
+            self._opened(now)
+
+    def hold(self, lane: Lane, cell: tuple[int, bytes] | None) -> None:
+        if self.closed or (cell is None and (lane, None) in self._held):
+            return
+        if len(self._held) >= MOST_HELD_BY_LINK or self._dialler.held >= MOST_HELD:
+            self._host.drops["link not open"] += 1
+            return
+        self._held.append((lane, cell))
+        self._dialler.held += 1
+
+    def reset(self, now: float) -> None:
+        """The neighbour has restarted, or dropped the link. The circuits that it knew are gone.
+
+        Those that were only being built lose nothing but a CREATE, which their originators will repeat.
+        """
+        building = self._unanswered_creates if self.heard_at <= self._creating_since else set()
+        if building.isdisjoint(self.circuits):
+            self._end(now)
+            return
+        self._suspend()
+        self._hello_round = 0
+        self._timer.set(now)
+        self._lose([circuit_id for circuit_id in self.circuits if circuit_id not in building], now)
+
+    def _attend(self, head: int, now: float) -> int:
+        if head >> KIND_SHIFT == Kind.CREATE:
+            if self.heard_at > self._creating_since:
+                self._unanswered_creates.clear()
+                self._creating_since = now
+            self._unanswered_creates.add(head & CIRCUIT_MASK)
+        return super()._attend(head, now)
+
+    def _tend(self, now: float) -> None:
+        if not self.is_open:
+            self._dial(now)
+            return
+        if not self.circuits and now - self._sent_at >= IDLE_S:
+            self.close(now)
+            return
+        self._timer.set(now + KEEPALIVE_S)
+        if self._initiator or (self.circuits and now - self._keyed_at >= REKEY_AFTER_S):
+            self._initiator = self._initiator or self._initiate(handshake.REKEY_PROLOGUE)
+            self._control.push(Kind.REKEY, self._initiator.message, now)
+            self._timer.set(now + REKEY_RETRY_S)
+        elif self.circuits and self._dialler.behind_nat:
+            if now >= self._sent_at + KEEPALIVE_S:
+                self.ping(now)
+            else:
+                self._timer.set(self._sent_at + KEEPALIVE_S)
+
+    def _dial(self, now: float) -> None:
+        if self._hello_round == len(HELLO_ROUNDS):
+            self._host.drops["no answer to handshake"] += 1
+            self._end(now)
+            return
+        if not self._initiator:
+            try:
+                self._initiator = self._initiate(handshake.PROLOGUE)
+            except Malformed:
+                self._end(now)
+                return
+            self._dialler.by_index[self._index] = self
+            self._keyed_at = now
+        copies, wait = HELLO_ROUNDS[self._hello_round]
+        self._hello_round += 1
+        self._say_hello(copies, now)
+        self._timer.set(now + wait)
+
+    def _initiate(self, prologue: bytes) -> Initiator:
+        self._index = self._dialler.new_index()
+        return Initiator(self.key, prologue, self._index, self._host.random)
+
+    def _say_hello(self, copies: int, now: float) -> None:
+        assert self._initiator
+        hello = handshake.hello(self.key, self._index, self._initiator.message, self._cookie)
+        for _ in range(copies):
+            self._uplink.send_handshake(handshake.pad(hello, self._host.random), self.address, now)
+
+    def _finish(self, reply: bytes, now: float) -> bool:
+        assert self._initiator
+        try:
+            keys, payload = self._initiator.finish(reply)
+        except Malformed:
+            self._host.drops["bad handshake"] += 1
+            return False
+        if self._dialler.by_index.get(self._index, self) is not self:
+            self._end(now)  # another link drew the same index meanwhile
+            return False
+        if not self.is_open:
+            self.rtt = min(now - self._keyed_at, 1.0)
+        self._forget_token()
+        self._token = payload[INDEX:]
+        self._dialler.by_token.setdefault(self._token, self)
+        session = Session(keys, self._index, payload[:INDEX])
+        self._initiator = None
+        self._keyed_at = self.heard_at = now
+        self._add_session(session)
+        self._use(session, now)
+        return True
+
+    def _opened(self, now: float) -> None:
+        self._timer.set(now + KEEPALIVE_S)
+        for lane, cell in self._release():
+            if cell:
+                lane.push_cell(*cell, now)
+            else:
+                lane.wake(now)
+        self.ping(
+            now
+        )  # the other end has no link until a cell comes, and our gauge no base until one returns
+
+    def _release(self) -> list[tuple[Lane, tuple[int, bytes] | None]]:
+        held, self._held = self._held, []
+        self._dialler.held -= len(held)
+        return held
+
+    def _came_differently(self, session: Session, source: Address, now: float) -> None:
+        """Relays do not move, and we are the first to use new keys."""
+
+    def _on_control(self, kind: int, body: bytes, now: float) -> None:
+        if kind == Kind.CHALLENGE:
+            self._control.push(Kind.RESPONSE, body[: handshake.TOKEN], now)
+        elif kind == Kind.REKEYED and self._initiator:
+            if self._finish(body[: handshake.REPLY], now):
+                self.ping(now)
+        else:
+            self._host.drops["unexpected link cell"] += 1
+
+    def _forget_token(self) -> None:
+        if self._dialler.by_token.get(self._token) is self:
+            del self._dialler.by_token[self._token]
+
+    def _suspend(self) -> None:
+        super()._suspend()
+        self._forget_token()
+        if self._dialler.by_index.get(self._index) is self:
+            del self._dialler.by_index[self._index]
+        self._initiator = None
+
+    def _end(self, now: float) -> None:
+        self._timer.cancel()
+        self._release()
+        super()._end(now)

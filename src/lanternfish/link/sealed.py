@@ -1,0 +1,225 @@
+"""What both ends of a link over the network do: seal and open cells, time them, and notice silence.
+
+Any cell from the neighbour shows that it is alive, and circuits carry cells both ways, so a link in use
+needs no chatter. It pings only when its own cells have gone unanswered for longer than is usual for it.
+"""
+
+import math
+from abc import abstractmethod
+from typing import Protocol
+
+from lanternfish.link.cell import CIRCUIT_MASK, INDEX, KIND_SHIFT, STAMPED, Kind
+from lanternfish.link.gate import origin
+from lanternfish.link.gauge import Gauge
+from lanternfish.link.governor import Sample
+from lanternfish.link.link import Link, Switchboard
+from lanternfish.link.session import Session
+from lanternfish.link.uplink import Uplink
+from lanternfish.wire import Address
+from lanternfish.wire.sizes import BODY
+
+# How long cells may go unanswered before a ping. A false alarm doubles it, and a lively neighbour halves it.
+LEAST_PATIENCE_S = 0.5
+MOST_PATIENCE_S = 32.0
+LIVELY_CELLS = 128
+
+# Pings in each round before the link is given up. Loss comes in runs of packets, so it takes many: with
+# runs averaging three, 24 in a row are lost once in 10,000 runs.
+PING_ROUNDS = (1, 2, 2, 3, 3, 4, 4, 5)
+ROUND_S = 0.25
+
+# A flow with nothing coming back still needs delay reports.
+UNREPORTED_CELLS = 64
+UNREPORTED_S = 0.1
+
+ATTEND_EVERY_S = 0.02  # also the least time between stamps, which keeps their tags apart
+STAMP_AT_LEAST_EVERY_S = 0.1  # oftener if the governor is short of reports
+OLD_SESSION_S = 10  # cells under the last keys may still be on their way
+
+_DATA = Kind.DATA
+_PONG = Kind.PONG << KIND_SHIFT
+_CREATED = Kind.CREATED << KIND_SHIFT
+
+
+class Table(Switchboard, Protocol):
+    """What a sealed link needs of the node's table of links."""
+
+    uplink: Uplink
+    by_index: dict[bytes, "SealedLink"]
+
+    def remove(self, link: "SealedLink") -> None: ...
+
+
+class SealedLink(Link):
+    _session: Session  # once open
+
+    def __init__(self, table: Table, address: Address, outgoing: bool, now: float) -> None:
+        super().__init__(table, table.uplink, address, outgoing, now)
+        self.origin = origin(address)
+        self._table = table
+        self._sessions: dict[bytes, Session] = {}  # by our index: the current one, and one beside it at most
+        self._control = self.lane(0)
+        self.gauge = Gauge(self._host.random)
+        self._their_report = b""
+        self._attend_at = self._stamped_at = self._pinged_at = -math.inf
+        self._sent_at = now  # give or take ATTEND_EVERY_S
+        self._unanswered = 0  # cells sent since one was heard
+        self._unanswered_since = now
+        self._heard = 0  # cells since the last false alarm
+        self._patience = LEAST_PATIENCE_S
+        self._round = 0  # of pings. Zero while the neighbour is not in doubt
+        self._doubted_at = now
+        self._watch = self._host.timer(self._check)
+        self._retire = self._host.timer(self._retire_old_session)
+
+    def receive(self, datagram: bytes, source: Address, now: float) -> None:
+        session = self._sessions[datagram[:INDEX]]
+        cell = session.opener.open(datagram[INDEX:])
+        if cell is None:
+            self._host.drops["forged or repeated cell"] += 1
+        else:
+            self.accept(session, cell, source, now)
+
+    def accept(self, session: Session, cell: bytes, source: Address, now: float) -> None:
+        self.heard_at = now
+        self._unanswered = 0
+        self._heard += 1
+        if source != self.address or session is not self._session:
+            self._came_differently(session, source, now)
+        head = int.from_bytes(cell[:4])
+        if head >= STAMPED:
+            head -= STAMPED
+            self._read_report(cell[4:8], True, now)
+        elif cell[4:8] != self._their_report:
+            self._read_report(cell[4:8], False, now)
+        kind = head >> KIND_SHIFT
+        if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_MASK)):
+            carried.on_cell(_DATA, cell[8:], now)
+        elif kind <= Kind.MESSAGE:
+            self._deliver(head, cell[8:], now)
+        elif kind == Kind.PING:
+            self._control.push(Kind.PONG, b"", now)
+        elif kind == Kind.CLOSE:
+            self._end(now)
+        elif kind != Kind.PONG:
+            self._on_control(kind, cell[8:], now)
+
+    def transmit(self, head: int, body: bytes, now: float) -> None:
+        if head != _PONG:
+            if not self._unanswered:
+                self._unanswered_since = now
+            self._unanswered += 1
+        if now >= self._attend_at or head < _CREATED:
+            head |= self._attend(head, now)
+        self._host.outbox.append((self._seal(head, body), self.address))
+
+    def ping(self, now: float) -> None:
+        """Asks for a delay report, unless one was asked for just now."""
+        if now - self._pinged_at >= UNREPORTED_S:
+            self._pinged_at = now
+            self._host.timer(lambda now: self._control.push(Kind.PING, b"", now), now)
+
+    def close(self, now: float) -> None:
+        if self.is_open:
+            self._uplink.send_handshake(self._seal(Kind.CLOSE << KIND_SHIFT, b""), self.address, now)
+        self._end(now)
+
+    @abstractmethod
+    def _came_differently(self, session: Session, source: Address, now: float) -> None:
+        """An authentic cell came from another address, or under other keys, than those we send with."""
+
+    @abstractmethod
+    def _on_control(self, kind: int, body: bytes, now: float) -> None: ...
+
+    def _seal(self, head: int, body: bytes) -> bytes:
+        session = self._session
+        return session.their_index + session.sealer.seal(
+            head.to_bytes(4) + self.gauge.report + body.ljust(BODY, b"\0")
+        )
+
+    def _attend(self, head: int, now: float) -> int:
+        """The work that need not be done for every cell. Returns the cell's STAMPED flag."""
+        self._sent_at = now
+        if head < _CREATED:  # somebody waits to hear whether this way is open
+            self._patience = LEAST_PATIENCE_S
+        if not self._round:
+            self._watch.set_by(now + self._patience + self.rtt)
+        if self._unanswered >= UNREPORTED_CELLS and now - self.heard_at >= UNREPORTED_S and not self._round:
+            self.ping(now)
+        self._attend_at = now + ATTEND_EVERY_S
+        age = now - self._stamped_at
+        if age < ATTEND_EVERY_S:
+            return 0
+        if age < STAMP_AT_LEAST_EVERY_S and not self._uplink.governor.wants_stamp(now):
+            return 0
+        self._stamped_at = now
+        self.gauge.stamp(self._uplink.sent_cells, now)
+        return STAMPED
+
+    def _read_report(self, report: bytes, stamped: bool, now: float) -> None:
+        self._their_report = report
+        if reading := self.gauge.read(report, stamped, now):
+            sent_at, sent_cells, queued_s = reading
+            # An echo waits for a cell to ride in, so it can only show that the round trip is shorter.
+            self.rtt = min(now - sent_at, self.rtt * 1.01 + 1e-4)
+            if queued_s is not None:
+                self._uplink.governor.observe(Sample(sent_at, sent_cells, queued_s, self.origin), now)
+
+    def _check(self, now: float) -> None:
+        if self._round and self.heard_at >= self._doubted_at:
+            self._round = self._heard = 0
+            self._patience = min(2 * self._patience, MOST_PATIENCE_S)
+        if not self._round:
+            due = self._doubt_due()
+            if now < due:
+                self._watch.set(due)
+                return
+            self._doubted_at = now
+        if self._round == len(PING_ROUNDS):
+            self._host.drops["link went silent"] += 1
+            self._end(now)
+            return
+        for _ in range(PING_ROUNDS[self._round]):
+            self._control.push(Kind.PING, b"", now)
+        self._round += 1
+        waits_for_answer = self._round in (1, len(PING_ROUNDS))
+        self._watch.set(now + ROUND_S + waits_for_answer * self.rtt)
+
+    def _doubt_due(self) -> float:
+        if not (self.circuits or self.outgoing):
+            return math.inf
+        if self._heard >= LIVELY_CELLS:  # it has talked without a pause, so a pause is news
+            self._patience = max(self._patience / 2, LEAST_PATIENCE_S)
+            return self.heard_at + self._patience + self.rtt
+        return self._unanswered_since + self._patience + self.rtt if self._unanswered else math.inf
+
+    def _add_session(self, session: Session) -> None:
+        self._retire_old_session()
+        self._sessions[session.index] = session
+        self._table.by_index[session.index] = self
+
+    def _use(self, session: Session, now: float) -> None:
+        self._session = session
+        self.is_open = True
+        if len(self._sessions) > 1:
+            self._retire.set(now + OLD_SESSION_S)
+
+    def _retire_old_session(self, now: float = 0) -> None:
+        """Forgets every session but the one in use."""
+        self._retire.cancel()
+        for index, session in list(self._sessions.items()):
+            if not self.is_open or session is not self._session:
+                del self._sessions[index], self._table.by_index[index]
+
+    def _suspend(self) -> None:
+        self.is_open = False
+        self._round = self._unanswered = 0
+        self._watch.cancel()
+        self._retire_old_session()
+
+    def _end(self, now: float) -> None:
+        if not self.closed:
+            self.closed = True
+            self._suspend()
+            self._table.remove(self)
+            self._lose_all_soon(now)

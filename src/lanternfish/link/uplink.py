@@ -1,0 +1,257 @@
+"""Decides which cell leaves next, and when.
+
+The uplink sends just under the real rate, so the queue forms here and not in the modem. Each lane has a
+tag in virtual time, the lowest tag goes next, and a cell adds one to its lane's tag. A lane that was quiet
+rejoins a little in the past, so it goes ahead of every bulk lane, however many there are.
+"""
+
+import heapq
+import itertools
+import math
+from collections import deque
+from collections.abc import Callable
+from typing import Protocol
+
+from lanternfish.host import Host
+from lanternfish.link.cell import KIND_SHIFT, WIRE_BYTES, Kind
+from lanternfish.link.governor import Governor
+from lanternfish.wire import Address
+
+CREDIT = 8  # cells that a quiet lane may send ahead of the bulk
+
+# A lane drops its oldest cells once they are this stale, for the ends will have resent them.
+# The last few are spared, since among thousands of lanes one turn takes longer than that.
+STALE_S = 1.5
+SPARED_CELLS = 8
+
+MOST_QUEUED_CELLS = 16384  # about 25 MB. Beyond it the longest lanes are halved
+MOST_QUEUED_HANDSHAKES = 256  # beyond it new ones are dropped
+
+BURST_S = 0.01  # how much lateness of the loop is made up for. It may reappear as a queue in the modem
+WAKE_S = 0.002  # a backlog is served in batches this long, to save wake-ups
+CELLS_PER_TURN = 128  # then the loop gets to read its socket
+
+CENSUS_S = 1.0
+CROWDED_SHARE = 10_000 / 8 / WIRE_BYTES
+
+_DATA = Kind.DATA << KIND_SHIFT
+
+
+class Outlet(Protocol):
+    """What a lane needs of its link."""
+
+    is_open: bool
+
+    def transmit(self, head: int, body: bytes, now: float) -> None: ...
+
+    def hold(self, lane: "Lane", cell: tuple[int, bytes] | None) -> None: ...
+
+
+class Lane:
+    """One circuit's place in the uplink's queue, in one direction.
+
+    Relays `push`. Endpoints set `source` and call `wake`, so that a cell is made only when it can leave.
+    """
+
+    __slots__ = (
+        "_cells",
+        "_circuit",
+        "_link",
+        "_recent",
+        "_scheduled",
+        "_tag",
+        "_uplink",
+        "source",
+        "weight",
+    )
+
+    def __init__(self, uplink: "Uplink", link: Outlet, circuit_id: int) -> None:
+        self.source: Callable[[float], bytes | None] | None = None
+        self.weight = 1.0
+        self._uplink = uplink
+        self._link = link
+        self._circuit = circuit_id
+        self._cells: deque[tuple[float, int, bytes]] = deque()  # (when queued, head, body)
+        self._tag = -math.inf
+        self._scheduled = False
+        self._recent = 0.0  # cells sent, halved at each census
+
+    def push(self, kind: Kind, body: bytes, now: float) -> None:
+        self.push_cell(kind << KIND_SHIFT | self._circuit, body, now)
+
+    def push_cell(self, head: int, body: bytes, now: float) -> None:
+        uplink = self._uplink
+        if not self._link.is_open:
+            self._link.hold(self, (head, body))
+        elif uplink._idle and uplink._free_at <= now:
+            uplink._send(self, head, body, now)
+        else:
+            uplink._enqueue(self, head, body, now)
+
+    def wake(self, now: float) -> None:
+        if not self._link.is_open:
+            self._link.hold(self, None)
+        elif not self._scheduled:
+            self._uplink._schedule(self, now)
+
+    def close(self) -> None:
+        """Cells already pushed still leave."""
+        self.source = None
+
+
+class Uplink:
+    def __init__(self, host: Host, governor: Governor) -> None:
+        self.governor = governor
+        self.sent_cells = 0
+        self.queued = 0  # cells
+        self.utilisation = 0.0  # of `rate`, lately
+        self._host = host
+        self._heap: list[tuple[float, int, Lane]] = []
+        self._order = itertools.count()
+        self._virtual = 0.0
+        self._handshakes: deque[tuple[bytes, Address]] = deque()
+        self._idle = True  # nothing waits, so a cell may skip the queue
+        self._free_at = -math.inf  # when the next cell may leave
+        self._timer = host.timer(self._serve)
+        self._active: list[Lane] = []
+        self._lane_rates: list[float] = []  # cells/s, ascending
+        self._census = host.timer(self._take_census)
+
+    @property
+    def rate(self) -> float:
+        return self.governor.rate
+
+    @property
+    def ceiling(self) -> float | None:
+        return self.governor.ceiling
+
+    @ceiling.setter
+    def ceiling(self, ceiling: float | None) -> None:
+        self.governor.set_ceiling(ceiling)
+
+    @property
+    def sent_bytes(self) -> int:
+        return self.sent_cells * WIRE_BYTES
+
+    def share(self, now: float) -> float:
+        """The cells a second that one more bulk circuit would get: its max-min fair part."""
+        left, claimants = self.rate / WIRE_BYTES, len(self._lane_rates) + 1
+        for rate in self._lane_rates:
+            if rate * claimants >= left:
+                break
+            left -= rate
+            claimants -= 1
+        return left / claimants
+
+    def crowded(self, now: float) -> bool:
+        return self.share(now) < CROWDED_SHARE
+
+    def send_handshake(self, datagram: bytes, address: Address, now: float) -> None:
+        """Goes ahead of every lane, so callers ration what strangers can cause."""
+        if len(self._handshakes) >= MOST_QUEUED_HANDSHAKES:
+            self._host.drops["handshake queue full"] += 1
+            return
+        self._handshakes.append((datagram, address))
+        self._start(now)
+
+    def _enqueue(self, lane: Lane, head: int, body: bytes, now: float) -> None:
+        cells = lane._cells
+        while len(cells) > SPARED_CELLS and cells[0][0] < now - STALE_S:
+            cells.popleft()
+            self.queued -= 1
+            self._host.drops["stale in queue"] += 1
+        cells.append((now, head, body))
+        self.queued += 1
+        if not lane._scheduled:
+            self._schedule(lane, now)
+        if self.queued > MOST_QUEUED_CELLS:
+            self._shed()
+
+    def _shed(self) -> None:
+        # A sixteenth at a time, or a flood would pay for a sort with every cell.
+        excess = MOST_QUEUED_CELLS // 16
+        for _, _, lane in sorted(self._heap, key=lambda entry: -len(entry[2]._cells)):
+            dropped = min(excess, (len(lane._cells) + 1) // 2)
+            for _ in range(dropped):
+                lane._cells.popleft()
+            self.queued -= dropped
+            self._host.drops["queue full"] += dropped
+            excess -= dropped
+            if not excess:
+                break
+        for _, _, lane in self._heap:
+            lane._scheduled = bool(lane._cells or lane.source)
+        self._heap[:] = [entry for entry in self._heap if entry[2]._scheduled]
+        heapq.heapify(self._heap)
+
+    def _schedule(self, lane: Lane, now: float) -> None:
+        lane._scheduled = True
+        lane._tag = max(lane._tag, self._virtual - CREDIT)
+        heapq.heappush(self._heap, (lane._tag, next(self._order), lane))
+        self._start(now)
+
+    def _start(self, now: float) -> None:
+        if self._idle:
+            self._idle = False
+            self._timer.set(max(now, self._free_at))
+
+    def _serve(self, now: float) -> None:
+        heap = self._heap
+        for _ in range(CELLS_PER_TURN):
+            if not heap and not self._handshakes:
+                self._idle = True
+                self._virtual += CREDIT + 1  # with nobody waiting, nobody is in debt
+                return
+            if self._free_at > now:
+                self.governor.held_back(now)
+                self._timer.set(max(self._free_at, now + WAKE_S))
+                return
+            if self._handshakes:
+                self._host.outbox.append(self._handshakes.popleft())
+                self._free_at = max(self._free_at, now - BURST_S) + self.governor.spacing
+                self.sent_cells += 1
+            else:
+                self._serve_lane(heapq.heappop(heap)[2], now)
+        self._timer.set(now + 1e-6)
+
+    def _serve_lane(self, lane: Lane, now: float) -> None:
+        if not lane._link.is_open:
+            self.queued -= len(lane._cells)
+            lane._cells.clear()
+            lane._scheduled = False
+            return
+        if lane._cells:
+            _, head, body = lane._cells.popleft()
+            self.queued -= 1
+            self._send(lane, head, body, now)
+        elif lane.source and (made := lane.source(now)) is not None:
+            self._send(lane, _DATA | lane._circuit, made, now)
+        elif not lane._cells:  # the source may have pushed something instead
+            lane._scheduled = False
+            return
+        if lane._tag > self._virtual:
+            self._virtual = lane._tag
+        lane._tag += 1 / lane.weight
+        if lane._cells or lane.source:
+            heapq.heappush(self._heap, (lane._tag, next(self._order), lane))
+        else:
+            lane._scheduled = False
+
+    def _send(self, lane: Lane, head: int, body: bytes, now: float) -> None:
+        start = now - BURST_S
+        self._free_at = (self._free_at if self._free_at > start else start) + self.governor.spacing
+        self.sent_cells += 1
+        if not lane._recent:
+            self._active.append(lane)
+            self._census.set_by(now + CENSUS_S)
+        lane._recent += 1
+        lane._link.transmit(head, body, now)
+
+    def _take_census(self, now: float) -> None:
+        for lane in self._active:
+            lane._recent = lane._recent / 2 if lane._recent > 0.2 else 0
+        self._active = [lane for lane in self._active if lane._recent]
+        self._lane_rates = sorted(lane._recent / CENSUS_S for lane in self._active)
+        self.utilisation = min(1.0, sum(self._lane_rates) * self.governor.spacing)
+        if self._active:
+            self._census.set(now + CENSUS_S)

@@ -1,0 +1,173 @@
+import pytest
+
+from lanternfish.link import LARGEST_MESSAGE, Kind, incoming, outgoing
+from lanternfish.wire import sizes
+from tests.link.rig import Rig, arrivals
+
+
+def pair(**weather):
+    rig = Rig(**weather)
+    return rig, rig.user(), rig.relay(20)
+
+
+def test_cells_pushed_before_the_link_opens_arrive_one_round_trip_later():
+    rig, user, relay = pair()
+    end = rig.circuit(user, relay)
+    end.lane.push(Kind.CREATE, b"", rig.now)
+    assert rig.run_until(lambda: end.cells) == pytest.approx(2 * 0.19, abs=0.03)
+    assert end.link.rtt == pytest.approx(0.19, abs=0.02)
+
+
+def test_messages_keep_their_length():
+    rig, user, relay = pair()
+    heard, messages = [], [b"", b"a\0", b"b" * LARGEST_MESSAGE]
+    relay.node.links.topics[7] = lambda link, body, now: heard.append(body)
+    link = user.node.links.connect(relay.address, relay.key.public, rig.now)
+    for message in messages:
+        link.send_message(7, message, rig.now)
+    link.send_message(8, b"nobody listens", rig.now)
+    rig.run(1)
+    assert heard == messages
+
+
+def test_an_observer_sees_one_size_and_nothing_that_two_links_share():
+    rig, user, relay = pair()
+    seen = {}
+    rig.taps.append(lambda sender, to, datagram, now: seen.setdefault(to, []).append(datagram))
+    other = rig.relay(20)
+    rig.steady(user, relay, 20), rig.steady(user, other, 20)
+    rig.run(2)
+    assert {len(datagram) for datagrams in seen.values() for datagram in datagrams} == {sizes.CELL}
+    words = [
+        {(at, d[at : at + 4]) for d in seen[machine.address] for at in range(0, 128, 4)}
+        for machine in (relay, other)
+    ]
+    assert not words[0] & words[1]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_link_survives_bursts_of_loss_and_mangling_and_delivers_nothing_twice(seed):
+    rig, user, relay = pair(seed=seed, rtt=0.3, loss=0.05, burst=3, garble=0.05, duplicate=0.05)
+    end = rig.steady(user, relay, 5)
+    rig.run(300)
+    pushed = [pushed for _, pushed in arrivals(end, relay)]
+    assert end.lost_at is None
+    assert len(set(pushed)) == len(pushed) > 0.85 * 1500
+
+
+def test_a_link_to_nobody_fails_in_seconds():
+    rig, user, relay = pair()
+    relay.kill()
+    end = rig.circuit(user, relay)
+    assert rig.run_until(lambda: end.lost_at) < 5.1
+    assert not user.node.links.by_index
+
+
+@pytest.mark.parametrize("victim", ["user", "relay"])
+def test_a_busy_link_notices_a_death_in_seconds(victim):
+    rig, user, relay = pair()
+    end = rig.steady(user, relay, 200)
+    rig.run(10)
+    survivor = end if victim == "relay" else relay.node.sinks[end.id]
+    (relay if victim == "relay" else user).kill()
+    assert rig.run_until(lambda: survivor.lost_at) < 4
+
+
+def test_a_create_on_an_idle_link_finds_a_death_in_seconds():
+    rig, user, relay = pair()
+    slow = rig.steady(user, relay, 0.5)
+    rig.run(100)
+    relay.kill()
+    rig.circuit(user, relay).lane.push(Kind.CREATE, b"", rig.now)
+    assert rig.run_until(lambda: slow.lost_at) < 4
+
+
+def test_a_slow_link_hardly_chatters():
+    rig, user, relay = pair(loss=0.03)
+    rig.steady(user, relay, 2)
+    rig.run(30)
+    before = relay.node.links.uplink.sent_cells
+    rig.run(320)
+    acknowledgements = 320 * 2 / 16
+    assert relay.node.links.uplink.sent_cells - before < 1.1 * acknowledgements
+
+
+def test_a_restart_ends_old_circuits_at_once_and_spares_one_being_built():
+    rig, user, relay = pair()
+    old = rig.circuit(user, relay)
+    old.lane.push(Kind.CREATE, b"", rig.now)
+    rig.run(5)
+    relay.restart()
+    new = rig.circuit(user, relay)
+    new.lane.push(Kind.CREATE, b"", rig.now)
+    assert rig.run_until(lambda: old.lost_at) < 0.25
+    new.lane.push(Kind.CREATE, b"", rig.now)
+    assert rig.run_until(lambda: new.cells) < 0.45
+    assert new.lost_at is None
+
+
+def test_new_keys_lose_no_cell(monkeypatch):
+    monkeypatch.setattr(outgoing, "REKEY_AFTER_S", 40)
+    rig, user, relay = pair()
+    indices = set()
+    rig.taps.append(lambda sender, to, datagram, now: (sender is user and indices.add(datagram[:4])) or None)
+    end = rig.steady(user, relay, 20)
+    rig.run(190)
+    assert len(indices) >= 4
+    assert len(arrivals(end, relay)) >= 189.5 * 20
+    assert len(relay.node.links.by_index) == len(user.node.links.by_index) == 1
+
+
+def test_a_link_follows_its_user_to_a_new_address():
+    rig, user, relay = pair(loss=0.05)
+    end = rig.steady(user, relay, 100)
+    rig.run(2)
+    user.change_address()
+    rig.run(10)
+    assert end.lost_at is None
+    assert end.cells[-1][0] > rig.now - 1
+
+
+def test_a_forged_source_cannot_aim_a_link_at_a_victim():
+    rig, user, relay = pair()
+    victim = rig.relay(20)
+    end = rig.steady(user, relay, 1)
+    rig.run(3)
+    flood = relay.node.sinks[end.id].lane
+    flood.source = lambda now: b""
+    flood.wake(rig.now)
+    forged, answered = [], []
+
+    def forge(sender, to, datagram, now):
+        if sender is user:
+            forged.append(rig.inject(datagram, victim.address, relay))
+            return False
+        if to == victim.address:
+            answered.append(datagram)
+        return True
+
+    rig.taps.append(forge)
+    rig.run(3)
+    assert 0 < len(answered) <= len(forged)
+
+
+def test_a_user_keeps_its_nat_open_and_unused_links_expire():
+    rig, user, relay = pair()
+    end = rig.circuit(user, relay)
+    end.lane.push(Kind.CREATE, b"", rig.now)
+    rig.run(500)
+    relay.node.sinks[end.id].lane.push(Kind.DATA, b"", rig.now)
+    rig.run(1)
+    assert len(end.cells) == 2
+    end.link.circuits.clear(), relay.node.sinks[end.id].link.circuits.clear()
+    rig.run(2 * incoming.IDLE_S)
+    assert user.node.status(rig.now)["links"] == relay.node.status(rig.now)["links"] == 0
+
+
+def test_a_relay_reaches_itself_without_the_network():
+    rig, _, relay = pair()
+    end = rig.circuit(relay, relay)
+    end.lane.push(Kind.CREATE, b"", rig.now)
+    rig.run(0.01)
+    assert end.cells
+    assert relay.up.bytes == 0
