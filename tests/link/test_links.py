@@ -1,3 +1,5 @@
+from itertools import pairwise
+
 import pytest
 
 from lanternfish.link import LARGEST_MESSAGE, Kind, incoming, outgoing
@@ -114,7 +116,9 @@ def test_new_keys_lose_no_cell(monkeypatch):
     end = rig.steady(user, relay, 20)
     rig.run(190)
     assert len(indices) >= 4
-    assert len(arrivals(end, relay)) >= 189.5 * 20
+    pushed = [pushed for _, pushed in arrivals(end, relay)]
+    assert pushed[-1] > 189e6
+    assert max(later - earlier for earlier, later in pairwise(pushed)) < 1.5e6 / 20
     assert len(relay.node.links.by_index) == len(user.node.links.by_index) == 1
 
 
