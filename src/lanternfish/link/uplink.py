@@ -32,6 +32,7 @@ WAKE_S = 0.002  # a backlog is served in batches this long, to save wake-ups
 CELLS_PER_TURN = 128  # then the loop gets to read its socket
 
 CENSUS_S = 1.0
+PACE_CENSUSES = 8
 CROWDED_SHARE = 10_000 / 8 / WIRE_BYTES
 
 _DATA = Kind.DATA << KIND_SHIFT
@@ -115,6 +116,10 @@ class Uplink:
         self._timer = host.timer(self._serve)
         self._active: list[Lane] = []
         self._lane_rates: list[float] = []  # cells/s, ascending
+        # Rates near a cell a second are mostly noise. But while the uplink is never idle, virtual time
+        # advances by exactly what a backlogged lane gets.
+        self._backlog_marks: deque[float] = deque(maxlen=PACE_CENSUSES + 1)
+        self._backlog_pace = math.inf
         self._census = host.timer(self._take_census)
 
     @property
@@ -141,7 +146,7 @@ class Uplink:
                 break
             left -= rate
             claimants -= 1
-        return left / claimants
+        return min(left / claimants, self._backlog_pace)
 
     def crowded(self, now: float) -> bool:
         return self.share(now) < CROWDED_SHARE
@@ -253,5 +258,11 @@ class Uplink:
         self._active = [lane for lane in self._active if lane._recent]
         self._lane_rates = sorted(lane._recent / CENSUS_S for lane in self._active)
         self.utilisation = min(1.0, sum(self._lane_rates) * self.governor.spacing)
+        marks = self._backlog_marks
+        if self._idle:
+            marks.clear()
+        marks.append(self._virtual)
+        whole = len(marks) > PACE_CENSUSES
+        self._backlog_pace = (marks[-1] - marks[0]) / (PACE_CENSUSES * CENSUS_S) if whole else math.inf
         if self._active:
             self._census.set(now + CENSUS_S)

@@ -6,7 +6,7 @@ DESTROY is sent once and may be lost. Whoever missed it goes on sending, and is 
 from lanternfish.link import Kind, Link, Links
 from lanternfish.wire import sizes
 
-# Each answer takes a new lane, which the uplink serves ahead of busy ones, so answers are rationed.
+# A closed circuit may have hundreds of cells on their way, and junk has no end, so answers are rationed.
 PERIOD = 0.25
 UPLINK_FRACTION = 0.05
 FEWEST_ALLOWED, MOST_ALLOWED = 8, 256  # in a period; one link may have half. The rest go unanswered
@@ -36,6 +36,4 @@ class Strays:
             return
         answered.append(circuit_id)
         self._left -= 1
-        lane = link.lane(circuit_id)
-        lane.push(kind, body, now)
-        lane.close()
+        link.send(kind, circuit_id, body, now)
