@@ -4,10 +4,11 @@ Everything here blocks, so nodes call it only inside jobs. Trouble with the disk
 nothing, and the same call may be tried again.
 """
 
-from lanternfish.store.destination import Destination, downloads_in
+from lanternfish.store.destination import Destination
 from lanternfish.store.disk import Disk, Kind, LocalDisk
 from lanternfish.store.memory import MemoryDisk
 from lanternfish.store.pieces import PieceStore
+from lanternfish.store.saved import Holding, saved_at
 from lanternfish.store.shelf import Shelf
 from lanternfish.store.source import Damaged, Source, StoreError
 
@@ -15,6 +16,7 @@ __all__ = [
     "Damaged",
     "Destination",
     "Disk",
+    "Holding",
     "Kind",
     "LocalDisk",
     "MemoryDisk",
@@ -22,5 +24,5 @@ __all__ = [
     "Shelf",
     "Source",
     "StoreError",
-    "downloads_in",
+    "saved_at",
 ]

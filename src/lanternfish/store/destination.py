@@ -5,6 +5,7 @@
     DIR/.lanternfish/ID/manifest
     DIR/.lanternfish/ID/pieces.sqlite  the ledger
     DIR/.lanternfish/ID/draft          becomes DIR/NAME
+DIR/.lanternfish/ID/saved          which files have been published
 
 The workshop is beside the result because a rename is atomic only within one file system. It stays after the
 download is saved, so that the collection can be verified and served without asking anyone for its manifest.
@@ -12,15 +13,15 @@ download is saved, so that the collection can be verified and served without ask
 
 import contextlib
 import errno
-import hashlib
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from pathlib import Path
 
-from lanternfish.manifest import LARGEST_MANIFEST, BadManifest, Manifest, ShareLink, shown
+from lanternfish.manifest import Manifest, ShareLink, shown
 from lanternfish.store.disk import LOCAL, Disk, Kind, remove_tree
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.places import Places
+from lanternfish.store.saved import workshop_name
 from lanternfish.store.source import WORKSHOP, StoreError, read_or_nothing, require
 
 # Far above a destination there may be folders that cannot be read, or that are not on a disk at all.
@@ -34,7 +35,7 @@ class Destination:
         self.directory = disk.resolve(directory)
         self._disk = disk
         self._repair = repair
-        self._workshop = self.directory / WORKSHOP / _workshop_name(link)
+        self._workshop = self.directory / WORKSHOP / workshop_name(link)
         self._ledger = Ledger(disk, self._workshop)
         self._fresh = not disk.stat(self._workshop)
         for folder in [*reversed(self._workshop.parents), self._workshop]:
@@ -100,18 +101,3 @@ class Destination:
         remove_tree(self._disk, self._workshop)
         with contextlib.suppress(OSError):  # other downloads may be using it
             self._disk.remove(self._workshop.parent)
-
-
-def downloads_in(directory: Path, *, disk: Disk = LOCAL) -> Iterator[Manifest]:
-    """The collections that have been fetched to a folder, wholly or in part."""
-    workshops = directory / WORKSHOP
-    for name in disk.names(workshops) if disk.stat(workshops) else []:
-        encoded = read_or_nothing(disk, workshops / name / "manifest", 0, LARGEST_MANIFEST)
-        if _workshop_name(ShareLink.of(encoded)) == name:
-            with contextlib.suppress(BadManifest):
-                yield Manifest(encoded)
-
-
-def _workshop_name(link: ShareLink) -> str:
-    # Paths turn up in error messages, so this must not give the link away.
-    return hashlib.sha256(b"lanternfish workshop" + link.info_hash).hexdigest()[:32]

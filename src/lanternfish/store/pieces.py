@@ -14,6 +14,7 @@ from lanternfish.manifest import PIECE, Manifest, Tree, merkle
 from lanternfish.store.disk import Disk
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.places import Places
+from lanternfish.store.saved import note_saved
 from lanternfish.store.source import Damaged, hash_pieces, read_or_nothing, read_parcel, require
 
 
@@ -116,6 +117,8 @@ class PieceStore:
             self._places.take_back(
                 f for f in sorted(files & self._places.in_view) if not self._small_and_sound(f)
             )
+        # An earlier run may have taken them back, and been killed before that was synced.
+        self._places.sync(filter(self._disk.stat, self._places.folders(self._places.draft, files)))
         self._ledger.remove(pieces)
         self._held.difference_update(pieces)
         self._unaudited.difference_update(pieces)
@@ -151,6 +154,7 @@ class PieceStore:
                     self._disk.write(places.path_of(file), 0, b"", 0)
                 places.sync([*map(places.path_of, empty), *folders])
             places.show(self._files)
+        note_saved(self._disk, self._workshop, self.manifest, self._files)
         return self.path
 
     def _take_stock(self) -> dict[int, int]:

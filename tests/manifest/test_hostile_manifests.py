@@ -1,0 +1,135 @@
+"""Manifests written by hand, as an attacker would, and not by our own encoder."""
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from lanternfish.manifest import PIECE, BadManifest, File, Manifest, ShareLink, encoding, shown
+
+
+def bencode(value) -> bytes:
+    if isinstance(value, int):
+        return b"i%de" % value
+    if isinstance(value, list):
+        return b"l" + b"".join(map(bencode, value)) + b"e"
+    if isinstance(value, dict):
+        return b"d" + b"".join(bencode(key) + bencode(item) for key, item in value.items()) + b"e"
+    text = value.encode() if isinstance(value, str) else value
+    return b"%d:%s" % (len(text), text)
+
+
+def file(length=1, **more):
+    return {"": dict(sorted({"length": length, "pieces root": bytes(32), **more}.items()))}
+
+
+def info(tree, name="maps", **more) -> bytes:
+    fields = {"file tree": tree, "meta version": 2, "name": name, "piece length": PIECE, **more}
+    return bencode(dict(sorted(fields.items())))
+
+
+def nested(depth, name="d"):
+    return {name: nested(depth - 1, name) if depth > 1 else file()}
+
+
+def parse(encoded: bytes) -> Manifest:
+    return Manifest.parse(encoded, ShareLink.of(encoded))
+
+
+BAD_NAMES = [
+    *[
+        "",
+        ".",
+        "..",
+        "...",
+        ".. ",
+        " ",
+        ".\u200c.",
+        "../up",
+        "/etc/passwd",
+        "a/b",
+        "..\\up",
+        "C:",
+        "c:boot.ini",
+    ],
+    *["CON", "nul.txt", "Com1.tar.gz", "lpt9 .x", "aux:", "CONOUT$"],
+    *["a\0b", "two\nlines", "\x1b]0;title\x07", "\x9b2J", "\u202egpj.exe", b"\xff", b"\xc0\xaf", "é" * 128],
+]
+
+HOSTILE = {
+    "symbolic link": info({"a": {"": {"attr": "l", "length": 0, "symlink path": ["..", "x"]}}}),
+    "attributes": info({"a": file(attr="x")}),
+    "both a file and a folder": info({"a": file() | {"b": file()}}),
+    "no files": info({}),
+    "empty folder": info({"a": {}}),
+    "a file as the tree": info(file()),
+    "out of order": info({"b": file(), "a": file()}),
+    "twice": info({"a": file(), "b": file()}).replace(b"1:b", b"1:a"),
+    "case": info({"README": file(), "readme": file()}),
+    "case of a folder": info({"A": {"x": file()}, "a": {"y": file()}}),
+    "composed and decomposed": info({"e\u0301": file(), "é": file()}),
+    "dotless i": info({"I": file(), "\u0131": file()}),
+    "trailing dot": info({"a": file(), "a.": file()}),
+    "too deep": info(nested(encoding.DEEPEST_PATH + 1)),
+    "deeper than the stack": b"d9:file tree" + b"d1:a" * 100_000,
+    "path too long": info(nested(9, "n" * 255)),
+    "negative size": info({"a": file(-1)}),
+    "absurd size": info({"a": file(2**62)}),
+    "absurd sum": info({"a": file(2**39), "b": file(2**39 + 1)}),
+    "endless digits": info({"a": file(7)}).replace(b"i7e", b"i" + b"9" * 100_000 + b"e"),
+    "leading zero": info({"a": file(7)}).replace(b"i7e", b"i07e"),
+    "root of an empty file": info({"a": file(0)}),
+    "short root": info({"a": file(**{"pieces root": bytes(31)})}),
+    "other piece length": info({"a": file()}, **{"piece length": 2**30}),
+    "unknown key": info({"a": file()}, private=1),
+    "needless mark": info({"a": file()}, folder=1),
+    "trailing bytes": info({"a": file()}) + b"x",
+    "hidden name": info({"authorized_keys": file()}, name=".ssh"),
+}
+
+
+def test_the_harmless_neighbours_of_these_are_accepted():
+    tree = {".hidden": file(), "Notes: who? etc.": file(2**39), "console": file()} | nested(32)
+    assert len(parse(info(tree)).files) == 4
+
+
+@pytest.mark.parametrize("name", BAD_NAMES, ids=ascii)
+def test_a_bad_name_is_refused_wherever_it_is_and_never_printed_raw(name):
+    for encoded in info({name: file()}), info({name: {"a": file()}}), info({"a": file()}, name=name):
+        with pytest.raises(BadManifest) as refusal:
+            parse(encoded)
+        assert str(refusal.value) == shown(refusal.value)
+
+
+@pytest.mark.parametrize("case", HOSTILE)
+def test_refused(case):
+    with pytest.raises(BadManifest):
+        parse(HOSTILE[case])
+
+
+def test_folders_count_towards_the_limit_on_entries(monkeypatch):
+    monkeypatch.setattr(encoding, "MOST_ENTRIES", 4)
+    parse(info(nested(4)))
+    with pytest.raises(BadManifest):
+        parse(info(nested(5)))
+
+
+def test_another_collections_manifest_is_refused():
+    with pytest.raises(BadManifest):
+        Manifest.parse(info({"a": file()}), ShareLink.of(info({"b": file()})))
+
+
+def test_a_folder_that_holds_only_its_namesake_stays_a_folder():
+    files = [File(("a",), 1, bytes(32))]
+    assert Manifest.build("a", files, is_folder=True).is_folder
+    assert not Manifest.build("a", files, is_folder=False).is_folder
+
+
+@settings(max_examples=500, deadline=None, database=None)
+@given(st.integers(0, 200), st.integers(0, 4), st.binary(max_size=4))
+def test_whatever_is_accepted_has_only_that_encoding(at, cut, insert):
+    good = info({"a": {"b": file(PIECE + 1), "c": {"": {"length": 0}}}, "d": file()})
+    try:
+        manifest = parse(good[:at] + insert + good[at + cut :])
+    except BadManifest:
+        return
+    assert encoding.encode(manifest.name, manifest.files, manifest.is_folder) == manifest.encoded

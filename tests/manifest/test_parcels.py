@@ -1,0 +1,106 @@
+import hashlib
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from lanternfish.manifest import BLOCK, LARGEST_MANIFEST, PIECE, File, Manifest, ShareLink
+from lanternfish.store import MemoryDisk, Shelf
+from lanternfish.wire.sizes import LARGEST_PARCEL
+
+SIZES = [0, 1, BLOCK, 0, BLOCK + 1, 5 * BLOCK, PIECE, PIECE + 1, 3, 5 * PIECE - 1, 0]
+
+
+def shelve(files: dict[str, bytes], name: str = "maps") -> Shelf:
+    disk = MemoryDisk()
+    disk.put(Path("/", name), files)
+    return Shelf.open(Path("/", name), disk=disk)
+
+
+def sample(seed: int) -> Shelf:
+    return shelve({f"{n:02}": Random(seed + n).randbytes(size) for n, size in enumerate(SIZES)})
+
+
+def flipped(parcel: bytes, *places: int) -> bytes:
+    changed = bytearray(parcel)
+    for at in places:
+        changed[at] ^= 1
+    return bytes(changed)
+
+
+def test_the_pieces_cover_every_byte_once():
+    shelf = sample(1)
+    manifest, covered = shelf.manifest, [0] * len(SIZES)
+    for piece in range(manifest.piece_count):
+        parcel = shelf.read(piece)
+        assert len(parcel) == manifest.parcel_size(piece)
+        assert manifest.check(piece, parcel) == []
+        assert sum(span.size for span in manifest.spans(piece)) == manifest.piece_bytes(piece)
+        for file, offset, size in manifest.spans(piece):
+            assert offset == covered[file]
+            assert piece in manifest.pieces_of(file)
+            covered[file] += size
+    assert covered == SIZES
+    assert [len(manifest.pieces_of(file)) for file in range(len(SIZES))] == [0, 1, 1, 0, 1, 1, 1, 2, 1, 5, 0]
+
+
+def test_any_wrong_byte_is_placed_within_a_block():
+    shelf, random = sample(1), Random(2)
+    for piece in shelf.pieces():
+        parcel = shelf.read(piece)
+        hashes = len(parcel) - shelf.manifest.piece_bytes(piece)
+        for at in [*range(0, hashes + 1, 32), len(parcel) - 1, *random.choices(range(len(parcel)), k=10)]:
+            [wrong] = shelf.manifest.check(piece, flipped(parcel, at))
+            assert at in wrong
+            assert len(wrong) <= BLOCK
+            assert (wrong.stop <= hashes) == (at < hashes)
+
+
+def test_each_bad_block_is_named():
+    shelf = sample(1)
+    piece = shelf.manifest.pieces_of(9)[2]
+    start = shelf.manifest.parcel_size(piece) - PIECE
+    wrong = shelf.manifest.check(piece, flipped(shelf.read(piece), start, start + 7 * BLOCK))
+    assert wrong == [range(start, start + BLOCK), range(start + 7 * BLOCK, start + 8 * BLOCK)]
+
+
+def test_a_parcel_is_good_only_in_its_own_place_and_at_its_own_length():
+    ours, theirs = sample(1), sample(100)
+    for piece in ours.pieces():
+        parcel = ours.read(piece)
+        others = [ours.read(other) for other in ours.pieces() - {piece}]
+        for impostor in theirs.read(piece), parcel[:-1], parcel + b"\0", b"", *others:
+            assert ours.manifest.check(piece, impostor)
+
+
+@pytest.mark.parametrize("sizes", [[2**40], [BLOCK + 1] * 40, [1] * 1000, [PIECE] * 3])
+def test_every_parcel_fits_the_wire(sizes):
+    manifest = Manifest.build("n", [File((str(n),), size, bytes(32)) for n, size in enumerate(sizes)])
+    assert max(manifest.parcel_size(piece) for piece in range(min(3, manifest.piece_count))) <= LARGEST_PARCEL
+
+
+def test_tiny_files_share_pieces():
+    assert shelve({str(n): b"x" for n in range(513)}).manifest.piece_count == 3
+
+
+def test_the_vectors_in_the_protocol_document():
+    document = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
+    shelf = shelve({"a": b"x", "b/c": b"y" * (PIECE + 1), "b/d": b""}, "demo")
+    assert str(shelf.manifest.link) in document
+    assert shelf.read(0) == b"x"
+    assert hashlib.sha256(shelf.read(2)).hexdigest() in document
+
+
+def test_a_link_survives_a_change_of_case_but_no_slip_of_the_hand():
+    link = ShareLink.of(b"a manifest")
+    text = str(link)
+    assert ShareLink.parse(f" {text.upper()}\n") == link
+    slips = [text[:at] + ("a" if text[at] != "a" else "b") + text[at + 1 :] for at in range(len(text))]
+    too_large = str(ShareLink(link.info_hash, LARGEST_MANIFEST + 1))
+    for bad in *slips, text[:-1], text + "a", text[:-1] + "é", "", "lanternfish:", too_large:
+        with pytest.raises(ValueError, match="link"):
+            ShareLink.parse(bad)
+
+
+def test_a_link_hides_from_logs():
+    assert repr(ShareLink.of(b"ab")) == "ShareLink(manifest_size=2)"

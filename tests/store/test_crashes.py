@@ -1,0 +1,162 @@
+"""Stops the store at every change it makes to the disk, in each story that a download can have.
+
+After each stop: all that is in view is right, every piece that was confirmed is still held and readable,
+and a fresh start finishes the job.
+"""
+
+import errno
+import itertools
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from lanternfish.manifest import PIECE
+from lanternfish.store import Damaged, Destination, MemoryDisk, Shelf
+
+OUT = Path("/home/out")
+FINAL = OUT / "maps"
+SIZES = {"a": 10, "b/empty": 0, "b/c/d": 20_000, "b/large": 2 * PIECE + 1, "e/f": 5000}
+FOLDER = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
+LONE = {"": Random(0).randbytes(PIECE + 9)}
+
+
+class Stopped(BaseException):
+    pass
+
+
+class Story:
+    def __init__(self, name: str) -> None:
+        self.files = LONE if name.startswith("lone") else FOLDER
+        origin = MemoryDisk()
+        origin.put(FINAL, self.files)
+        shelf = Shelf.open(FINAL, disk=origin)
+        self.manifest = shelf.manifest
+        self.parcels = {piece: shelf.read(piece) for piece in shelf.pieces()}
+        self.disk = MemoryDisk()
+        self.confirmed: set[int] = set()
+        self.tolerated: dict[str, bytes] = {}  # damage that was in view before the story began
+        self.selections = [[0, 3], None] if name == "some files first" else [None]
+        self.attempt = lambda call: call()
+        if name == "adoption":
+            self.disk.put(FINAL, {name: FOLDER[name] for name in ("a", "b/large")})
+        if name.endswith("repair"):
+            self.run()
+            rotten = [""] if self.files is LONE else ["a", "b/large"]
+            for name in rotten:
+                self.disk.rot(FINAL / name, 5)
+            self.tolerated = self.disk.contents(FINAL)
+            self.confirmed -= {0, 1} if self.files is FOLDER else {0}
+
+    def run(self) -> None:
+        for files in self.selections:
+            destination = self.attempt(lambda: Destination(self.manifest.link, OUT, disk=self.disk))
+            store = self.attempt(
+                lambda d=destination, f=files: d.open(d.stored_manifest() or self.manifest, f)
+            )
+            assert self.confirmed <= store.pieces()
+            assert not self.confirmed.intersection(self.attempt(lambda s=store: s.audit(s.unaudited())))
+            self.confirmed |= store.pieces()
+            missing = sorted(store.wanted() - store.pieces(), reverse=True)
+            for batch in missing[:1], missing[1:3], missing[3:]:
+                self.attempt(lambda s=store, b=batch: s.commit({piece: self.parcels[piece] for piece in b}))
+                self.confirmed.update(batch)
+            assert self.attempt(store.publish) == FINAL
+            assert all(store.read(piece) == self.parcels[piece] for piece in store.pieces())
+            destination.close()
+
+    def run_until(self, step: int, stop: BaseException) -> bool:
+        """Whether it got as far as that step."""
+        steps = itertools.count()
+
+        def before(operation, path):
+            if next(steps) == step:
+                raise stop
+
+        self.disk.before = before
+        try:
+            self.run()
+        except Stopped:
+            pass
+        finally:
+            self.disk.before = None
+        return next(steps) > step
+
+    def assert_view_is_right(self) -> None:
+        for name, content in self.disk.contents(FINAL).items():
+            assert content in (self.files[name], self.tolerated.get(name))
+
+    def assert_finishes(self, random: Random) -> None:
+        self.run()
+        self.disk.cut_power(random)
+        assert self.disk.contents(FINAL) == self.files
+
+
+STORIES = ["folder", "lone file", "some files first", "adoption", "repair", "lone repair"]
+
+
+def cut_power_at_every_step(name: str, seed: int) -> int:
+    for step in itertools.count():
+        story, random = Story(name), Random(f"{seed} {step}")
+        reached = story.run_until(step, Stopped())
+        story.disk.cut_power(random)
+        story.assert_view_is_right()
+        story.assert_finishes(random)
+        if not reached:
+            return step
+    raise AssertionError
+
+
+@pytest.mark.parametrize("seed", [0, 1, *(pytest.param(n, marks=pytest.mark.slow) for n in range(2, 25))])
+@pytest.mark.parametrize("name", STORIES)
+def test_a_power_cut_at_every_step(name, seed):
+    assert cut_power_at_every_step(name, seed) > 15
+
+
+@pytest.mark.parametrize("seed", [0, *(pytest.param(n, marks=pytest.mark.slow) for n in range(1, 25))])
+@pytest.mark.parametrize("name", STORIES)
+def test_a_kill_at_every_step_and_a_power_cut_in_the_next_run(name, seed):
+    """The second run sees what the first left unsynced, and must not take it to be safe."""
+    for step in itertools.count():
+        story, random = Story(name), Random(f"{seed} {step}")
+        if not story.run_until(step, Stopped()):
+            break
+        story.disk.kill()
+        story.assert_view_is_right()
+        finished = not story.run_until(random.randrange(60), Stopped())
+        story.disk.cut_power(random)
+        story.assert_view_is_right()
+        assert not finished or story.disk.contents(FINAL) == story.files
+        story.assert_finishes(random)
+
+
+@pytest.mark.parametrize("name", STORIES)
+def test_a_call_that_fails_at_any_step_can_be_tried_again(name):
+    def twice(call):
+        try:
+            return call()
+        except OSError:
+            return call()
+
+    for step in itertools.count():
+        story = Story(name)
+        story.attempt = twice
+        reached = story.run_until(step, OSError(errno.ENOSPC, "full"))
+        story.disk.cut_power(Random(step))
+        assert story.disk.contents(FINAL) == story.files
+        if not reached:
+            break
+
+
+@pytest.mark.parametrize("spared", ["large", "d", "c", "draft", "out", ".lanternfish"])
+def test_the_check_notices_a_missing_sync(monkeypatch, spared):
+    sync = MemoryDisk.sync
+
+    def careless(disk, path):
+        if path.name != spared or not path.is_relative_to(OUT):
+            sync(disk, path)
+
+    monkeypatch.setattr(MemoryDisk, "sync", careless)
+    with pytest.raises((AssertionError, Damaged)):
+        for seed in range(5):
+            cut_power_at_every_step("folder", seed)

@@ -1,0 +1,310 @@
+import errno
+import os
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from lanternfish.manifest import PIECE
+from lanternfish.store import Damaged, Destination, LocalDisk, PieceStore, Shelf, StoreError, saved_at
+
+SIZES = {"a": 10, "b/c": 20_000, "b/empty": 0, "b/large": 3 * PIECE + 1, "d": 7}
+FILES = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
+
+
+def put(root: Path, files: dict[str, bytes]) -> Path:
+    for name, content in files.items():
+        (root / name).parent.mkdir(parents=True, exist_ok=True)
+        (root / name).write_bytes(content)
+    return root
+
+
+def contents(root: Path) -> dict[str, bytes]:
+    if root.is_file():
+        return {"": root.read_bytes()}
+    return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+
+
+def rot(path: Path, offset: int) -> None:
+    before, content = path.stat(), bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+class Fetch:
+    """A download from a shelf, with no network between them."""
+
+    def __init__(self, root: Path, files: dict[str, bytes] = FILES) -> None:
+        self.shelf = Shelf.open(put(root / "shelf/maps", files))
+        self.out, self.final = root / "out", root / "out/maps"
+        self.destination = None
+
+    def start(self, files=None, **options) -> PieceStore:
+        if self.destination:
+            self.destination.close()
+        self.destination = Destination(self.shelf.manifest.link, self.out, **options)
+        return self.destination.open(self.shelf.manifest, files)
+
+    def fill(self, store: PieceStore, pieces=None) -> PieceStore:
+        store.commit({piece: self.shelf.read(piece) for piece in pieces or store.wanted() - store.pieces()})
+        return store
+
+    def inside(self, name: str) -> Path:
+        return next(self.out.glob(".lanternfish/*")) / name
+
+
+@pytest.fixture
+def fetch(tmp_path):
+    fetch = Fetch(tmp_path)
+    yield fetch
+    if fetch.destination:
+        fetch.destination.close()
+
+
+@pytest.mark.parametrize("files", [FILES, {"": b""}, {"": b"x"}, {"a/b": b""}, {"maps": b"x"}], ids=len)
+def test_nothing_is_in_view_until_it_is_published(tmp_path, files):
+    fetch = Fetch(tmp_path, files)
+    store = fetch.fill(fetch.start())
+    assert not fetch.final.exists()
+    assert contents(store.publish()) == files
+    assert contents(fetch.start().publish()) == files
+    assert saved_at(fetch.final).manifest.link == fetch.shelf.manifest.link
+    fetch.destination.discard()
+    assert os.listdir(fetch.out) == ["maps"]
+
+
+def test_an_unfinished_download_cannot_be_published(fetch):
+    with pytest.raises(Damaged) as error:
+        fetch.fill(fetch.start(), [0, 1, 3, 4, 5]).publish()
+    assert error.value.pieces == [2]
+    assert not fetch.final.exists()
+
+
+def test_a_restart_reads_no_content_and_can_serve_at_once(fetch):
+    class Watched(LocalDisk):
+        def read(self, path, offset, size):
+            names.add(path.name)
+            return super().read(path, offset, size)
+
+    names = set()
+    fetch.fill(fetch.start(), [0, 2])
+    store = fetch.start(disk=Watched())
+    assert fetch.destination.stored_manifest().encoded == fetch.shelf.manifest.encoded
+    assert names == {"manifest"}
+    assert store.unaudited() == sorted(store.pieces()) == [0, 2]
+    assert store.read(2) == fetch.shelf.read(2)
+
+
+def test_only_the_chosen_files_appear(fetch):
+    assert contents(fetch.fill(fetch.start([0, 2])).publish()) == {"a": FILES["a"], "b/empty": b""}
+    assert contents(fetch.fill(fetch.start()).publish()) == FILES
+
+
+@pytest.mark.parametrize("saved", [False, True])
+@pytest.mark.parametrize(
+    ("harm", "lost"),
+    [
+        (lambda path: rot(path, PIECE), [2]),
+        (lambda path: os.truncate(path, 2 * PIECE + 5), [3, 4]),
+        (lambda path: os.truncate(path, 9 * PIECE), [4]),
+        (Path.unlink, [1, 2, 3, 4]),
+    ],
+)
+def test_damage_while_it_was_down_costs_only_those_pieces(fetch, saved, harm, lost):
+    store = fetch.fill(fetch.start())
+    harm((store.publish() if saved else fetch.inside("draft")) / "b/large")
+    store = fetch.start(repair=True)
+    with pytest.raises(Damaged) as error:
+        store.publish()
+    assert error.value.pieces == lost
+    assert not (fetch.final / "b/large").exists()
+    assert contents(fetch.fill(store).publish()) == FILES
+
+
+def test_a_damaged_small_file_leaves_view_without_its_neighbours(fetch):
+    store = fetch.fill(fetch.start())
+    rot(store.publish() / "b/c", 0)
+    with pytest.raises(Damaged):
+        store.read(0)
+    store.forget(0)
+    assert contents(fetch.final).keys() == FILES.keys() - {"b/c"}
+    assert contents(fetch.fill(fetch.start()).publish()) == FILES
+
+
+def test_a_draft_deleted_during_the_download_is_not_published_with_holes(fetch):
+    store = fetch.fill(fetch.start(), [0, 1])
+    fetch.inside("draft/b/large").unlink()
+    fetch.inside("draft/a").unlink()
+    with pytest.raises(Damaged) as error:
+        fetch.fill(store).publish()
+    assert error.value.pieces == [0, 1]
+
+
+@pytest.mark.parametrize("name", ["pieces.sqlite", "manifest"])
+def test_damaged_records_cost_time_and_never_a_wrong_file(tmp_path, name):
+    random = Random(1)
+    for trial in range(40):
+        fetch = Fetch(tmp_path / str(trial))
+        fetch.fill(fetch.start(), [0, 1, 2])
+        fetch.destination.close()
+        record = bytearray(fetch.inside(name).read_bytes())
+        for at in random.sample([at for at, byte in enumerate(record) if byte], 3):
+            record[at] = random.randrange(256)
+        fetch.inside(name).write_bytes(record)
+        store = fetch.start()
+        store.audit(store.unaudited())
+        assert contents(fetch.fill(store).publish()) == FILES
+        fetch.destination.close()
+
+
+@pytest.mark.parametrize(
+    "other",
+    [{"": b"a file"}, {"notes": b"mine"}, {"a": b"0123456789"}, {"a": b"short"}, {"b": b""}, {"a/b": b""}],
+    ids=str,
+)
+@pytest.mark.parametrize("late", [False, True])
+def test_other_data_is_refused_and_left_alone(fetch, other, late):
+    store = fetch.fill(fetch.start()) if late else None
+    put(fetch.final, other)
+    with pytest.raises(StoreError, match="holds other data"):
+        store.publish() if store else fetch.start()
+    fetch.destination.close()
+    assert contents(fetch.final) == other
+    assert late or os.listdir(fetch.out) == ["maps"]
+
+
+@pytest.mark.parametrize("name", ["", "b"])
+def test_a_symbolic_link_in_the_destination_is_not_followed(fetch, tmp_path, name):
+    (tmp_path / "elsewhere").mkdir()
+    (fetch.final / name).parent.mkdir(parents=True)
+    (fetch.final / name).symlink_to(tmp_path / "elsewhere")
+    with pytest.raises(StoreError):
+        fetch.start()
+
+
+def test_a_saved_file_that_someone_edited_is_not_overwritten_unasked(fetch):
+    put(fetch.fill(fetch.start()).publish(), {"a": b"my corrections"})
+    with pytest.raises(StoreError):
+        fetch.start()
+
+
+def test_additions_to_a_saved_folder_are_let_be(fetch):
+    put(fetch.fill(fetch.start()).publish(), {".DS_Store": b"x"})
+    assert contents(fetch.start().publish()) == FILES | {".DS_Store": b"x"}
+
+
+def test_a_copy_that_is_there_already_is_adopted(fetch):
+    put(fetch.final, {name: FILES[name] for name in ("a", "b/large")})
+    store = fetch.start()
+    assert store.pieces() == {1, 2, 3, 4}
+    assert store.read(3) == fetch.shelf.read(3)
+    assert contents(fetch.fill(store).publish()) == FILES
+
+
+def test_a_second_process_is_refused_until_the_first_is_killed(fetch):
+    program = (
+        "import sys, pathlib, lanternfish.manifest as m, lanternfish.store as s;"
+        "held = s.Destination(m.ShareLink.parse(sys.argv[1]), pathlib.Path(sys.argv[2]));"
+        "print(flush=True); input()"
+    )
+    command = [sys.executable, "-c", program, str(fetch.shelf.manifest.link), fetch.out]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment) as first:
+        first.stdout.readline()
+        with pytest.raises(StoreError, match="already being fetched"):
+            fetch.start()
+        first.kill()
+    fetch.start()
+
+
+def test_a_vanished_disk_is_waited_for_and_nothing_is_written_in_its_place(fetch, tmp_path):
+    store = fetch.fill(fetch.start(), [0, 1])
+    fetch.out.rename(tmp_path / "unplugged")
+    for call in lambda: fetch.fill(store), lambda: store.read(0), lambda: store.audit([0, 1]), store.publish:
+        with pytest.raises(OSError, match="has gone"):
+            call()
+    assert not fetch.out.exists()
+    (tmp_path / "unplugged").rename(fetch.out)
+    assert store.pieces() == {0, 1}
+    assert contents(fetch.fill(store).publish()) == FILES
+
+
+@pytest.mark.parametrize(("room", "piece"), [(PIECE + 100, 2), (100, 5)], ids=["content", "ledger"])
+def test_a_disk_with_no_room_loses_nothing(fetch, room, piece):
+    store = fetch.fill(fetch.start(), [0, 1])
+    limits, handler = resource.getrlimit(resource.RLIMIT_FSIZE), signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (room, limits[1]))
+    try:
+        with pytest.raises(OSError) as error:
+            fetch.fill(store, [piece])
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        signal.signal(signal.SIGXFSZ, handler)
+    assert error.value.errno in (errno.EFBIG, errno.EIO, errno.ENOSPC)
+    assert store.pieces() == {0, 1}
+    assert contents(fetch.fill(store).publish()) == FILES
+
+
+def test_a_read_that_meets_a_rename_still_succeeds(fetch):
+    class Overtaken(LocalDisk):
+        def read(self, path, offset, size):
+            if "draft" in path.parts and overtaker.ident is None:
+                overtaker.start()
+                overtaker.join()
+            return super().read(path, offset, size)
+
+    store = fetch.fill(fetch.start(disk=Overtaken()))
+    overtaker = threading.Thread(target=store.publish)
+    assert store.read(1) == fetch.shelf.read(1)
+    assert fetch.final.exists()
+
+
+def test_a_rotted_shelf_keeps_its_link_and_serves_the_rest(fetch, tmp_path):
+    root, cache = fetch.shelf.path, tmp_path / "home/hashes"
+    Shelf.open(root, cache)
+    rot(root / "b/large", PIECE)
+    (root / "b/large").chmod(0o444)
+    shelf = Shelf.open(root, cache)
+    assert shelf.manifest.link == fetch.shelf.manifest.link
+    with pytest.raises(Damaged):
+        shelf.read(2)
+    assert all(shelf.manifest.check(piece, shelf.read(piece)) == [] for piece in shelf.pieces() - {2})
+    shutil.rmtree(root)
+    with pytest.raises(OSError, match="has gone"):
+        shelf.read(0)
+
+
+def test_an_edit_changes_the_link_and_a_rotted_cache_does_not(fetch, tmp_path):
+    root, cache = fetch.shelf.path, tmp_path / "hashes"
+    Shelf.open(root, cache)
+    rot(next(cache.iterdir()), -1)
+    assert Shelf.open(root, cache).manifest.link == fetch.shelf.manifest.link
+    (root / "a").write_bytes(b"0123456789")
+    os.utime(root / "a", ns=(1, 1))
+    assert (
+        Shelf.open(root, cache).manifest.link == Shelf.open(root).manifest.link != fetch.shelf.manifest.link
+    )
+
+
+@pytest.mark.parametrize(
+    ("spoil", "reason"),
+    [
+        (shutil.rmtree, "does not exist"),
+        (lambda root: [path.unlink() for path in root.rglob("*") if path.is_file()], "holds no files"),
+        (lambda root: (root / "key").symlink_to("/etc/passwd"), "is a link"),
+        (lambda root: os.mkfifo(root / "pipe"), "is a link or a device"),
+        (lambda root: (root / "A").touch(), "ignore case"),
+        (lambda root: (root / os.fsdecode(b"caf\xe9")).touch(), "not UTF-8"),
+    ],
+)
+def test_what_cannot_be_shared_is_explained(fetch, spoil, reason):
+    spoil(fetch.shelf.path)
+    with pytest.raises(StoreError, match=reason):
+        Shelf.open(fetch.shelf.path)
