@@ -7,24 +7,29 @@ relays      `services` store announcements, keep mailboxes, and join the two cir
 
 from lanternfish.host import Host
 from lanternfish.onion import Service
+from lanternfish.rendezvous.announcer import Announcer, Notice
 from lanternfish.rendezvous.channel import Channel
-from lanternfish.rendezvous.finder import Finder
+from lanternfish.rendezvous.finder import Finder, Lookup
 from lanternfish.rendezvous.introduction import LARGEST_GREETING, LARGEST_HELLO
 from lanternfish.rendezvous.introduction_point import IntroductionPoint
 from lanternfish.rendezvous.listener import Listener, Offer
 from lanternfish.rendezvous.meeting import Meeting
 from lanternfish.rendezvous.meeting_point import MeetingPoint
 from lanternfish.rendezvous.messages import Request, service
-from lanternfish.rendezvous.peer import Peer
+from lanternfish.rendezvous.peer import RECORD_SIZE, Peer
 from lanternfish.rendezvous.ring_store import RingStore
 
 __all__ = [
     "LARGEST_GREETING",
     "LARGEST_HELLO",
+    "RECORD_SIZE",
+    "Announcer",
     "Channel",
     "Finder",
     "Listener",
+    "Lookup",
     "Meeting",
+    "Notice",
     "Offer",
     "Peer",
     "services",

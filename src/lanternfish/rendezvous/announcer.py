@@ -13,7 +13,7 @@ from lanternfish.host import Host
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.messages import ADMISSION_SCORE, CLAIM_SIZE, Announcement, Receipt, Request
-from lanternfish.rendezvous.peer import Peer
+from lanternfish.rendezvous.peer import Record
 from lanternfish.rendezvous.topic import CLOCK_SLACK, HOT_REPLICAS, REPLICAS, RESERVES, Topic, day_of
 from lanternfish.rendezvous.work import NO_SALT, Price, Proof, Search
 from lanternfish.wire import Malformed, Reader
@@ -83,7 +83,7 @@ class Notice:
         self.origin = origin
         self.on_stored = on_stored
         self._link = link
-        self._peer: Peer | None = None
+        self._record: Record | None = None
         self._topics: dict[Topic, bytes] = {}  # each with the record sealed for it
         self._placements: dict[tuple[Topic, bytes], _Placement] = {}
         self._timer = announcer.host.timer(self._check_days)
@@ -98,8 +98,8 @@ class Notice:
                 return False
         return bool(self._topics)
 
-    def publish(self, peer: Peer, now: float) -> None:
-        self._peer = peer
+    def publish(self, record: Record, now: float) -> None:
+        self._record = record
         self._topics = {}
         self._check_days(now)
         for placement in self._placements.values():
@@ -125,11 +125,11 @@ class Notice:
         self.review(now)
 
     def _check_days(self, now: float) -> None:
-        assert self._peer is not None
+        assert self._record is not None
         host = self.announcer.host
         days = sorted({day_of(self._link, host.unix_time(now) + s) for s in (-CLOCK_SLACK, CLOCK_SLACK)})
         topics = [Topic.of(self._link, day) for day in days]
-        self._topics = {t: self._topics.get(t) or t.seal(self._peer.encode(), host.random) for t in topics}
+        self._topics = {t: self._topics.get(t) or t.seal(self._record.encode(), host.random) for t in topics}
         self._timer.set(now + DAY_CHECK_INTERVAL)
         self.review(now)
 

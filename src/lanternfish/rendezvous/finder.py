@@ -1,14 +1,14 @@
 """A downloader's search for seeders: it reads a collection's announcements at three ring relays at once."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 from lanternfish.directory import Follower, Relay
 from lanternfish.host import Host
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.messages import Command, Page, Request
-from lanternfish.rendezvous.peer import Peer
+from lanternfish.rendezvous.peer import Peer, Record
 from lanternfish.rendezvous.topic import HOT_REPLICAS, REPLICAS, RESERVES, Topic, day_of
 from lanternfish.wire import Malformed, Reader
 
@@ -30,8 +30,12 @@ MAX_PEERS = 2048  # remembered, to report each record once; the longest unchange
 RECORD_BURST = 96.0
 RECORDS_PER_SECOND = 1.0
 
+R = TypeVar("R", bound=Record)
 
-class Finder:
+
+class Lookup(Generic[R]):
+    """Reports each record that `decode` accepts, unless it knows a later version from the same signer."""
+
     def __init__(
         self,
         host: Host,
@@ -39,13 +43,15 @@ class Finder:
         follower: Follower,
         link: ShareLink,
         now: float,
-        on_peer: Callable[[Peer, float], object],
+        decode: Callable[[bytes], R],
+        on_record: Callable[[R, float], object],
     ) -> None:
         self._host = host
         self._circuits = circuits
         self._follower = follower
         self._link = link
-        self._on_peer = on_peer
+        self._decode = decode
+        self._on_record = on_record
         self._eager = True
         self._closed = False
         self._answered = False
@@ -115,21 +121,34 @@ class Finder:
         _trim(self._allowances, 2 * HOT_REPLICAS)
         if allowance < 1:
             return False
-        peer = Peer.decode(record)
+        signed = self._decode(record)
         self._records[record] = None
         _trim(self._records, MAX_PEERS)
-        if peer.version > self._versions.get(peer.key, -1):
-            self._versions.pop(peer.key, None)
-            self._versions[peer.key] = peer.version
+        if signed.version > self._versions.get(signed.key, -1):
+            self._versions.pop(signed.key, None)
+            self._versions[signed.key] = signed.version
             _trim(self._versions, MAX_PEERS)
-            self._on_peer(peer, now)
+            self._on_record(signed, now)
         return True
+
+
+class Finder(Lookup[Peer]):
+    def __init__(
+        self,
+        host: Host,
+        circuits: Circuits,
+        follower: Follower,
+        link: ShareLink,
+        now: float,
+        on_peer: Callable[[Peer, float], object],
+    ) -> None:
+        super().__init__(host, circuits, follower, link, now, Peer.decode, on_peer)
 
 
 class _Reader:
     """One circuit at a time, to one ring relay."""
 
-    def __init__(self, finder: Finder, now: float) -> None:
+    def __init__(self, finder: Lookup[Any], now: float) -> None:
         self.relay_id = b""
         self._finder = finder
         self._topic = finder._topic(now)

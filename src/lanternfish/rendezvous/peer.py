@@ -3,6 +3,7 @@
 import hashlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import Protocol
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
@@ -21,6 +22,18 @@ RECORD_SIZE = 2 * KEY_SIZE + VERSION_SIZE + 1 + MAILBOXES * (ID_SIZE + MAILBOX_I
 _PUBLIC, _COMPLETE = 1, 2
 _CONTEXT = b"lanternfish peer"
 _NO_RELAY = bytes(ID_SIZE)
+
+
+class Record(Protocol):
+    """What the ring can carry: a `Peer`, or anything else that is signed and has `RECORD_SIZE` bytes."""
+
+    @property
+    def key(self) -> bytes: ...
+
+    @property
+    def version(self) -> int: ...
+
+    def encode(self) -> bytes: ...
 
 
 @dataclass(frozen=True, slots=True)
