@@ -1,5 +1,6 @@
 """IPv4 and IPv6 addresses: how they are written, packed, and grouped by who probably controls them."""
 
+from functools import lru_cache
 from ipaddress import IPv4Address, IPv6Address, ip_address
 
 from lanternfish.wire import Address, Malformed, Reader
@@ -14,7 +15,7 @@ def parse_address(text: str) -> Address:
         ip = None
     if ip is None or "%" in host or not (port.isascii() and port.isdigit() and 0 < int(port) < 65536):
         raise ValueError(f"{text!r} is not an address: write 192.0.2.1:7400 or [2001:db8::1]:7400")
-    return str(ip), int(port)
+    return str(getattr(ip, "ipv4_mapped", None) or ip), int(port)
 
 
 def show_address(address: Address) -> str:
@@ -31,6 +32,7 @@ def is_public(address: Address) -> bool:
     return ip.is_global and not ip.is_multicast
 
 
+@lru_cache(maxsize=16384)  # choosing a path compares subnets, and parsing would be most of its cost
 def pack_address(address: Address) -> bytes:
     return ip_address(address[0]).packed + address[1].to_bytes(2)
 

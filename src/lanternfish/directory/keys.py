@@ -14,6 +14,14 @@ KEY_SIZE = 32
 CHECKSUM_SIZE = 1  # catches a mistyped word, and makes it a whole number of base 32 groups
 
 
+def verify(public: bytes, statement: bytes, signature: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(public).verify(signature, statement)
+    except InvalidSignature:
+        return False
+    return True
+
+
 @dataclass(frozen=True, slots=True)
 class DirectoryKey:
     """The public half."""
@@ -38,11 +46,7 @@ class DirectoryKey:
         return base64.b32encode(raw + hashlib.sha256(raw).digest()[:CHECKSUM_SIZE]).decode().lower()
 
     def signed(self, statement: bytes, signature: bytes) -> bool:
-        try:
-            Ed25519PublicKey.from_public_bytes(self.signing).verify(signature, statement)
-        except InvalidSignature:
-            return False
-        return True
+        return verify(self.signing, statement, signature)
 
 
 class DirectorySecret:

@@ -1,33 +1,63 @@
 """The network file: which directories a node trusts when it first starts."""
 
+import hashlib
 import tomllib
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import pairwise
 
-from lanternfish.directory.addresses import is_public, parse_address, show_address
-from lanternfish.directory.keys import DirectoryKey
-from lanternfish.wire import Address
+from lanternfish.directory.addresses import (
+    is_ipv6,
+    is_public,
+    pack_address,
+    parse_address,
+    read_address,
+    show_address,
+)
+from lanternfish.directory.keys import KEY_SIZE, DirectoryKey
+from lanternfish.wire import Address, Malformed, Reader
 
-MOST_DIRECTORIES = 9  # so that all their signatures fit in one cell
+MOST_DIRECTORIES = 9
 
 
 @dataclass(frozen=True, slots=True)
 class Directory:
     key: DirectoryKey
     address: Address = field(repr=False)
+    address6: Address | None = field(default=None, repr=False)  # a second one, for users without IPv4
 
     @classmethod
     def parse(cls, text: str) -> "Directory":
-        word, at, address = text.partition("@")
+        word, at, addresses = text.partition("@")
         if not at:
             raise ValueError(f"{text[:20]!r} is not a directory: write KEY@HOST:PORT")
-        return cls(DirectoryKey.parse(word), parse_address(address))
+        first, comma, second = addresses.partition(",")
+        member = cls(DirectoryKey.parse(word), parse_address(first), parse_address(second) if comma else None)
+        if member.address6 and (is_ipv6(member.address) or not is_ipv6(member.address6)):
+            raise ValueError("give a directory with two addresses as KEY@IPV4:PORT,[IPV6]:PORT")
+        return member
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Directory":
+        key, form = DirectoryKey(reader.take(KEY_SIZE), reader.take(KEY_SIZE)), reader.uint(1)
+        if form > 2:
+            raise Malformed("unknown form of address")
+        return cls(key, read_address(reader, form == 1), read_address(reader, True) if form == 2 else None)
+
+    def encode(self) -> bytes:
+        form = 2 if self.address6 else int(is_ipv6(self.address))
+        return self.key.signing + self.key.link + bytes([form]) + b"".join(map(pack_address, self.addresses))
+
+    @property
+    def addresses(self) -> tuple[Address, ...]:
+        return (self.address,) if self.address6 is None else (self.address, self.address6)
 
     def __str__(self) -> str:
-        return f"{self.key.word}@{show_address(self.address)}"
+        return f"{self.key.word}@{','.join(map(show_address, self.addresses))}"
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Network:
     directories: tuple[Directory, ...]  # in the order of their signing keys, whatever the file's order
     testing: bool = False
@@ -41,9 +71,11 @@ class Network:
             raise ValueError("a directory key appears twice: give each directory its own")
         if len({member.address for member in members}) < len(members):
             raise ValueError("a directory address appears twice: give each directory its own")
-        for member in members:
-            if not testing and not is_public(member.address):
-                raise ValueError(f"{member.address[0]} is not a public address: only --testing allows it")
+        if len({is_ipv6(member.address) for member in members}) > 1:
+            raise ValueError("the directories must reach each other: give all an IPv4 address first, or none")
+        for address in (address for member in members for address in member.addresses):
+            if not is_public(address) and not testing:
+                raise ValueError(f"{address[0]} is not a public address: only --testing allows it")
         return cls(tuple(members), testing)
 
     @classmethod
@@ -68,3 +100,28 @@ class Network:
             "]",
         ]
         return "\n".join(lines) + "\n"
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Network":
+        testing, count = reader.uint(1), reader.uint(1)
+        if testing > 1 or not 1 <= count <= MOST_DIRECTORIES:
+            raise Malformed("not a network")
+        members = tuple(Directory.read(reader) for _ in range(count))
+        if any(a.key.signing >= b.key.signing for a, b in pairwise(members)):
+            raise Malformed("directories out of order")
+        return cls(members, bool(testing))
+
+    def encode(self) -> bytes:
+        return bytes([self.testing, len(self.directories)]) + b"".join(d.encode() for d in self.directories)
+
+    @cached_property
+    def digest(self) -> bytes:
+        return hashlib.sha256(self.encode()).digest()
+
+    @property
+    def majority(self) -> int:
+        return len(self.directories) // 2 + 1
+
+    def seat(self, key: DirectoryKey) -> int | None:
+        """A directory's number in messages."""
+        return next((seat for seat, member in enumerate(self.directories) if member.key == key), None)

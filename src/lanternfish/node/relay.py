@@ -31,7 +31,7 @@ class RelayNode:
         self.follower = Follower(host, self.links, network, now, mirrors=None)
         self.mirror = Mirror(host, self.links, self.follower)
         self.registrar = Registrar(
-            host, self.links, self.follower, network, identity, address, side, upload, family, now
+            host, self.links, self.follower, identity, address, side, upload, family, now
         )
         self.forwarder = Forwarder(host, self.links, identity, self.follower, rendezvous.services(host))
 

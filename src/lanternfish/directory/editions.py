@@ -1,0 +1,161 @@
+"""The signed relay list of one period, the document it travels in, and the rule for believing it.
+
+A node trusts the directories of its network file until a majority of them sign a list that names their
+successors. Such a list's header is a handover, and is passed on for good, so old files keep working.
+"""
+
+import hashlib
+from dataclasses import dataclass, field
+from enum import IntEnum
+from functools import cached_property
+
+from lanternfish.directory.keys import SIGNATURE_SIZE
+from lanternfish.directory.network import Network
+from lanternfish.directory.records import (
+    Records,
+    apply_difference,
+    decode_relay,
+    difference,
+    digest_records,
+)
+from lanternfish.directory.relays import Relay
+from lanternfish.wire import Malformed, Reader
+
+DIGEST_SIZE = 32
+DRAW_SIZE = 16
+NO_COMMITMENT = bytes(DRAW_SIZE)
+MOST_HANDOVERS = 64  # beyond this the oldest is forgotten, and network files from before it stop working
+
+
+class Subject(IntEnum):
+    VOTE = 1
+    LIST = 2
+
+
+def statement(subject: Subject, network: Network, serial: int, digest: bytes) -> bytes:
+    """What a directory signs. Two that differ only in `digest` prove that it cheated."""
+    return b"lanternfish statement" + bytes([subject]) + network.digest + serial.to_bytes(8) + digest
+
+
+def encode_successor(successor: Network | None) -> bytes:
+    return b"\1" + successor.encode() if successor else b"\0"
+
+
+def read_successor(reader: Reader) -> Network | None:
+    return Network.read(reader) if reader.uint(1) else None
+
+
+@dataclass(frozen=True)
+class Header:
+    serial: int  # the Unix time at which its period began
+    network: Network  # who signs it
+    successor: Network | None  # who signs from the next list on, if others
+    commitments: tuple[bytes, ...]  # by seat, to the randomness that will place the next list's newcomers
+    records_digest: bytes
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Header":
+        serial, network, successor = reader.uint(8), Network.read(reader), read_successor(reader)
+        commitments = tuple(reader.take(DRAW_SIZE) for _ in (successor or network).directories)
+        return cls(serial, network, successor, commitments, reader.take(DIGEST_SIZE))
+
+    def encode(self) -> bytes:
+        signers = self.network.encode() + encode_successor(self.successor)
+        return self.serial.to_bytes(8) + signers + b"".join(self.commitments) + self.records_digest
+
+    @cached_property
+    def digest(self) -> bytes:
+        return hashlib.sha256(self.encode()).digest()
+
+    @property
+    def statement(self) -> bytes:
+        return statement(Subject.LIST, self.network, self.serial, self.digest)
+
+
+@dataclass(frozen=True, slots=True)
+class Signed:
+    header: Header
+    signatures: dict[int, bytes] = field(repr=False)  # by seat
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Signed":
+        header = Header.read(reader)
+        return cls(header, {reader.uint(1): reader.take(SIGNATURE_SIZE) for _ in range(reader.uint(1))})
+
+    def encode(self) -> bytes:
+        signatures = (bytes([seat]) + signature for seat, signature in sorted(self.signatures.items()))
+        return self.header.encode() + bytes([len(self.signatures)]) + b"".join(signatures)
+
+    def check(self, trusted: Network) -> None:
+        members, signed = trusted.directories, self.header.statement
+        if self.header.network != trusted or len(self.signatures) < trusted.majority:
+            raise Malformed("not signed by a majority of our directories")
+        for seat, signature in self.signatures.items():
+            if seat >= len(members) or not members[seat].key.signed(signed, signature):
+                raise Malformed("bad signature")
+
+
+@dataclass(frozen=True, slots=True)
+class Edition:
+    signed: Signed
+    records: Records = field(repr=False)
+    handovers: tuple[Signed, ...] = ()  # oldest first, this edition's own included
+
+    @classmethod
+    def blank(cls, network: Network) -> "Edition":
+        """What a node holds before its first list, and what a new network's first votes build on."""
+        header = Header(0, network, None, (NO_COMMITMENT,) * len(network.directories), digest_records(()))
+        return cls(Signed(header, {}), ())
+
+    @property
+    def header(self) -> Header:
+        return self.signed.header
+
+    @property
+    def serial(self) -> int:
+        return self.header.serial
+
+    @property
+    def rank(self) -> tuple[int, bytes]:
+        """Nodes only move up. The digest reunites them if a cheat gets two lists signed in one period."""
+        return self.header.serial, self.header.digest
+
+    @property
+    def trusted(self) -> Network:
+        """Who must sign the next one."""
+        return self.header.successor or self.header.network
+
+    def followed_by(self, signed: Signed, records: Records, handovers: tuple[Signed, ...] = ()) -> "Edition":
+        own = (signed,) if signed.header.successor else ()
+        return Edition(signed, records, (self.handovers + handovers + own)[-MOST_HANDOVERS:])
+
+    def document(self, since: int = 0, base: Records | None = None) -> bytes:
+        """This edition, for a node whose own has the serial `since` and, if we still know them, `base`."""
+        handovers = [signed for signed in self.handovers if since < signed.header.serial < self.serial]
+        headers = bytes([len(handovers)]) + b"".join(signed.encode() for signed in [*handovers, self.signed])
+        return headers + bytes([base is not None]) + difference(base or (), self.records)
+
+    def read_next(self, document: bytes) -> "Edition":
+        """The edition in a stranger's document, if it is genuine. It need not be newer than this one."""
+        reader = Reader(document)
+        trusted, serial, handovers = self.trusted, self.serial, []
+        for _ in range(reader.uint(1)):
+            signed = Signed.read(reader)
+            # Handovers from before our network file was written mean nothing to us.
+            if signed.header.successor and signed.header.network == trusted and signed.header.serial > serial:
+                signed.check(trusted)
+                trusted, serial = signed.header.successor, signed.header.serial
+                handovers.append(signed)
+        signed = Signed.read(reader)
+        signed.check(trusted)
+        if handovers and signed.header.serial <= serial:
+            raise Malformed("a list from before its signers' time")
+        records = apply_difference(self.records if reader.uint(1) else (), reader)
+        if digest_records(records) != signed.header.records_digest:
+            raise Malformed("not the relays that were signed")
+        return self.followed_by(signed, records, tuple(handovers))
+
+
+def decode_records(records: Records, known: dict[bytes, Relay]) -> dict[bytes, Relay]:
+    """Relays by record. Only those that are not already `known` cost any parsing."""
+    return {record: known.get(record) or decode_relay(record) for record in records}

@@ -1,0 +1,69 @@
+"""What a relay and a directory say to each other about listing it."""
+
+import hashlib
+from dataclasses import replace
+from enum import Enum
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
+from lanternfish.directory.keys import KEY_SIZE, SIGNATURE_SIZE, verify
+from lanternfish.directory.records import FAMILY_SIZE, decode_relay, encode_relay
+from lanternfish.directory.relays import Relay
+from lanternfish.wire import Address, Malformed, Reader
+from lanternfish.wire.reader import sized
+
+
+class Verdict(Enum):
+    """A directory's answer to a knock. It travels as its position here, and the text is for the operator."""
+
+    CHECKING = "the directories are checking this relay"
+    UNREACHABLE = "the directories cannot reach this relay: let its UDP port through the firewall and router"
+    WRONG_ADDRESS = "the directories see this relay at another address than the one it gives"
+    PRIVATE = "this relay's address is not a public one"
+    OTHER_SIDE = "this relay, its address or its family is on the other side, and sides never change"
+    CROWDED = "this address has as many relays as it may, or has started too many today"
+    FULL = "the directories have no room for another relay just now"
+
+
+VERDICTS = list(Verdict)
+
+
+def encode_any_address(address: Address) -> bytes:
+    return bytes([is_ipv6(address)]) + pack_address(address)
+
+
+def read_any_address(reader: Reader) -> Address:
+    return read_address(reader, bool(reader.uint(1)))
+
+
+def credential(relay_key: bytes) -> bytes:
+    """Links do not name their initiator, so a directory shows its signature of this to each relay."""
+    return b"lanternfish probe" + relay_key
+
+
+def family_name(public: bytes) -> bytes:
+    return hashlib.sha256(b"lanternfish family" + public).digest()[:FAMILY_SIZE]
+
+
+def describe(relay: Relay, family_phrase: str | None) -> bytes:
+    """A relay's account of itself. The phrase is a key, so that nobody can join a family uninvited."""
+    if not family_phrase:
+        return sized(encode_relay(relay))
+    # Family names are public, so guessing the phrase from one should be slow.
+    secret = hashlib.scrypt(family_phrase.encode(), salt=b"lanternfish family", n=2**14, r=8, p=1, dklen=32)
+    signer = Ed25519PrivateKey.from_private_bytes(secret)
+    public = signer.public_key().public_bytes_raw()
+    record = encode_relay(replace(relay, family=family_name(public)))
+    return sized(record) + public + signer.sign(b"lanternfish member" + relay.key)
+
+
+def read_description(reader: Reader) -> Relay:
+    relay = decode_relay(reader.sized())
+    if relay.family:
+        public, signature = reader.take(KEY_SIZE), reader.take(SIGNATURE_SIZE)
+        if family_name(public) != relay.family or not verify(
+            public, b"lanternfish member" + relay.key, signature
+        ):
+            raise Malformed("not a member of that family")
+    return relay

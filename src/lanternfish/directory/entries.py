@@ -1,0 +1,55 @@
+"""Which of a user's six entry relays are in use: the first three that seem to work.
+
+A failed link proves nothing by itself, for it may be our own network that is down. So the entry is only a
+suspect until some other relay or directory answers. Then it rests, and the next in line stands in.
+"""
+
+from lanternfish.directory.relays import Relay
+from lanternfish.wire import Address
+
+IN_USE = 3
+FIRST_REST = 30.0  # doubles with each failure in a row
+LONGEST_REST = 900.0
+ALONE_AFTER = 8.0  # if nobody at all answers for this long, the stand-ins get their turn anyway
+
+
+class Entries:
+    def __init__(self) -> None:
+        self._members: list[Relay] = []
+        self._suspects: dict[bytes, float] = {}  # since when, by relay id
+        self._rests: dict[bytes, tuple[float, float]] = {}  # until when, and for how long
+
+    def update(self, members: list[Relay]) -> None:
+        """A relay that the directories delist and list again has a clean record."""
+        self._members = members
+        ids = {relay.id for relay in members}
+        self._suspects = {id: since for id, since in self._suspects.items() if id in ids}
+        self._rests = {id: rest for id, rest in self._rests.items() if id in ids}
+
+    def in_use(self, now: float) -> list[Relay]:
+        """Never empty while there are members: somebody has to be tried."""
+        awake = [relay for relay in self._members if not self._resting(relay.id, now)] or self._members
+        chosen = [relay for relay in awake if now < self._suspects.get(relay.id, now) + ALONE_AFTER] or awake
+        chosen = chosen[:IN_USE]
+        return [relay for relay in chosen if relay.id not in self._suspects] or chosen
+
+    def failed(self, relay: Relay, now: float) -> None:
+        if self._resting(relay.id, now) or all(member.id != relay.id for member in self._members):
+            return
+        self._suspects.setdefault(relay.id, now)
+        if len(self._suspects) == len(self._members):
+            self._suspects.clear()  # it is us, surely: start again from the first three
+
+    def heard(self, address: Address, now: float) -> None:
+        """Somebody answered. If it was a suspect, the fault was ours, and they are all cleared."""
+        id = next((relay.id for relay in self._members if address in relay.addresses), b"")
+        if id not in self._suspects:
+            for suspect in self._suspects:
+                _, last = self._rests.get(suspect, (now, FIRST_REST / 2))
+                length = min(2 * last, LONGEST_REST)
+                self._rests[suspect] = now + length, length
+        self._suspects.clear()
+        self._rests.pop(id, None)
+
+    def _resting(self, id: bytes, now: float) -> bool:
+        return id in self._rests and now < self._rests[id][0]

@@ -1,0 +1,234 @@
+"""Keeps the newest relay list that a majority of the directories signed, and never goes back.
+
+It looks for a newer one in rounds. The first round asks every source at once, so that no one source can
+hold a returning node back. Later rounds ask one, and the next only if that one is slow. A user's sources
+are its own entry relays; it turns to the directories only with no list, a very old one, or no relay that
+answers. Nothing here needs the local clock to be right to within hours.
+"""
+
+import math
+from collections.abc import Callable
+from typing import Any
+
+from lanternfish.directory.editions import Edition, decode_records
+from lanternfish.directory.fetch import Fetch
+from lanternfish.directory.messages import Part, Topic, listen
+from lanternfish.directory.network import Network
+from lanternfish.directory.periods import DAY, HOUR, MINUTE, periods
+from lanternfish.directory.relays import Relay, RelayList
+from lanternfish.host import Host
+from lanternfish.link import Link, Links
+from lanternfish.wire import Address, Malformed, Reader
+
+MEMORY = "relay-list"
+NEXT_SOURCE_AFTER = 1.0
+NEXT_LARGE_FETCH_AFTER = 6.0  # a whole list comes from one source at a time, unless that one is slow
+LONGEST_ROUND = MINUTE
+SHORTEST_PAUSE = 0.5  # between rounds, however often we are hurried
+UNHURRIED_PERIODS = 3  # relays and directories hear of each new list, so their own rounds are only a backstop
+LONGEST_RETRY = 8.0
+SILENT_ROUNDS_BEFORE_DIRECTORIES = 2
+STALE = 3 * HOUR  # a first list this old is used only once the other directories have had their say
+LONG_ABSENCE = DAY
+
+Source = tuple[Address, bytes]
+
+
+class Follower:
+    def __init__(
+        self,
+        host: Host,
+        links: Links,
+        network: Network,
+        now: float,
+        *,
+        mirrors: Callable[[float], list[Relay]] | None,
+        directories: Callable[[], list[Source]] | None = None,
+    ) -> None:
+        """`directories` says where to find them, if not at the addresses that the list gives."""
+        self.current: RelayList | None = None
+        self.listeners: list[Callable[[float], None]] = []  # told when the relays change
+        self.edition = Edition.blank(network)
+        self.on_edition: list[Callable[[Edition, float], None]] = []  # told of every edition
+        self.caught_up = False  # since the start, the sources have had their say or failed to
+        self.on_answer: list[Callable[[Address, float], None]] = []  # proof that our own network works
+        self.periods = periods(network)
+        self._host, self._links, self._mirrors = host, links, mirrors
+        self._directories = directories or self._listed_directories
+        self._relays: dict[bytes, Relay] = {}  # by record
+        self._saved_at = -math.inf
+        self._ever_answered = False
+
+        self._fetches: list[Fetch] = []
+        self._large: list[Fetch] = []  # in the order in which they answered
+        self._standby: list[Source] = []
+        self._preferred: Address | None = None
+        self._in_round = self._thorough = False
+        self._began = self._ended = self._next_source_at = -math.inf
+        self._answers = self._quorum = self._silent_rounds = 0
+        self._timer = host.timer(self._advance, now)
+        listen(host, links, Topic.PART, self._on_part)
+        self._restore()
+
+    @property
+    def network(self) -> Network:
+        """The directories in office, who may have succeeded those of the network file."""
+        return self.edition.trusted
+
+    @property
+    def waiting(self) -> str | None:
+        if self.current:
+            return None
+        if not self._ever_answered:
+            return "no directory has answered: check the network file, and that UDP can leave this machine"
+        return "the directories have not signed a list yet: a majority of them must be running"
+
+    def status(self, now: float) -> dict[str, Any]:
+        if not self.current:
+            return {"relays": 0, "waiting": self.waiting}
+        return {
+            "relays": len(self.current.relays),
+            "serial": self.current.serial,
+            "age_s": round(self._age(now)),
+        }
+
+    def hurry(self, now: float, source: Address | None = None) -> None:
+        """Looks for a newer list now, at `source` first if that is one of ours."""
+        if not self._in_round:
+            self._preferred = source
+            self._timer.set_by(max(now, self._ended + SHORTEST_PAUSE))
+
+    def accept(self, edition: Edition, now: float) -> None:
+        """Moves to an edition whose signatures have been checked, if it is newer."""
+        if edition.rank <= self.edition.rank:
+            return
+        self._relays = decode_records(edition.records, self._relays)
+        previous, self.edition = self.edition, edition
+        if (edition.records, edition.trusted) != (previous.records, previous.trusted) or (
+            now > self._saved_at + MINUTE
+        ):
+            self._host.remember(MEMORY, edition.document())
+            self._saved_at = now
+        for fetch in list(self._fetches):
+            if self._thorough and (not fetch.started or fetch.serial > edition.serial):
+                fetch.restart(edition)
+            else:
+                self._finish(fetch, answered=fetch.started)
+        self._large.clear()
+        if self.current or self.caught_up or self._age(now) < STALE:
+            self._publish(now)
+        for listener in self.on_edition:
+            listener(edition, now)
+
+    def _restore(self) -> None:
+        try:
+            edition = self.edition.read_next(self._host.recall(MEMORY) or b"")
+            self._relays = decode_records(edition.records, {})
+        except Malformed:
+            return  # a first start, or another network's list
+        self.edition = edition
+        self.current = RelayList(edition.serial, self._relays.values())
+
+    def _publish(self, now: float) -> None:
+        previous, self.current = self.current, RelayList(self.edition.serial, self._relays.values())
+        if previous is None or previous.relays != self.current.relays:
+            for listener in list(self.listeners):
+                listener(now)
+
+    def _age(self, now: float) -> float:
+        return self._host.unix_time(now) - self.edition.serial
+
+    def _advance(self, now: float) -> None:
+        if not self._in_round:
+            self._begin_round(now)
+        for fetch in [fetch for fetch in self._fetches if fetch.silent and fetch.due <= now]:
+            self._finish(fetch, answered=False)
+        while self._standby and (self._thorough or not self._fetches or now >= self._next_source_at):
+            self._fetches.append(Fetch(self._links, *self._standby.pop(), self.edition))
+            self._next_source_at = now + NEXT_SOURCE_AFTER
+        if not self._fetches or now >= self._began + LONGEST_ROUND:
+            self._end_round(now)
+            return
+        held_back = self._large[1 + int((now - self._began) / NEXT_LARGE_FETCH_AFTER) :]
+        self._timer.set(min(now + NEXT_SOURCE_AFTER, self._next_source_at if self._standby else math.inf))
+        for fetch in self._fetches:
+            if fetch not in held_back:
+                if fetch.due <= now:
+                    # Somebody is waiting for a first list, and should not wait for a retry too.
+                    fetch.ask(now, copies=1 if self.current or fetch.large else 2)
+                self._timer.set_by(fetch.due)
+
+    def _begin_round(self, now: float) -> None:
+        self._standby = self._sources(now)
+        self._host.random.shuffle(self._standby)
+        self._standby.sort(key=lambda source: source[0] == self._preferred)
+        self._in_round, self._began, self._preferred = True, now, None
+        self._thorough = not (self.caught_up and self.current)
+        self._answers, self._quorum = 0, len(self._standby) // 2 + 1
+
+    def _sources(self, now: float) -> list[Source]:
+        if self._mirrors is None or self.current is None:
+            return self._directories()
+        mirrors = [(relay.address, relay.key) for relay in self._mirrors(now)]
+        # The entry relays get the first chance even with a very old list: they may well be alive.
+        stranded = self._silent_rounds >= SILENT_ROUNDS_BEFORE_DIRECTORIES
+        if not mirrors or stranded or (self.caught_up and self._age(now) > LONG_ABSENCE):
+            return mirrors + self._directories()
+        return mirrors
+
+    def _listed_directories(self) -> list[Source]:
+        return [(member.address, member.key.link) for member in self.network.directories]
+
+    def _on_part(self, link: Link, reader: Reader, now: float) -> None:
+        part = Part.read(reader)
+        fetch = next((fetch for fetch in self._fetches if fetch.link is link), None)
+        if fetch is None or not self.edition.header.digest.startswith(part.echo):
+            return  # late
+        self._ever_answered = True
+        for listener in self.on_answer:
+            listener(fetch.address, now)
+        self._timer.set(now)
+        if not part.count:
+            self._finish(fetch, answered=True)
+        elif (document := fetch.receive(part, now)) is not None:
+            self._on_document(fetch, document, now)
+        elif fetch.large and fetch not in self._large:
+            self._large.append(fetch)
+        if self._answers and not self._thorough:
+            self._standby.clear()
+            self._fetches = [fetch for fetch in self._fetches if fetch.started]
+        if self._answers >= self._quorum:
+            self._catch_up(now)
+
+    def _on_document(self, fetch: Fetch, document: bytes, now: float) -> None:
+        self._finish(fetch, answered=False)
+        edition = self.edition.read_next(document)
+        if edition.serial == self.edition.serial and edition.rank != self.edition.rank:
+            message = "two different relay lists were signed for one period: a directory is cheating"
+            proof = [signed.encode().hex() for signed in (self.edition.signed, edition.signed)]
+            self._host.report("equivocation", message=message, serial=edition.serial, proof=proof)
+        self.accept(edition, now)
+        self._answers += 1
+
+    def _finish(self, fetch: Fetch, answered: bool) -> None:
+        self._fetches.remove(fetch)
+        if fetch in self._large:
+            self._large.remove(fetch)
+        self._answers += answered
+
+    def _catch_up(self, now: float) -> None:
+        self.caught_up = True
+        if self.edition.serial and not self.current:
+            self._publish(now)
+
+    def _end_round(self, now: float) -> None:
+        self._fetches, self._large, self._standby = [], [], []
+        self._in_round, self._ended = False, now
+        self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
+        pause = self.periods.edition * self.periods.stretch(len(self._relays))
+        if self._mirrors is None:
+            pause *= UNHURRIED_PERIODS
+        if self._silent_rounds or not self.edition.serial:
+            pause = min(pause, LONGEST_RETRY, max(1, self._silent_rounds))
+        self._timer.set(now + pause * self._host.random.uniform(0.9, 1.1))
+        self._catch_up(now)

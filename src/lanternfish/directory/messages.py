@@ -1,0 +1,88 @@
+"""The link messages of the directory protocol. Any of them may be lost, so whoever wants one asks again."""
+
+import hashlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import IntEnum
+
+from lanternfish.host import Host
+from lanternfish.link import Link, Links
+from lanternfish.wire import Malformed, Reader
+
+PART_SIZE = 1280
+MOST_PARTS = 1024  # of one document: the largest list that the format allows, with its handovers
+MOST_PARTS_ASKED = 32
+NAME_SIZE = 8
+NO_NAME = bytes(NAME_SIZE)
+
+
+class Topic(IntEnum):
+    ASK = 1  # anybody to a mirror: what is newer than my list?
+    PART = 2  # and the answer
+    KNOCK = 3  # a relay to a directory: please check me
+    VERDICT = 4  # and the answer
+    PROBE = 5  # a directory to a relay: are you there?
+    DESCRIPTION = 6  # and the answer
+    GAUGE = 7  # a directory to a relay: show me your speed
+    GOSSIP = 8  # between directories: votes and signatures
+
+
+def listen(host: Host, links: Links, topic: Topic, handler: Callable[[Link, Reader, float], None]) -> None:
+    """Subscribes a handler that may raise `Malformed`."""
+
+    def on_message(link: Link, body: bytes, now: float) -> None:
+        try:
+            handler(link, Reader(body), now)
+        except Malformed:
+            host.drops[f"malformed {topic.name.lower()}"] += 1
+
+    links.topics[topic] = on_message
+
+
+def split(document: bytes, size: int) -> list[bytes]:
+    return [document[start : start + size] for start in range(0, len(document), size)]
+
+
+def name_of(document: bytes) -> bytes:
+    return hashlib.sha256(document).digest()[:NAME_SIZE]
+
+
+@dataclass(frozen=True, slots=True)
+class Ask:
+    serial: int  # of the list that the asker holds
+    digest: bytes
+    name: bytes  # of the document under way, or NO_NAME
+    parts: tuple[int, ...]
+
+    def encode(self) -> bytes:
+        parts = b"".join(number.to_bytes(2) for number in self.parts)
+        return self.serial.to_bytes(8) + self.digest + self.name + bytes([len(self.parts)]) + parts
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Ask":
+        serial, digest, name, count = reader.uint(8), reader.take(32), reader.take(NAME_SIZE), reader.uint(1)
+        if count > MOST_PARTS_ASKED:
+            raise Malformed("asks for too much")
+        return cls(serial, digest, name, tuple(reader.uint(2) for _ in range(count)))
+
+
+@dataclass(frozen=True, slots=True)
+class Part:
+    echo: bytes  # the start of the asker's digest
+    serial: int  # of the list that the document holds
+    name: bytes = NO_NAME
+    count: int = 0  # of parts; none means that the mirror has nothing newer
+    number: int = 0
+    data: bytes = b""
+
+    def encode(self) -> bytes:
+        place = self.count.to_bytes(2) + self.number.to_bytes(2)
+        return self.echo + self.serial.to_bytes(8) + self.name + place + self.data
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Part":
+        echo, serial, name = reader.take(NAME_SIZE), reader.uint(8), reader.take(NAME_SIZE)
+        count, number = reader.uint(2), reader.uint(2)
+        if count > MOST_PARTS or number >= max(count, 1):
+            raise Malformed("no such part")
+        return cls(echo, serial, name, count, number, reader.rest())

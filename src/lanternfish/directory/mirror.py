@@ -1,0 +1,72 @@
+"""Serves the relay list to neighbours: as a difference from theirs if we still know it, otherwise whole.
+
+Askers keep track of what they lack, so a mirror holds nothing for them but a cache of recent documents.
+"""
+
+from lanternfish.directory.editions import Edition
+from lanternfish.directory.follower import Follower
+from lanternfish.directory.messages import (
+    NAME_SIZE,
+    NO_NAME,
+    PART_SIZE,
+    Ask,
+    Part,
+    Topic,
+    listen,
+    name_of,
+    split,
+)
+from lanternfish.directory.records import Records
+from lanternfish.host import Host
+from lanternfish.link import Link, Links
+from lanternfish.wire import Reader
+
+# Both tables forget their oldest. Editions share their records, so each costs 8 bytes a relay.
+KEPT_EDITIONS = 48
+KEPT_DOCUMENTS = KEPT_EDITIONS + 16  # more than strangers can make us build for one edition
+
+
+class Mirror:
+    def __init__(self, host: Host, links: Links, follower: Follower) -> None:
+        self._follower = follower
+        self._history: dict[bytes, Records] = {}  # by the header's digest
+        self._documents: dict[bytes, tuple[int, list[bytes]]] = {}  # serial and parts, by name
+        self._names: dict[tuple[bytes | None, int], bytes] = {}  # of the newest edition's documents
+        self._keep(follower.edition, 0)
+        follower.on_edition.append(self._keep)
+        listen(host, links, Topic.ASK, self._on_ask)
+
+    def _keep(self, edition: Edition, now: float) -> None:
+        self._names.clear()
+        self._history[edition.header.digest] = edition.records
+        if len(self._history) > KEPT_EDITIONS:
+            del self._history[next(iter(self._history))]
+
+    def _on_ask(self, link: Link, reader: Reader, now: float) -> None:
+        ask, edition = Ask.read(reader), self._follower.edition
+        echo = ask.digest[:NAME_SIZE]
+        if (ask.serial, ask.digest) >= edition.rank or not edition.serial:
+            link.send_message(Topic.PART, Part(echo, edition.serial).encode(), now)
+            return
+        if not self._follower.caught_up:
+            return  # what we read from disk may be old
+        # A transfer under way keeps its document, or a slow one would start again with every edition.
+        name = ask.name if ask.name in self._documents else self._prepare(edition, ask)
+        serial, parts = self._documents[name]
+        for number in ask.parts if ask.name in (name, NO_NAME) else (0,):
+            if number < len(parts):
+                part = Part(echo, serial, name, len(parts), number, parts[number])
+                link.send_message(Topic.PART, part.encode(), now)
+
+    def _prepare(self, edition: Edition, ask: Ask) -> bytes:
+        base = self._history.get(ask.digest)
+        handovers_known = sum(signed.header.serial <= ask.serial for signed in edition.handovers)
+        audience = None if base is None else ask.digest, handovers_known
+        name = self._names.get(audience)
+        if name is None or name not in self._documents:
+            document = edition.document(ask.serial, base)
+            name = self._names[audience] = name_of(document)
+            self._documents[name] = edition.serial, split(document, PART_SIZE)
+            if len(self._documents) > KEPT_DOCUMENTS:
+                del self._documents[next(iter(self._documents))]
+        return name

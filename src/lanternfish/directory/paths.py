@@ -1,0 +1,170 @@
+"""Chooses the relays of a user's circuits in one role, downloading or seeding.
+
+The first hop is always one of the role's entry relays. A seeder's second hop comes from a small lasting set
+too, because the downloader chooses the third and could otherwise wait for a middle of its own. No two hops
+that we choose share a relay, a family or a subnet.
+"""
+
+import math
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import lru_cache
+from types import MappingProxyType
+from typing import Any
+
+from lanternfish.directory.addresses import subnet
+from lanternfish.directory.entries import Entries
+from lanternfish.directory.follower import Follower
+from lanternfish.directory.periods import DAY
+from lanternfish.directory.relays import Relay, RelayList, Side
+from lanternfish.directory.sample import Sample
+from lanternfish.directory.weights import Load, Pool, Weights
+from lanternfish.host import Host
+
+ENTRIES, ENTRY_TERM = 6, 120 * DAY
+MIDDLES, MIDDLE_TERM = 8, 12 * DAY
+REVIEW_EVERY = 10.0
+
+SHUN_FOR = 20.0
+MOST_SHUNNED = 1024  # then the oldest is forgiven
+LAST_RESORT = 1e-6  # the appeal of a shunned relay: in a tiny network it may be the only way
+SHUFFLE = 1.25  # within a sample, the best placed relay is taken unless another comes this close
+
+Path = tuple[Relay, Relay, Relay]
+NOT_BUSY: Mapping[bytes, int] = MappingProxyType({})
+
+# Both roles of a user hold the same list.
+_weigh = lru_cache(maxsize=1)(Weights)
+
+
+class Paths:
+    def __init__(self, host: Host, follower: Follower, side: Side) -> None:
+        self.side = side
+        self._random, self._follower = host.random, follower
+        interval = follower.periods.new_entry
+        self._entry_sample = Sample(host, f"entries-{side.value}", ENTRIES, ENTRY_TERM, interval)
+        self._middles = Sample(host, "middles", MIDDLES, MIDDLE_TERM, interval) if side is Side.SEED else None
+        self._entries = Entries()
+        self._load = Load()
+        self._shunned: dict[bytes, float] = {}  # until when, by relay id
+        self._listed = RelayList(0, ())
+        self._weights = Weights(self._listed)
+        self._review_at = -math.inf
+        follower.on_answer.append(self._entries.heard)
+
+    def listed(self, relay_id: bytes) -> Relay | None:
+        return self._follower.current.get(relay_id) if self._follower.current else None
+
+    def entries(self, now: float) -> list[Relay]:
+        self._review(now)
+        return self._entries.in_use(now)
+
+    def choose(
+        self,
+        now: float,
+        *,
+        last: Relay | None = None,
+        last_side: Side | None = None,
+        busy: Mapping[bytes, int] = NOT_BUSY,
+    ) -> Path | None:
+        """A path that ends at `last`, or else at any relay of `last_side`. None if the list allows none."""
+        for entry in self._ranked(self.entries(now), lambda relay: relay.capacity, busy, now):
+            end = last or self._draw(self._weights.others[last_side], [entry], busy, now)
+            if end and not self._related(entry, [end]) and (middle := self._middle([entry, end], busy, now)):
+                return entry, middle, end
+        return None
+
+    def towards(self, meeting: Relay, now: float, busy: Mapping[bytes, int] = NOT_BUSY) -> Path | None:
+        """A path to a relay that a stranger chose. Avoiding that relay would tell the stranger about ours."""
+        for entry in self._ranked(self.entries(now), lambda relay: relay.capacity, busy, now):
+            if middle := self._middle([entry], busy, now):
+                return entry, middle, meeting
+        return None
+
+    def pick(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
+        self._review(now)
+        return self._draw(self._weights.others[side], list(avoid), NOT_BUSY, now)
+
+    def failed(self, relay: Relay, now: float) -> None:
+        self._shunned.pop(relay.id, None)
+        self._shunned[relay.id] = now + SHUN_FOR
+        if len(self._shunned) > MOST_SHUNNED:
+            del self._shunned[next(iter(self._shunned))]
+
+    def entry_failed(self, relay: Relay, now: float) -> None:
+        """The link to it failed."""
+        self.failed(relay, now)
+        self._entries.failed(relay, now)
+        self._follower.hurry(now)  # any answer will show that the fault is not ours
+
+    def observed(self, relay: Relay, share: float, now: float) -> None:
+        """A hop answered, and said what rate it could give one more circuit, in cells a second."""
+        self._load.observe(relay, share, now)
+        self._shunned.pop(relay.id, None)
+        self._entries.heard(relay.address, now)
+
+    def status(self, now: float) -> dict[str, Any]:
+        return {"side": self.side.value, "entries": len(self._entries.in_use(now))}
+
+    def _review(self, now: float) -> None:
+        listed = self._follower.current
+        if listed is None or (listed is self._listed and now < self._review_at):
+            return
+        if listed.relays != self._listed.relays:
+            self._weights = _weigh(listed)
+        self._listed, self._review_at = listed, now + REVIEW_EVERY
+        candidates = self._weights.entries[self.side]
+        self._entry_sample.review(self._on_our_side, lambda members: self._recruit(candidates, members), now)
+        self._entries.update(self._entry_sample.members)
+        if self._middles:
+            self._middles.review(
+                listed.get, lambda members: self._recruit(self._weights.middles, members), now
+            )
+
+    def _on_our_side(self, relay_id: bytes) -> Relay | None:
+        relay = self._listed.get(relay_id)
+        return relay if relay and relay.side is self.side else None
+
+    def _recruit(self, pool: Pool, members: list[Relay]) -> Relay | None:
+        """By the list's weights alone: whoever can break our circuits must have no say in this."""
+        return pool.draw(self._random, lambda relay: not self._related(relay, members)) or pool.draw(
+            self._random, lambda relay: relay not in members
+        )
+
+    def _middle(self, others: list[Relay], busy: Mapping[bytes, int], now: float) -> Relay | None:
+        if self._middles is None:
+            return self._draw(self._weights.others[None], others, busy, now)
+        # Capacity had its say when the set was drawn. Counting it in full again would overfill the fastest.
+        ranked = self._ranked(
+            self._middles.members, lambda relay: self._weights.spare(relay) ** 0.5, busy, now
+        )
+        return next((relay for relay in ranked if not self._related(relay, others)), None)
+
+    def _draw(self, pool: Pool, others: list[Relay], busy: Mapping[bytes, int], now: float) -> Relay | None:
+        def appeal(relay: Relay) -> float:
+            return 0 if self._related(relay, others) else self._appeal(relay, busy, now)
+
+        return pool.draw(self._random, appeal)
+
+    def _ranked(
+        self, relays: Sequence[Relay], weight: Callable[[Relay], float], busy: Mapping[bytes, int], now: float
+    ) -> list[Relay]:
+        """Best first. A user has few circuits, too few for chance to spread them evenly."""
+
+        def score(relay: Relay) -> float:
+            return weight(relay) * self._appeal(relay, busy, now) * self._random.uniform(1, SHUFFLE)
+
+        return sorted(relays, key=score, reverse=True)
+
+    def _appeal(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
+        factor = self._load.factor(relay, busy.get(relay.id, 0), now)
+        return factor * LAST_RESORT if now < self._shunned.get(relay.id, now) else factor
+
+    def _related(self, relay: Relay, others: Iterable[Relay]) -> bool:
+        testing = self._follower.network.testing
+        subnets = [subnet(address, testing) for address in relay.addresses]
+        return any(
+            other.id == relay.id
+            or (relay.family and other.family == relay.family)
+            or any(subnet(address, testing) in subnets for address in other.addresses)
+            for other in others
+        )

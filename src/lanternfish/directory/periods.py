@@ -1,0 +1,57 @@
+"""How fast the directory protocol runs, in seconds. `--testing` changes these and nothing else about it."""
+
+from dataclasses import dataclass
+
+from lanternfish.directory.network import Network
+
+MINUTE, HOUR, DAY = 60, 3600, 86400
+
+
+@dataclass(frozen=True, slots=True)
+class Periods:
+    edition: int  # between lists
+    step: float  # each of the three steps in which the directories agree on one
+    probe: float  # between a directory's questions to a relay that answers
+    retry: float  # and to one that does not
+    misses: int  # unanswered questions in a row that make a relay dead; one in ten is lost on a bad link
+    probation: float  # before a new relay is vouched for
+    stable_after: float  # before it may be an entry relay
+    gauge: float  # between measurements of a relay's capacity
+    gauge_budget: float  # bytes a second that a directory spends on those
+    new_entry: float  # a user may replace one delisted entry relay this often
+    fleet: int  # with more relays than this, routine messages slow down so that directories can keep up
+
+    def stretch(self, relays: int) -> float:
+        return max(1.0, relays / self.fleet)
+
+
+REAL = Periods(
+    edition=10 * MINUTE,
+    step=30,
+    probe=MINUTE,
+    retry=5,
+    misses=24,
+    probation=5 * MINUTE,
+    stable_after=2 * HOUR,
+    gauge=12 * HOUR,
+    gauge_budget=400_000,
+    new_entry=2 * HOUR,
+    fleet=5000,
+)
+TESTING = Periods(
+    edition=3,
+    step=0.95,
+    probe=3,
+    retry=0.5,
+    misses=16,
+    probation=0,
+    stable_after=0,
+    gauge=HOUR,
+    gauge_budget=4_000_000,
+    new_entry=30,
+    fleet=300,
+)
+
+
+def periods(network: Network) -> Periods:
+    return TESTING if network.testing else REAL

@@ -1,0 +1,112 @@
+"""How likely each relay is to be chosen: what the list says about it, and what we have seen of its load.
+
+Relays' uplinks are what a busy network runs out of, so all of them should fill at the same pace. Entry duty
+falls on the faster relays, and the other positions get whatever capacity that leaves.
+"""
+
+import math
+from bisect import bisect
+from collections.abc import Callable, Sequence
+from itertools import accumulate
+from random import Random
+
+from lanternfish.directory.relays import Relay, RelayList, Side
+from lanternfish.wire import sizes
+
+ENTRY_DUTY = 1 / 5  # of all relayed bytes, for each side: a hidden seeder's path has five relays
+ENTRY_CAPACITY = 0.8  # entries are the fastest relays that together hold this much of their side's capacity
+FEWEST_ENTRY_CANDIDATES = 6
+LEAST_SPARE = 0.1  # of its capacity, a relay's weight in other positions however much entry duty it has
+
+DRAWS_BEFORE_SCAN = 24
+
+HINT_LIFE = 20.0  # a hint's effect fades by a factor of e in this time
+LOWEST_FACTOR = 0.1  # so that a relay which lies about others' load, or its own, moves little
+MOST_HINTS = 4096  # then the oldest is forgotten
+
+
+class Pool:
+    """Relays with weights, to draw from in logarithmic time."""
+
+    def __init__(self, relays: Sequence[Relay], weight: Callable[[Relay], float]) -> None:
+        self.relays = relays
+        self._weights = [weight(relay) for relay in relays]
+        self._totals = list(accumulate(self._weights))
+
+    def draw(self, random: Random, appeal: Callable[[Relay], float]) -> Relay | None:
+        """Each relay's chance goes with its weight times its appeal, which is between 0 and 1."""
+        if not self.relays:
+            return None
+        for _ in range(DRAWS_BEFORE_SCAN):
+            relay = self.relays[
+                bisect(self._totals, random.random() * self._totals[-1], hi=len(self.relays) - 1)
+            ]
+            if random.random() < appeal(relay):
+                return relay
+        chances = [weight * appeal(relay) for relay, weight in zip(self.relays, self._weights, strict=True)]
+        return random.choices(self.relays, chances)[0] if any(chances) else None
+
+
+class Weights:
+    """The part that is the same for everybody who holds one list."""
+
+    def __init__(self, listed: RelayList) -> None:
+        total = sum(relay.capacity for relay in listed.relays)
+        self.entries: dict[Side, Pool] = {}
+        self.others: dict[Side | None, Pool] = {}
+        self._duty: dict[bytes, float] = {}
+        for side in Side:
+            relays = [relay for relay in listed.relays if relay.side is side]
+            candidates = _entry_candidates(relays)
+            self._duty |= _entry_duty(candidates, total * ENTRY_DUTY)
+            self.entries[side] = Pool(candidates, lambda relay: relay.capacity)
+            self.others[side] = Pool(relays, self.spare)
+        self.others[None] = Pool(listed.relays, self.spare)
+        self.middles = Pool(_stable(listed.relays, 2 * FEWEST_ENTRY_CANDIDATES), self.spare)
+
+    def spare(self, relay: Relay) -> float:
+        return max(relay.capacity - self._duty.get(relay.id, 0), relay.capacity * LEAST_SPARE)
+
+
+def _stable(relays: Sequence[Relay], fewest: int) -> Sequence[Relay]:
+    """A young network has to make do with what it has."""
+    stable = [relay for relay in relays if relay.stable]
+    return stable if len(stable) >= fewest else relays
+
+
+def _entry_candidates(relays: list[Relay]) -> list[Relay]:
+    fastest = sorted(_stable(relays, FEWEST_ENTRY_CANDIDATES), key=lambda relay: -relay.capacity)
+    totals = list(accumulate(relay.capacity for relay in fastest))
+    if not totals:
+        return []
+    last = max(bisect(totals, totals[-1] * ENTRY_CAPACITY), FEWEST_ENTRY_CANDIDATES - 1)
+    slowest = fastest[min(last, len(fastest) - 1)].capacity
+    return [relay for relay in fastest if relay.capacity >= slowest]
+
+
+def _entry_duty(candidates: list[Relay], duty: float) -> dict[bytes, float]:
+    """Capacity counts twice: in being drawn, and in the share of circuits beside two other entries."""
+    if not candidates:
+        return {}
+    typical = sum(relay.capacity**2 for relay in candidates) / sum(relay.capacity for relay in candidates)
+    shares = [relay.capacity**2 / (relay.capacity + 2 * typical) for relay in candidates]
+    scale = duty / sum(shares)
+    return {relay.id: share * scale for relay, share in zip(candidates, shares, strict=True)}
+
+
+class Load:
+    """The part that is one user's own. It only ever lowers a weight, so no relay gains by lying."""
+
+    def __init__(self) -> None:
+        self._hints: dict[bytes, tuple[float, float]] = {}  # factor and time, by relay id
+
+    def observe(self, relay: Relay, share: float, now: float) -> None:
+        self._hints.pop(relay.id, None)
+        self._hints[relay.id] = min(1, max(LOWEST_FACTOR, share * sizes.CELL / relay.capacity)), now
+        if len(self._hints) > MOST_HINTS:
+            del self._hints[next(iter(self._hints))]
+
+    def factor(self, relay: Relay, circuits: int, now: float) -> float:
+        """Between 0 and 1, for a relay that already carries `circuits` of ours."""
+        hinted, then = self._hints.get(relay.id, (1.0, now))
+        return float(hinted ** math.exp((then - now) / HINT_LIFE)) / (1 + circuits)

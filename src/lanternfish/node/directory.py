@@ -1,0 +1,38 @@
+"""A directory, put together from its parts. It carries no circuits."""
+
+from typing import Any
+
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import DirectorySecret, Network, Office
+from lanternfish.host import Host
+from lanternfish.link import Links
+from lanternfish.wire import Address
+
+# Nothing that a directory sends is steady enough to reveal its uplink's rate, so it is told one.
+UPLOAD = 100e6 / 8
+
+
+class DirectoryNode:
+    def __init__(self, host: Host, network: Network, secret: bytes, now: float) -> None:
+        self.host = host
+        keys = DirectorySecret(secret)
+        self.links = Links(host, identity=PrivateKey(keys.link_secret), ceiling=UPLOAD)
+        self.links.is_relay = self._is_listed
+        self.office = Office(host, self.links, network, keys, now)
+        host.report("ready")
+
+    def receive(self, datagram: bytes, source: Address, now: float) -> None:
+        self.links.receive(datagram, source, now)
+
+    def status(self, now: float) -> dict[str, Any]:
+        return {
+            "role": "directory",
+            **self.office.status(now),
+            "links": self.links.status(now),
+            "drops": dict(self.host.drops),
+        }
+
+    def _is_listed(self, address: Address) -> bool:
+        follower = self.office.follower
+        colleague = any(address == member.address for member in follower.network.directories)
+        return colleague or (follower.current is not None and follower.current.has_address(address))
