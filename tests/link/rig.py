@@ -71,8 +71,11 @@ class Rig(Simulator):
         return end
 
     def steady(self, sender, receiver, per_second):
-        """A circuit that pushes cells at a fixed rate, each holding the microsecond when it was pushed."""
-        end, batch = self.circuit(sender, receiver), max(1, round(per_second / 200))
+        return self.feed(sender, self.circuit(sender, receiver), per_second)
+
+    def feed(self, sender, end, per_second):
+        """Pushes cells at a fixed rate, each holding the microsecond when it was pushed."""
+        batch = max(1, round(per_second / 200))
 
         def push(now):
             for _ in range(batch):

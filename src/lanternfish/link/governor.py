@@ -5,6 +5,8 @@ own. So neighbours are witnesses, and the governor acts when most of them agree.
 queue, cells leave it at exactly its capacity, which the reports then reveal. The governor drains the
 queue, settles just under that capacity, and creeps up ever faster until a queue forms again. The modem is
 thus nearly always busy, and yet often empty, which keeps the gauges' idea of "no queue" true.
+
+journal/governor.md has the measurements behind the numbers.
 """
 
 import math
@@ -22,15 +24,17 @@ LOWEST_RATE = 32_000.0
 
 QUEUE_S = 0.035  # less than this may be jitter
 CONFIRM_S = 0.1  # a queue must last this long, or it may be a stalled process
-LONE_CONFIRM_S = 0.6  # time for other neighbours to contradict a lone witness
+LONE_CONFIRM_S = 1.0  # time for other neighbours to contradict a lone witness
 EVIDENCE_S = 0.8
 
-SAMPLE_EVERY_S = 0.005
+SAMPLES_PER_S = 200  # asked for. Twice as many are accepted
+MOST_SAMPLES = 512  # beyond it the oldest is forgotten
 STEP_S = 0.05
 
 SETTLE_SHARE = 0.975  # of the capacity, after a cut
-OVERFLOW_SHARE = 0.6  # of the last estimate, when cutting to it did not shorten the queue
-SEARCH_ABOVE = 1.3  # times the capacity with no queue yet: the estimate is obsolete
+SEARCH_ABOVE = 3  # times the capacity with no queue yet: the estimate is obsolete
+LONGEST_DRAIN_S = 1.0
+TELLING_DRAIN_S = 0.3  # long enough to measure the modem by
 
 
 class Sample(NamedTuple):
@@ -46,15 +50,17 @@ class Governor:
         self.ceiling = ceiling
         self.cuts = 0
         self._ask_others = ask_others
-        self._samples: deque[Sample] = deque(maxlen=round(2 * EVIDENCE_S / SAMPLE_EVERY_S))
-        self._stamp_at = self._step_at = self._held_back_at = -math.inf
+        self._samples: deque[Sample] = deque(maxlen=MOST_SAMPLES)  # of cells sent since the last drain
+        self._drain_samples: deque[Sample] = deque(maxlen=MOST_SAMPLES)  # and during it
         self._intake = Allowance(32)
+        self._stamp_at = self._step_at = self._reported_at = -math.inf
+        self._cut_at = self._drained_at = self._queue_seen_at = self._held_back_at = -math.inf
+        self._asking_since = -math.inf  # for others to confirm a lone witness
+        self._held_back_s = 0.0  # since the last step
         self._lag = 0.25  # from sending a cell to reading its report
         self._capacity: float | None = None  # None while searching
         self._best = ceiling or FIRST_RATE  # the rate may return to this without being needed
         self._calm_s = 0.0  # spent climbing since the last cut
-        self._drained_at = -math.inf
-        self._last_queue_s = 0.0
         self._set(self._best)
 
     def set_ceiling(self, ceiling: float | None) -> None:
@@ -64,44 +70,50 @@ class Governor:
     def wants_stamp(self, now: float) -> bool:
         if now < self._stamp_at:
             return False
-        self._stamp_at = now + SAMPLE_EVERY_S
+        self._stamp_at = now + 1 / SAMPLES_PER_S
         return True
 
-    def held_back(self, now: float) -> None:
-        """A cell is waiting for the shaper, so a higher rate would be used."""
+    def held_back(self, seconds: float, now: float) -> None:
+        """A cell must wait that long for the shaper, so a higher rate would be used."""
         self._held_back_at = now
+        self._held_back_s += seconds
         self._step(now)
 
     def observe(self, sample: Sample, now: float) -> None:
+        if not self._intake.take(2 * SAMPLES_PER_S, now):
+            return
+        self._reported_at = now
         self._lag += (min(now - sample.sent_at, 1.0) - self._lag) / 16
-        if sample.sent_at >= self._drained_at and self._intake.take(2 / SAMPLE_EVERY_S, now):
+        if sample.sent_at >= self._drained_at:
             self._samples.append(sample)
+            if sample.queued_s > QUEUE_S:
+                self._queue_seen_at = now
+        elif sample.sent_at >= self._cut_at:
+            self._drain_samples.append(sample)
         self._step(now)
 
     def _set(self, rate: float) -> None:
-        self.rate = min(max(rate, LOWEST_RATE), CEILING_SHARE * (self.ceiling or math.inf))
-        self.spacing = WIRE_BYTES / self.rate
+        self.rate = min(max(rate, LOWEST_RATE / 2), CEILING_SHARE * (self.ceiling or math.inf))
+        self.spacing = WIRE_BYTES / self.rate  # seconds a cell
 
     def _step(self, now: float) -> None:
         elapsed = now - self._step_at
-        if self._drained_at > self._step_at and now >= self._drained_at:
-            elapsed = STEP_S
         if elapsed < STEP_S or now < self._drained_at:
             return
+        suspect = self._queue_seen_at > self._step_at
         self._step_at = now
-        if evidence := self._own_queue(now):
+        needed_s, self._held_back_s = self._held_back_s, 0.0
+        if suspect and (evidence := self._own_queue(now)):
             self._cut(evidence, now)
         else:
-            self._climb(min(elapsed, 4 * STEP_S), now)
+            self._climb(min(elapsed if self.rate < self._best else needed_s, elapsed, 4 * STEP_S), now)
 
-    def _climb(self, elapsed: float, now: float) -> None:
-        needed = now - self._held_back_at <= elapsed
+    def _climb(self, seconds: float, now: float) -> None:
         if self._capacity is None:
-            if needed or self.rate < self._best:
-                self._set(self.rate * 2 ** (elapsed / max(0.15, 2 * self._lag)))
+            if now - self._reported_at < 2 * self._lag + STEP_S:  # never search blind
+                self._set(self.rate * 2 ** (seconds / max(0.15, 2 * self._lag)))
             return
-        if needed or self.rate < self._best:
-            self._calm_s += elapsed
+        self._calm_s += seconds
         share = SETTLE_SHARE + 0.005 * self._calm_s + 0.0003 * self._calm_s**4
         self._set(self._capacity * share)
         if share > SEARCH_ABOVE:
@@ -109,13 +121,10 @@ class Governor:
 
     def _own_queue(self, now: float) -> list[Sample]:
         """The samples that show a queue in our own modem, oldest first. Empty if there is none."""
-        if not any(sample.queued_s > QUEUE_S for sample in self._samples):
-            self._samples.clear()
-            return []
-        newest = max(sample.sent_at for sample in self._samples)
-        recent = sorted(sample for sample in self._samples if sample.sent_at > newest - EVIDENCE_S)
-        onsets: dict[str, float] = {}
-        calm: dict[str, float] = {}
+        since = max(sample.sent_at for sample in self._samples) - EVIDENCE_S
+        recent = sorted(sample for sample in self._samples if sample.sent_at > since)
+        onsets: dict[str, float] = {}  # since when each witness has seen a queue
+        calm: dict[str, float] = {}  # when each of the others last saw none
         for sent_at, _, queued_s, witness in recent:
             if queued_s > QUEUE_S:
                 onsets.setdefault(witness, sent_at)
@@ -123,43 +132,54 @@ class Governor:
             else:
                 onsets.pop(witness, None)
                 calm[witness] = sent_at
+        asking_since, self._asking_since = self._asking_since, -math.inf
         if not onsets:
             return []
         onset = median(onsets.values())
         if len(onsets) <= 3 * sum(at >= onset for at in calm.values()):
             return []
-        lone = len(onsets) == 1 and self._ask_others(next(iter(onsets)), now)
-        if newest - onset < (LONE_CONFIRM_S if lone else CONFIRM_S):
+        if len(onsets) == 1 and self._ask_others(next(iter(onsets)), now):
+            self._asking_since = asking_since if now - asking_since < 2 * LONE_CONFIRM_S else now
+            if now - self._asking_since < LONE_CONFIRM_S:
+                return []
+        if recent[-1].sent_at - onset < CONFIRM_S:
             return []
         return [sample for sample in recent if sample.witness in onsets and sample.queued_s > QUEUE_S / 2]
 
     def _cut(self, evidence: list[Sample], now: float) -> None:
-        half = len(evidence) // 2
-        pairs = zip(evidence[: len(evidence) - half], evidence[half:], strict=True)
-        capacity = min(self.rate, median(_delivery_rate(early, late) for early, late in pairs))
-        queued_s = median(sample.queued_s for sample in evidence[-5:])
-        if (
-            self._capacity
-            and evidence[0].sent_at < self._drained_at + 0.3
-            and queued_s > 0.7 * self._last_queue_s > QUEUE_S
-        ):
-            # A full modem drops what it cannot hold, and then the reports overstate its rate.
-            capacity = min(capacity, OVERFLOW_SHARE * self._capacity)
+        capacity = min(self.rate, _delivery_rate(evidence))
+        queued_s = median(sample.queued_s for sample in evidence[-3:])
+        # A full modem drops what it cannot hold, and then seems to carry all that it is sent. If the queue
+        # outlived the last drain, the rate at which it was served during that drain is nearer the truth.
+        outlived = self._capacity and evidence[0].sent_at < self._drained_at + EVIDENCE_S / 2
+        witnesses = {sample.witness for sample in evidence}
+        draining = sorted(sample for sample in self._drain_samples if sample.witness in witnesses)
+        queued = [sample for sample in draining if sample.queued_s > QUEUE_S]
+        if outlived and queued and queued[-1].sent_at - queued[0].sent_at > TELLING_DRAIN_S / 2:
+            capacity = min(capacity, _delivery_rate(queued))
         if now - self._held_back_at > 1:
-            capacity = max(capacity, self.rate / 2)  # we sent too little to have measured anything
+            capacity = max(capacity, self.rate / 2)  # we may have sent too little to measure anything
+        capacity = max(capacity, LOWEST_RATE)
 
         # The queue has gone on growing since those cells left. At half rate it drains in twice its length.
-        growth = (now - evidence[-1].sent_at) * (self.rate / capacity - 1)
-        self._drained_at = now + 2 * min(0.5, queued_s + min(growth, 4 * queued_s) - QUEUE_S / 2)
-        self._capacity = max(capacity, LOWEST_RATE)
+        growth = min(2 * queued_s, (now - evidence[-1].sent_at) * (self.rate / capacity - 1))
+        drain_s = max(2 * (queued_s + growth - QUEUE_S / 2), TELLING_DRAIN_S if outlived else 0)
+        self._cut_at, self._drained_at = now, now + min(drain_s, LONGEST_DRAIN_S)
+        self._step_at = self._queue_seen_at = self._drained_at - STEP_S
+        self._capacity = capacity
         self._best = max(self._best, capacity)
-        self._last_queue_s = queued_s
         self._calm_s = 0.0
         self._samples.clear()
+        self._drain_samples.clear()
         self.cuts += 1
         self._set(capacity / 2)
 
 
-def _delivery_rate(early: Sample, late: Sample) -> float:
-    took = late.sent_at + late.queued_s - early.sent_at - early.queued_s
-    return max(1, late.sent_cells - early.sent_cells) * WIRE_BYTES / max(took, 1e-3)
+def _delivery_rate(samples: list[Sample]) -> float:
+    """How fast the uplink's cells left the queue meanwhile. A median, as some witnesses may be wrong."""
+    half = len(samples) // 2
+    rates = []
+    for early, late in zip(samples, samples[half:], strict=False):
+        took = late.sent_at + late.queued_s - early.sent_at - early.queued_s
+        rates.append((late.sent_cells - early.sent_cells) * WIRE_BYTES / took if took > 0 else math.inf)
+    return median(rates)

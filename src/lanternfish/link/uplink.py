@@ -208,8 +208,8 @@ class Uplink:
                 self._virtual += CREDIT + 1  # with nobody waiting, nobody is in debt
                 return
             if self._free_at > now:
-                self.governor.held_back(now)
                 self._timer.set(max(self._free_at, now + WAKE_S))
+                self.governor.held_back(self._timer.due - now, now)
                 return
             if self._handshakes:
                 self._host.outbox.append(self._handshakes.popleft())

@@ -1,0 +1,90 @@
+from random import Random
+
+from lanternfish.crypto import Initiator
+from lanternfish.lab import MBIT
+from lanternfish.link import Kind, gate, handshake, links
+from lanternfish.link.outgoing import OutgoingLink
+from lanternfish.wire import sizes
+from tests.link.rig import End, Rig, arrivals, cells_per_second
+
+
+def hello(key, random):
+    index = random.randbytes(4)
+    message = Initiator(key, handshake.PROLOGUE, index, random).message
+    return handshake.pad(handshake.hello(key, index, message, b""), random)
+
+
+def flood(rig, relay, datagrams, per_second):
+    def send():
+        for _ in range(per_second // 100):
+            rig.inject(rig.random.choice(datagrams), ("192.0.2.1", rig.random.randrange(65536)), relay)
+        rig.after(0.01, send)
+
+    send()
+
+
+def test_under_a_flood_of_forged_hellos_circuits_keep_moving_and_newcomers_get_in(monkeypatch):
+    monkeypatch.setattr(gate, "MOST_HALF_OPEN", 300)
+    rig = Rig(loss=0.03)
+    relay, other, user = rig.relay(10, up=10 * MBIT), rig.relay(100), rig.user()
+    bulk = rig.bulk(relay, other)
+    flood(rig, relay, [hello(relay.key.public, rig.random) for _ in range(20)], 1000)
+    rig.run(5)
+    end = rig.circuit(user, relay)
+    end.lane.push(Kind.CREATE, b"", rig.now)
+    rig.run(5)
+    assert end.link.is_open
+    assert len(arrivals(bulk, other, since=5)) / 5 > 0.6 * cells_per_second(10)
+    assert len(relay.node.links._gate.half_open) <= 300
+
+
+def test_nothing_is_answered_with_more_than_it_brought():
+    rig = Rig()
+    relay, random = rig.relay(100), Random(1)
+    answers = []
+    rig.taps.append(lambda sender, to, datagram, now: answers.append(datagram))
+    good = hello(relay.key.public, random)
+    for datagram in (b"", good[:200], good + b"x", good, good, random.randbytes(sizes.CELL)):
+        rig.inject(datagram, ("192.0.2.1", 1), relay)
+        rig.run(10)
+        assert sum(map(len, answers)) <= len(datagram)
+        answers.clear()
+
+
+def test_two_relays_cannot_be_set_to_answering_each_other():
+    rig = Rig()
+    one, other = rig.relay(100), rig.relay(100)
+    for datagram in (hello(one.key.public, Random(1)), Random(2).randbytes(sizes.CELL)):
+        rig.inject(datagram, other.address, one)
+    rig.run(10)
+    assert one.node.links.uplink.sent_cells + other.node.links.uplink.sent_cells <= 3
+
+
+def test_a_forged_reset_is_ignored():
+    rig = Rig()
+    relay, user = rig.relay(100), rig.user()
+    seen = []
+    rig.taps.append(lambda sender, to, datagram, now: seen.append(datagram) if sender is user else None)
+    end = rig.steady(user, relay, 10)
+    rig.run(1)
+    rig.inject(handshake.pad(handshake.reset(seen[-1][:4], bytes(16)), Random(1)), relay.address, user)
+    rig.run(1)
+    assert end.lost_at is None
+
+
+def test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use(monkeypatch):
+    monkeypatch.setattr(links, "MOST_INCOMING_BY_ORIGIN", 3)
+    rig = Rig()
+    relay, user = rig.relay(100), rig.user()
+    ends = []
+    user.node.links.remove = lambda link: None
+    for _ in range(6):
+        ends.append(End(OutgoingLink(user.node.links, relay.address, relay.key.public, rig.now)))
+        ends[-1].lane.push(Kind.CREATE, b"", rig.now)
+        rig.run(1)
+    assert [bool(end.cells) and not end.lost_at for end in ends] == [True] * 3 + [False] * 3
+
+
+def test_ipv6_addresses_are_counted_by_subnet():
+    assert gate.origin(("2001:db8::1", 1)) == gate.origin(("2001:db8::ffff:2", 2))
+    assert gate.origin(("2001:db8::1", 1)) != gate.origin(("2001:db8:0:1::1", 1))

@@ -1,0 +1,110 @@
+from statistics import median
+
+import pytest
+
+from lanternfish.lab import MBIT
+from lanternfish.link import Kind
+from tests.link.rig import Rig, cells_per_second, delays
+
+LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
+
+
+def neighbours(rig, sender, count, **shape):
+    """With links that are open and have been idle, as they are before any transfer."""
+    others = [rig.relay(100, **shape) for _ in range(count)]
+    for other in others:
+        rig.circuit(sender, other).lane.push(Kind.CREATE, b"", rig.now)
+    rig.run(3)
+    return others
+
+
+@pytest.mark.parametrize(
+    ("mbit", "buffer", "links", "weather"),
+    [
+        (10, 0.25, 3, LOSSY),
+        (10, 0.25, 1, LOSSY),
+        (5, 0.8, 3, LOSSY),
+        (10, 0.25, 3, {"rtt": 0.3, "loss": 0.05, "burst": 3, "jitter": 0.02}),
+    ],
+)
+def test_a_user_fills_an_unknown_uplink_and_keeps_the_modem_nearly_empty(mbit, buffer, links, weather):
+    rig = Rig(**weather)
+    user = rig.user(up=mbit * MBIT, buffer=buffer)
+    for other in neighbours(rig, user, links):
+        rig.bulk(user, other)
+    rig.run(2)
+    assert rig.mbit_sent(user, 4) > 0.9 * mbit
+    dropped = user.up.dropped
+    rates, queues = zip(
+        *((rig.mbit_sent(user, 0.1), user.up.delay(rig.now)) for _ in range(150)), strict=True
+    )
+    assert sum(rates) / len(rates) > 0.96 * mbit
+    assert median(queues) < 0.03
+    assert user.up.dropped == dropped
+
+
+def test_a_relay_follows_its_uplink_down_and_up_again():
+    rig = Rig(**LOSSY)
+    relay = rig.relay(8, up=8 * MBIT)
+    others = neighbours(rig, relay, 5)
+    for other in others * 4:
+        rig.bulk(relay, other)
+    quiet = rig.steady(relay, others[0], 2)
+    rig.run(5)
+    idle = median(delays(quiet, others[0]))
+    relay.up.rate = 2 * MBIT
+    rig.run(8)
+    since = rig.now
+    assert rig.mbit_sent(relay, 15) > 0.9 * 2
+    assert max(delays(quiet, others[0], since)) < idle + 0.1
+    relay.up.rate = 8 * MBIT
+    rig.run(13)
+    assert rig.mbit_sent(relay, 2) > 0.97 * 8
+
+
+@pytest.mark.parametrize("trouble", ["slow downlink", "pauses", "lies"])
+@pytest.mark.parametrize("others_busy", [True, False])
+def test_one_neighbour_cannot_slow_the_uplink(trouble, others_busy):
+    rig = Rig(**LOSSY)
+    relay = rig.relay(5, up=5 * MBIT)
+    troubled, other = neighbours(rig, relay, 2)
+    end = rig.steady(relay, troubled, cells_per_second(2))
+    if others_busy:
+        rig.bulk(relay, other)
+    rig.run(2)
+    for _ in range(8):
+        if trouble == "slow downlink":
+            troubled.down.rate = 1 * MBIT
+        elif trouble == "pauses":
+            troubled.pause()
+            rig.after(0.9, troubled.resume)
+        else:
+            troubled.node.sinks[end.id].link.gauge._zero += 100
+        rig.run(1)
+    assert relay.node.links.uplink.governor.cuts == 0
+
+
+def test_one_liar_among_several_cannot_hide_a_queue():
+    rig = Rig(**LOSSY)
+    relay = rig.relay(8, up=4 * MBIT)
+    others = neighbours(rig, relay, 6)
+    ends = [rig.bulk(relay, other) for other in others]
+    ends[0].link.gauge._outward = type("Liar", (), {"queued_s": lambda *_: 0.0})()
+    rig.run(10)
+    assert relay.node.links.uplink.rate < 1.1 * 4 * MBIT
+
+
+def test_a_user_tells_its_own_downlink_from_a_neighbours_uplink():
+    rig = Rig(**LOSSY)
+    user = rig.user(down=5 * MBIT)
+    others = neighbours(rig, user, 2)
+    for other in others:
+        rig.steady(user, other, 1)
+        (sink,) = other.node.sinks.values()
+        rig.feed(other, sink, cells_per_second(2))
+    others[0].up.rate = 1.5 * MBIT
+    rig.run(1)
+    assert user.node.links.downlink_delay(rig.now) < 0.02
+    user.down.rate = 1 * MBIT
+    rig.run(0.8)
+    assert user.node.links.downlink_delay(rig.now) == pytest.approx(0.25, abs=0.03)

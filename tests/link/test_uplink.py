@@ -1,0 +1,96 @@
+from collections import Counter
+
+import pytest
+
+from lanternfish.lab import MBIT
+from lanternfish.link import Kind, uplink
+from tests.link.rig import Rig, arrivals, cells_per_second, delays
+
+
+def pair(mbit=5):
+    rig = Rig()
+    return rig, rig.relay(mbit, up=mbit * MBIT), rig.relay(100)
+
+
+def test_a_backlog_leaves_just_under_the_ceiling_in_every_second():
+    rig, relay, other = pair()
+    sent = Counter()
+    rig.taps.append(lambda sender, to, datagram, now: (sender is relay and sent.update([int(now)])) or None)
+    rig.bulk(relay, other)
+    rig.run(10)
+    assert max(sent.values()) <= cells_per_second(5)
+    assert min(sent[second] for second in range(1, 10)) >= 0.975 * cells_per_second(5)
+
+
+def test_a_flood_gets_no_more_than_a_bulk_lane_and_weights_count():
+    rig, relay, other = pair()
+    flood, bulk, heavy = rig.steady(relay, other, 2000), rig.bulk(relay, other), rig.bulk(relay, other)
+    heavy.lane.weight = 2
+    rig.run(10)
+    shares = [len(arrivals(end, other, since=2)) / 8 for end in (flood, bulk, heavy)]
+    quarter = 0.98 * cells_per_second(5) / 4
+    assert shares == pytest.approx([quarter, quarter, 2 * quarter], rel=0.02)
+
+
+def test_quiet_and_new_lanes_go_ahead_of_two_hundred_bulk_ones():
+    rig, relay, other = pair()
+    for _ in range(200):
+        rig.bulk(relay, other)
+    rig.run(6)
+    quiet = rig.steady(relay, other, 1)
+    rig.run(10)
+    assert max(delays(quiet, other)) < 0.095 + 0.02
+
+
+def test_a_neighbour_that_never_answers_delays_nobody():
+    rig, relay, other = pair()
+    dead = rig.relay(100)
+    dead.kill()
+    quiet = rig.steady(relay, other, 20)
+    rig.run(1)
+    rig.steady(relay, dead, 5000)
+    rig.run(6)
+    assert max(delays(quiet, other, since=1)) < 0.095 + 0.02
+    assert relay.node.links.held == 0
+
+
+def test_queues_stay_in_budget_at_the_expense_of_the_longest(monkeypatch):
+    monkeypatch.setattr(uplink, "MOST_QUEUED_CELLS", 256)
+    rig, relay, other = pair()
+    honest = rig.steady(relay, other, 50)
+    for _ in range(3):
+        rig.steady(relay, other, 2000)
+    for _ in range(50):
+        rig.run(0.1)
+        assert relay.node.links.uplink.queued <= 256
+    assert len(arrivals(honest, other, since=1)) >= 0.98 * 4 * 50
+
+
+def test_cells_pushed_before_a_lane_closes_still_leave():
+    rig, relay, other = pair()
+    rig.bulk(relay, other)
+    end = rig.bulk(relay, other)
+    rig.run(1)
+    end.lane.push(Kind.DESTROY, b"the end.", rig.now)
+    end.lane.close()
+    rig.run(1)
+    assert arrivals(end, other)[-1][1] == int.from_bytes(b"the end.")
+
+
+def test_share_is_what_one_more_bulk_lane_then_gets():
+    rig, relay, other = pair()
+    rig.steady(relay, other, 40), rig.bulk(relay, other), rig.bulk(relay, other)
+    rig.run(8)
+    promised = relay.node.links.uplink.share(rig.now)
+    newcomer = rig.bulk(relay, other)
+    rig.run(5)
+    assert len(arrivals(newcomer, other)) / 5 == pytest.approx(promised, rel=0.05)
+
+
+@pytest.mark.parametrize(("lanes", "crowded"), [(60, False), (130, True)])
+def test_crowded_means_under_ten_kilobits_each(lanes, crowded):
+    rig, relay, other = pair(mbit=1)
+    for _ in range(lanes):
+        rig.bulk(relay, other)
+    rig.run(20)
+    assert relay.node.links.uplink.crowded(rig.now) == crowded
