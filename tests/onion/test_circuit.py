@@ -1,0 +1,185 @@
+import statistics
+
+import pytest
+from lanternfish.link import Kind
+
+from lanternfish.directory import RelayList
+from lanternfish.onion import LARGEST_REQUEST, Closed
+from lanternfish.onion.handshake import Progress
+from lanternfish.relay.hop import IDLE_LIMIT
+from lanternfish.relay.last_hop import LastHop
+from lanternfish.relay.transit import Transit
+from lanternfish.wire import sizes
+from tests.onion.testbed import ECHO, MEET, ONCE, REFUSE, SAY, WORST, Bed
+
+
+@pytest.mark.parametrize("path", [(0, 1, 2), (2,), (0, 1, 1), (0, 1, 0)])
+def test_a_request_is_answered_once_and_cells_go_both_ways(path):
+    bed = Bed()
+    request = bed.sim.random.randbytes(LARGEST_REQUEST - 1)
+    attempt = bed.build(ECHO + request, path)
+    full = b"x" * sizes.PAYLOAD
+    bed.say(attempt, full)
+    assert attempt.reply == request[::-1]
+    assert bed.machines[path[-1]].node.requests == [request]
+    assert attempt.cells == [full]
+
+
+def test_warm_links_build_in_one_round_trip():
+    bed = Bed()
+    cold, warm = bed.build(), bed.build()
+    assert warm.took < 0.31
+    assert cold.circuit.rtt == pytest.approx(0.3, abs=0.03)
+    assert 0 < warm.circuit.share == min(bed.user.paths.hints.values())
+
+
+def test_builds_are_sure_on_the_worst_links():
+    attempts = [Bed(seed, WORST).build() for seed in range(60)]
+    assert sum(attempt.reply is not None for attempt in attempts) >= 57
+    assert statistics.median(attempt.took for attempt in attempts) < 2.2  # 1.8 s without any loss
+
+
+def test_a_source_is_pulled_until_it_is_dry():
+    bed = Bed()
+    attempt = bed.begin()
+    waiting = [b"c", b"b", b"a"]
+    attempt.circuit.source = lambda now: waiting.pop() if waiting else None
+    bed.sim.run(2)
+    assert attempt.cells == [b"a", b"b", b"c"]
+
+
+@pytest.mark.parametrize("warm", [False, True])
+@pytest.mark.parametrize("dead", [1, 2])
+def test_a_dead_hop_is_named_quickly(dead, warm):
+    bed = Bed()
+    if warm:
+        bed.build()
+    bed.machines[dead].kill()
+    attempt = bed.build()
+    assert (attempt.why, attempt.circuit.blamed) == (Closed.UNREACHABLE, bed.relays[dead])
+    assert attempt.took < 3
+    assert (bed.user.paths.shunned, bed.user.paths.lost_entries) == ([bed.relays[dead]], [])
+
+
+def test_a_dead_entry_is_found_by_its_own_link():
+    bed = Bed()
+    bed.machines[0].kill()
+    assert bed.build().why is Closed.ENTRY_LOST
+    assert bed.user.paths.lost_entries == [bed.relays[0]]
+
+
+@pytest.mark.parametrize("position", [0, 1, 2])
+def test_a_busy_hop_is_named_in_one_round_trip(position):
+    bed = Bed()
+    bed.build()
+    bed.machines[position].host.load = 1
+    attempt = bed.build()
+    assert (attempt.why, attempt.circuit.blamed) == (Closed.BUSY, bed.relays[position])
+    assert attempt.took < 0.31
+
+
+def test_relays_extend_only_to_listed_relays():
+    bed = Bed()
+    bed.follower.current = RelayList(2, bed.relays[:2])
+    assert bed.build().why is Closed.NOT_LISTED
+    assert bed.machines[2].down.packets == 0
+
+
+@pytest.mark.parametrize("request_", [REFUSE, b"\xff", b""])
+def test_a_refusal_by_the_service_blames_nobody(request_):
+    bed = Bed()
+    assert bed.build(request_).why is Closed.REFUSED
+    bed.sim.run(1)
+    assert (bed.user.paths.shunned, bed.held) == ([], [0, 0, 0])
+
+
+def _stay_silent(hop, *_):
+    pass
+
+
+def _keep_waiting(hop, *_):
+    hop._lane.push(Kind.CREATED, Progress.WAITING.to_bytes(), 0)
+
+
+def _garble(hop, *_):
+    hop._lane.push(Kind.CREATED, b"\0" + b"?" * 1000, 0)
+
+
+def _destroy(hop, *_):
+    hop._lane.push(Kind.DESTROY, b"", 0)
+
+
+@pytest.mark.parametrize("misdeed", [_stay_silent, _keep_waiting, _garble, _destroy])
+@pytest.mark.parametrize("position", [1, 2])
+def test_a_hostile_hop_cannot_get_an_entry_blamed(monkeypatch, position, misdeed):
+    """Not the circuit's own entry, nor another of the user's entries that comes later in the path."""
+    bed = Bed()
+    bed.user.paths.in_use = [bed.relays[0], bed.relays[2]]
+    culprit = bed.machines[position].node.forwarder
+    for cls, method in (Transit, "_repeat"), (LastHop, "_repeat"), (LastHop, "serve"):
+        honest = getattr(cls, method)
+        monkeypatch.setattr(
+            cls, method, lambda hop, *args, f=honest: (misdeed if hop._table is culprit else f)(hop, *args)
+        )
+    attempt = bed.build()
+    assert attempt.circuit.failed_at == position
+    assert bed.user.paths.lost_entries == []
+    assert bed.user.paths.shunned == ([bed.relays[1]] if position == 1 else [])
+
+
+def test_a_reply_outlives_a_service_that_hangs_up_at_once():
+    bed = Bed()
+    bed.build()
+    last, until = bed.machines[2], bed.sim.now + 0.5
+    bed.sim.taps.append(lambda sender, to, datagram, now: sender is not last or now > until)
+    assert bed.build(ONCE + b"found").reply == b"found"
+
+
+def test_spliced_circuits_pass_cells_and_close_together():
+    bed = Bed(relays=5)
+    seeder = bed.add_user("seeder")
+    down, up = bed.build(MEET + b"c"), bed.build(MEET + b"c", (4, 3, 2), seeder)
+    down.circuit.watch(0.5, bed.sim.now)
+    bed.say(down, b"ask")
+    bed.say(up, b"answer")
+    assert (up.cells, down.cells) == ([b"ask"], [b"answer"])
+    down.circuit.close(bed.sim.now)
+    bed.sim.run(1)
+    assert (down.why, up.why) == (None, Closed.DESTROYED)
+    assert bed.held == [0] * 5
+    assert not bed.user.circuits.busy
+
+
+def test_a_quiet_circuit_stays_open_on_lossy_links():
+    bed = Bed(weather=WORST)
+    attempt = bed.build()
+    bed.sim.run(4 * IDLE_LIMIT)
+    assert attempt.circuit.is_open
+    assert (bed.held, attempt.cells) == ([1, 1, 1], [])
+
+
+def test_a_watched_circuit_notices_a_dead_hop():
+    bed = Bed()
+    attempt = bed.build()
+    attempt.circuit.watch(1, bed.sim.now)
+    bed.machines[2].kill()
+    bed.sim.run_until(lambda: attempt.why, timeout=5)
+    assert bed.user.paths.lost_entries == []
+
+
+def test_a_lost_destroy_is_made_up_for():
+    bed = Bed()
+    attempt = bed.build()
+    bed.sim.run(1)
+    bed.machines[1].cut()
+    for hop in list(bed.machines[1].node.forwarder._admission.hops):
+        hop.destroy(bed.sim.now)
+    bed.sim.run(0.2)
+    bed.machines[1].heal()
+    assert attempt.circuit.is_open
+    attempt.circuit.send(SAY, b"anyone?", bed.sim.now)
+    bed.sim.run(0.3)
+    assert attempt.why is Closed.DESTROYED
+    bed.sim.run(IDLE_LIMIT + 5)
+    assert bed.held == [0, 0, 0]
+    assert bed.machines[2].node.ends_closed == 1

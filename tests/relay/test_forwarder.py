@@ -1,0 +1,160 @@
+import pytest
+from lanternfish.link import Kind
+
+from lanternfish.onion import Closed
+from lanternfish.onion.layers import core
+from lanternfish.relay import admission, replays
+from lanternfish.relay.forwarder import DRAIN_SECONDS
+from lanternfish.relay.hop import IDLE_LIMIT
+from lanternfish.relay.transit import Transit
+from tests.onion.testbed import SAY, Bed
+
+
+def many(bed, count, user=None, path=(0,)):
+    attempts = []
+    for _ in range(count):
+        attempts.append(bed.begin(path=path, user=user))
+        bed.sim.run(0.03)
+    bed.sim.run(2)
+    return attempts
+
+
+def still_open(attempts):
+    return sum(attempt.circuit.is_open for attempt in attempts)
+
+
+def test_one_address_may_hold_several_hundred_circuits():
+    assert still_open(many(Bed(), 500)) == 500
+
+
+def test_one_address_has_a_limit_that_spares_others(monkeypatch):
+    monkeypatch.setattr(admission, "USER", admission.Limits(20, 100, 100))
+    bed = Bed()
+    attempts = many(bed, 30)
+    assert (still_open(attempts), attempts[-1].why) == (20, Closed.BUSY)
+    assert bed.build(user=bed.add_user("other")).circuit.is_open
+
+
+def test_handshakes_from_one_address_are_rationed(monkeypatch):
+    monkeypatch.setattr(admission, "USER", admission.Limits(100, 1, 10))
+    bed = Bed()
+    assert 10 <= still_open(many(bed, 30)) <= 13
+    bed.sim.run(5)
+    assert bed.build().circuit.is_open
+
+
+def test_in_a_full_table_the_largest_holder_gives_way(monkeypatch):
+    monkeypatch.setattr(admission, "MOST_HOPS", 30)
+    bed = Bed()
+    hog = many(bed, 40)
+    newcomer = many(bed, 5, bed.add_user("newcomer"))
+    assert (still_open(hog), still_open(newcomer), bed.held[0]) == (25, 5, 30)
+
+
+def test_a_crowded_uplink_refuses_new_circuits():
+    bed = Bed(upload=20_000)  # a fair share for sixteen circuits
+    attempts = []
+    for _ in range(40):
+        attempts.append(attempt := bed.begin(path=(0,)))
+
+        def flood(now, circuit=attempt.circuit):
+            circuit.send(SAY, b"", now)
+            if not circuit.closed:
+                bed.user.host.timer(lambda now: flood(now, circuit), now + 0.3)
+
+        flood(bed.sim.now)
+        bed.sim.run(2)
+    assert 10 <= still_open(attempts) <= 25
+    assert attempts[-1].why is Closed.BUSY
+
+
+def test_abandoned_circuits_are_forgotten():
+    bed = Bed()
+    attempt = bed.build()
+    attempt.circuit._timer.cancel()
+    bed.sim.run(IDLE_LIMIT + 5)
+    assert bed.held == [0, 0, 0]
+
+
+def test_a_draining_relay_closes_circuits_gradually_and_takes_no_more():
+    bed = Bed()
+    attempts = many(bed, 40, path=(0, 1, 2))
+    bed.machines[1].node.forwarder.drain(bed.sim.now)
+    assert bed.build().why is Closed.BUSY
+    bed.sim.run(DRAIN_SECONDS / 4)
+    assert 15 <= still_open(attempts) <= 35
+    bed.sim.run(DRAIN_SECONDS)
+    assert {attempt.why for attempt in attempts} == {Closed.DESTROYED}
+    assert bed.held == [0, 0, 0]
+
+
+def _tamper(inner):
+    return [inner[:100] + bytes([inner[100] ^ 1]) + inner[101:]]
+
+
+@pytest.mark.parametrize(
+    ("misdeed", "arrive"),
+    [(_tamper, 0), (lambda inner: [inner] * 3, 1), (lambda inner: [core(SAY, b"forged"), inner], 1)],
+)
+def test_what_a_hostile_entry_alters_replays_or_injects_dies_at_the_middle(monkeypatch, misdeed, arrive):
+    bed = Bed()
+    attempt = bed.build()
+    bed.sim.run(1)
+    entry, honest = bed.machines[0].node.forwarder, Transit._forward
+    passed_on = []
+
+    def forward(hop, inner, now):
+        if hop._table is not entry:
+            passed_on.append(inner)
+        for cell in misdeed(inner) if hop._table is entry else [inner]:
+            honest(hop, cell, now)
+
+    monkeypatch.setattr(Transit, "_forward", forward)
+    bed.say(attempt, b"hello")
+    assert len(passed_on) == arrive
+    assert attempt.cells == [b"hello"] * arrive
+    assert bed.machines[1].host.drops["layer forged or replayed"] > 0
+
+
+def test_what_a_hostile_middle_sends_back_never_reaches_the_user():
+    bed = Bed()
+    attempt = bed.build()
+    (hop,) = bed.machines[1].node.forwarder._admission.hops
+    hop._backward(Kind.DATA, core(SAY, b"forged").ljust(2000, b"\0"), bed.sim.now)
+    bed.say(attempt, b"real")
+    assert attempt.cells == [b"real"]
+
+
+def test_a_replayed_create_is_not_acted_on_again():
+    bed = Bed()
+    attempt = bed.begin()
+    create, link = attempt.circuit._proposal.create, attempt.circuit._link
+    bed.sim.run(2)
+    attempt.circuit.close(bed.sim.now)
+    link.lane(77).push(Kind.CREATE, create, bed.sim.now)
+    bed.sim.run(1)
+    assert bed.held == [0, 0, 0]
+    assert bed.machines[0].node.forwarder.status()["circuits_admitted"] == 1
+
+
+def test_the_memory_of_creates_is_bounded(monkeypatch):
+    monkeypatch.setattr(replays, "GENERATION", 10)
+    seen = replays.Replays()
+    creates = [bytes([0, n]) + bytes(40) for n in range(30)]
+    for create in creates:
+        seen.add(create)
+    assert [create in seen for create in creates] == [False] * 10 + [True] * 20
+
+
+def test_junk_for_unknown_circuits_gets_few_answers():
+    bed = Bed()
+    link = bed.build(path=(0,)).circuit._link
+    bed.sim.run(1)
+    before = bed.machines[0].up.packets
+    for circuit_id in range(1, 2001):
+        lane = link.lane(circuit_id)
+        lane.push(Kind.DATA, b"", bed.sim.now)
+        lane.close()
+        bed.sim.run(0.001)
+    assert bed.machines[0].host.drops["no such circuit"] > 1000
+    assert 0 < bed.machines[0].up.packets - before < 400
