@@ -16,7 +16,7 @@ class Circuits:
         self.paths = paths
         self.busy: Counter[bytes] = Counter()  # open or building circuits through each relay, by id
         self._host = host
-        self._links = links
+        self.links = links
         links.on_stray = Strays(links).disown
 
     def build(
@@ -30,7 +30,7 @@ class Circuits:
         on_close: Callable[[Closed, float], object],
     ) -> Circuit:
         """The request's first byte names a service at the last hop, whose reply goes to `on_open`."""
-        link = self._links.connect(path[0].address, path[0].key, now)
+        link = self.links.connect(path[0].address, path[0].key, now)
         circuit = Circuit(self._host, self, link, path, request, now, on_open, on_cell, on_close)
         self.busy.update(relay.id for relay in path)
         return circuit

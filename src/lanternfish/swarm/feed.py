@@ -48,6 +48,7 @@ class Feed:
         *,
         on_message: Callable[["Feed", bytes, float], None],
         on_close: Callable[["Feed", float], None],
+        downlink_delay: Callable[[float], float],
     ) -> None:
         self.supplier = supplier
         self.circuit = channel.circuit
@@ -72,6 +73,7 @@ class Feed:
             wake=self.circuit.wake,
             on_message=lambda message, now: on_message(self, message, now),
             rtt=self.circuit.rtt * (1.4 if supplier.peer.public else 2),
+            downlink_delay=downlink_delay,
         )
         self.circuit.source = self.receiver.poll
         channel.attach(self.receiver.receive, lambda now: on_close(self, now))

@@ -1,5 +1,6 @@
 """The channels of one download: which peers to invite, and which channels to give up."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 from typing import Protocol
@@ -66,6 +67,7 @@ class Fleet:
         self.size = 1  # how many feeds should be at work
         self.fixed = True  # exactly that many, and replaced only when they break
         self._host = host
+        self._links = circuits.links
         self._follower = follower
         self._link = link
         self._customer = customer
@@ -184,7 +186,8 @@ class Fleet:
         if supplier.peer.public:
             worth *= 2  # its cells cross three relays instead of five
         channels = len(supplier.feeds) + supplier.invitations
-        return worth * self._host.random.uniform(0.7, 1.3) / (1 + channels) ** 1.5 / (1 + supplier.failures)
+        luck = self._host.random.uniform(0.7, 1.3)
+        return worth * luck / math.pow(1 + channels, 1.5) / (1 + supplier.failures)
 
     def _invite(self, now: float) -> None:
         if self._follower.current is None:
@@ -250,7 +253,15 @@ class Fleet:
         if supplier.banned:
             channel.circuit.close(now)
             return
-        feed = Feed(self._host, supplier, channel, now, on_message=self._on_message, on_close=self.drop)
+        feed = Feed(
+            self._host,
+            supplier,
+            channel,
+            now,
+            on_message=self._on_message,
+            on_close=self.drop,
+            downlink_delay=self._links.downlink_delay,
+        )
         if not feed.watching and not any(other.watching for other in supplier.feeds):
             feed.watching = True
             feed.tell(Up.WATCH, now)
