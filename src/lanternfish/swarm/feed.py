@@ -23,6 +23,9 @@ HOPEFUL_RATE = 200.0
 # An idle channel carries a keepalive every ten seconds, and loses one in three on a bad path.
 IDLE_SILENCE = 45.0
 
+# In our own uplink, so that our seeding does not hold up our downloading.
+ACKNOWLEDGEMENT_WEIGHT = 16
+
 
 @dataclass(eq=False, slots=True)
 class Supplier:
@@ -76,6 +79,7 @@ class Feed:
             downlink_delay=downlink_delay,
         )
         self.circuit.source = self.receiver.poll
+        self.circuit.weight = ACKNOWLEDGEMENT_WEIGHT
         channel.attach(self.receiver.receive, lambda now: on_close(self, now))
 
     @property
