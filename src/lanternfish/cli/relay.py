@@ -4,7 +4,7 @@ import ipaddress
 
 import click
 
-from lanternfish.cli.options import ADDRESS, RATE, Common, common, setting
+from lanternfish.cli.options import ADDRESS, RATE, SIZE, Common, common, setting
 from lanternfish.cli.process import Process
 from lanternfish.crypto import PrivateKey
 from lanternfish.daemon import Refused
@@ -21,19 +21,54 @@ from lanternfish.wire import Address
     type=click.Choice([side.value for side in Side]),
     help="Which users may enter through it. By default it picks one side and keeps it.",
 )
-@setting("--family", metavar="NAME", help="The same for all your relays, so that no path has two of them.")
+@setting(
+    "--family",
+    metavar="PHRASE",
+    help="A secret shared by all your relays, so that no path has two. Best kept in settings.toml.",
+)
+@setting("--announce", type=ADDRESS, help="The public address, if a router forwards it to --listen.")
+@setting("--upnp/--no-upnp", default=False, help="Ask the router to forward the port.")
+@setting("--monthly-quota", type=SIZE, help="The most to send and receive in a month, such as 500GB.")
+@setting("--metrics-port", type=click.IntRange(1, 65535), help="Serve Prometheus metrics on 127.0.0.1.")
 @common
-def relay(common: Common, listen: Address, upload: float, side: str | None, family: str | None) -> None:
+def relay(
+    common: Common,
+    listen: Address,
+    upload: float,
+    side: str | None,
+    family: str | None,
+    announce: Address | None,
+    upnp: bool,
+    monthly_quota: int | None,
+    metrics_port: int | None,
+) -> None:
     """Carry other people's encrypted cells. A relay never contacts the open internet for anyone."""
+    from lanternfish.daemon.upnp import PortMapping
+    from lanternfish.daemon.volunteer import Volunteer
     from lanternfish.node.relay import RelayNode
 
-    if ipaddress.ip_address(listen[0]).is_unspecified:
-        raise Refused("Others must be able to reach a relay at its --listen address. Give the real one.")
+    if upnp and announce:
+        raise Refused("With --upnp the router says what the public address is. Leave out --announce.")
+    if not upnp and ipaddress.ip_address((announce or listen)[0]).is_unspecified:
+        raise Refused("Others need an address at which to reach a relay. Give it in --listen or --announce.")
     with Process(common, "relay", "relay", listen) as process:
-        host, now = process.host, process.driver.now()
+        host, driver = process.host, process.driver
+        if metrics_port:
+            from lanternfish.daemon.metrics import Metrics
+
+            metrics = Metrics(metrics_port, lambda: driver.call(lambda now: process.status(volunteer, now)))
+            process.callback(metrics.close)
+        mapping = PortMapping(listen, allow_private=process.network.testing) if upnp else None
+        if mapping:
+            process.callback(mapping.close)
+        address, now = mapping.address if mapping else announce or listen, driver.now()
         identity = PrivateKey(common.home.secret("relay"))
-        node = RelayNode(host, process.network, identity, listen, upload, _side(host, side), now, family)
-        process.run(node)
+        node = RelayNode(host, process.network, identity, address, upload, _side(host, side), now, family)
+        volunteer = Volunteer(driver, common.home, node, monthly_quota)
+        process.callback(volunteer.close)
+        if mapping:
+            volunteer.keep_mapped(mapping, now)
+        process.run(volunteer, on_signal=lambda now: volunteer.stop(process.finish, now))
 
 
 def _side(host: Host, asked: str | None) -> Side:

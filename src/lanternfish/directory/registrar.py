@@ -1,7 +1,7 @@
 """A relay's dealings with the directories: it knocks, answers their probes, and says when it is listed."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from statistics import mode
 from typing import Any
 
@@ -55,9 +55,8 @@ class Registrar:
         self._host, self._links, self._follower = host, links, follower
         self._periods = follower.periods
         capacity = max(1, min(round(upload), LARGEST_CAPACITY))
-        self._relay = Relay(identity.public, address, side, capacity, address6=address6)
-        self._name = identity.public + encode_any_address(address)
-        self._description = describe(self._relay, family)
+        self._family = family
+        self._present(Relay(identity.public, address, side, capacity, address6=address6))
         self._contacts: dict[DirectoryKey, Contact] = {}
         self._withdrawn = self._ready = False
         self._listed_since = math.inf
@@ -80,6 +79,13 @@ class Registrar:
         self._contacts.clear()
         self._timer.set(now)
 
+    def move(self, address: Address, now: float) -> None:
+        """For a relay whose provider has given it a new address."""
+        if address != self._relay.address:
+            self._present(replace(self._relay, address=address))
+            if not self._withdrawn:
+                self.resume(now)
+
     def status(self, now: float) -> dict[str, Any]:
         listed = self._listing()
         return {
@@ -89,6 +95,11 @@ class Registrar:
             "directories": [self._standing(self._contact(member), now) for member in self._members()],
             "waiting": None if self._ready or self._withdrawn else self._explain(now),
         }
+
+    def _present(self, relay: Relay) -> None:
+        self._relay = relay
+        self._name = relay.key + encode_any_address(relay.address)
+        self._description = describe(relay, self._family)
 
     def _members(self) -> tuple[Directory, ...]:
         return self._follower.network.directories

@@ -2,12 +2,11 @@
 
 from typing import Any
 
-from lanternfish.link import Links
-
 from lanternfish import rendezvous
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Follower, Mirror, Network, Registrar, Side
 from lanternfish.host import Host
+from lanternfish.link import WIRE_BYTES, Links
 from lanternfish.relay import Forwarder
 from lanternfish.wire import Address
 
@@ -25,6 +24,7 @@ class RelayNode:
         family: str | None = None,
     ) -> None:
         self.host = host
+        self.upload = upload
         self.links = Links(host, identity=identity, ceiling=upload)
         self.links.is_relay = self._is_listed
         self.receive = self.links.receive
@@ -35,10 +35,21 @@ class RelayNode:
         )
         self.forwarder = Forwarder(host, self.links, identity, self.follower, rendezvous.services(host))
 
+    def leave(self, now: float) -> None:
+        """Asks to be unlisted, refuses new circuits, and has the others move away."""
+        self.registrar.withdraw(now)
+        self.forwarder.drain(now)
+
+    def rejoin(self, now: float) -> None:
+        self.registrar.resume(now)
+        self.forwarder.resume()
+
     def status(self, now: float) -> dict[str, Any]:
         return {
             "role": "relay",
             **self.forwarder.status(),
+            "upload": self.upload,
+            "share": round(self.links.uplink.share(now) * WIRE_BYTES),
             "links": self.links.status(now),
             "list": self.follower.status(now),
             "registration": self.registrar.status(now),

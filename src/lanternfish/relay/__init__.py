@@ -3,6 +3,6 @@
 A relay never retransmits, acknowledges or reorders. Its queues belong to `link`.
 """
 
-from lanternfish.relay.forwarder import Forwarder
+from lanternfish.relay.forwarder import DRAIN_SECONDS, Forwarder
 
-__all__ = ["Forwarder"]
+__all__ = ["DRAIN_SECONDS", "Forwarder"]

@@ -1,0 +1,95 @@
+"""`monitor`: a live view of the relay that runs in a home."""
+
+import contextlib
+import time
+from collections import deque
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from lanternfish.cli.options import Common, common
+from lanternfish.cli.output import emit
+from lanternfish.daemon import Refused, survey
+from lanternfish.daemon.units import show_duration, show_size
+
+if TYPE_CHECKING:
+    from rich.table import Table
+
+REFRESH_S = 1.0
+HISTORY = 60
+BARS = "▁▂▃▄▅▆▇█"
+
+
+@click.command()
+@common
+def monitor(common: Common) -> None:
+    """Watch this home's relay, until Ctrl-C."""
+    from rich.live import Live
+
+    if (status := _relay_status(common)) is None:
+        raise Refused(f"No relay is running in {common.home.path}. Name its home with --home.")
+    history: deque[float] = deque(maxlen=HISTORY)
+    with contextlib.suppress(KeyboardInterrupt), contextlib.ExitStack() as stack:
+        live = None if common.json else stack.enter_context(Live(auto_refresh=False))
+        while True:
+            history.append(_sending(status) if status else 0)
+            if live:
+                live.update(view(status, list(history)) if status else "The relay is away.", refresh=True)
+            else:
+                emit(status or {})
+            time.sleep(REFRESH_S)
+            status = _relay_status(common)
+
+
+def _relay_status(common: Common) -> dict[str, Any] | None:
+    return next((one for one in survey(common.home) if one.get("role") == "relay"), None)
+
+
+def _sending(status: dict[str, Any]) -> float:
+    return float(status["links"]["uplink_rate"] * status["links"]["uplink_utilisation"])
+
+
+def view(status: dict[str, Any], history: list[float]) -> "Table":
+    from rich.table import Table
+
+    links, month, upload = status["links"], status["month"], status["upload"]
+    limit = f" of {show_size(month['limit_bytes'])}" if month["limit_bytes"] else ""
+    shaped = f"; your line is busy, so {_mbit(links['uplink_rate'])} for now"
+    rows = {
+        "State": f"{_state(status)}; up for {show_duration(status['uptime_s'])}",
+        "Directories": ", ".join(status["registration"]["directories"]),
+        "Circuits": f"{status['circuits']}, over {links['links']} links",
+        "Sending": f"{_mbit(_sending(status))} of {_mbit(upload)}"
+        + (shaped if links["uplink_rate"] < 0.9 * upload else ""),
+        "Last minute": "".join(BARS[min(int(len(BARS) * rate / upload), len(BARS) - 1)] for rate in history),
+        "Processor": f"{status['load']:.0%} of one core",
+        "This month": f"{show_size(month['used_bytes'])}{limit}, sent and received",
+        "Turned away": _commonest(status["circuits_refused"]),
+        "Dropped": _commonest(status["drops"]),
+    }
+    table = Table.grid(padding=(0, 2))
+    table.add_column(style="bold", no_wrap=True)
+    for row in rows.items():
+        table.add_row(*row)
+    return table
+
+
+def _state(status: dict[str, Any]) -> str:
+    registration = status["registration"]
+    if status["month"]["spent"]:
+        return "resting until the quota renews"
+    if status["draining"]:
+        return "leaving"
+    return registration["waiting"] or f"listed on the {registration['side']} side"
+
+
+def _mbit(rate: float) -> str:
+    return f"{rate * 8e-6:.1f} Mbit/s"
+
+
+def _commonest(counts: dict[str, int]) -> str:
+    top = sorted(counts.items(), key=lambda item: -item[1])[:3]
+    return ", ".join(f"{count} {reason}" for reason, count in top) or "none"
+
+
+COMMANDS = (monitor,)

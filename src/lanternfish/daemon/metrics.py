@@ -1,0 +1,73 @@
+"""A relay's figures for Prometheus, on loopback only.
+
+They are totals for the whole relay. The only labels are our own fixed words for refusals and drops, so
+nothing here names a user, a neighbour or a circuit.
+"""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from lanternfish.daemon.errors import Refused, explain
+
+# Each name's place in the relay's status, and its meaning.
+GAUGES = {
+    "circuits": ("circuits", "Circuits that pass through or end here."),
+    "draining": ("draining", "1 while leaving, or resting until the quota renews."),
+    "listed": ("registration.listed", "1 if the newest signed list has this relay."),
+    "list_age_seconds": ("list.age_s", "The age of that list."),
+    "links": ("links.links", "Links to neighbours."),
+    "queued_cells": ("links.queued_cells", "Cells waiting for the uplink."),
+    "uplink_bytes_per_second": ("links.uplink_rate", "What the uplink is shaped to."),
+    "uplink_utilisation_ratio": ("links.uplink_utilisation", "How much of that is in use."),
+    "share_bytes_per_second": ("share", "What one more bulk circuit would get."),
+    "load_ratio": ("load", "The share of time in which the loop is busy."),
+    "month_used_bytes": ("month.used_bytes", "Sent and received in this calendar month."),
+    "month_limit_bytes": ("month.limit_bytes", "The monthly quota."),
+}
+COUNTERS = {
+    "sent_bytes": ("links.sent_bytes", "Bytes sent, with headers."),
+    "received_datagrams": ("datagrams.received", "Datagrams received, junk included."),
+    "circuits_admitted": ("circuits_admitted", "Circuits taken on."),
+}
+COUNTERS_BY_REASON = {
+    "circuits_refused": ("circuits_refused", "Requests for circuits that were answered with 'busy'."),
+    "drops": ("drops", "Cells and datagrams dropped."),
+}
+
+
+class Metrics(Collector):
+    def __init__(self, port: int, status: Callable[[], dict[str, Any]]) -> None:
+        """`status` is called off the loop, once for each scrape."""
+        self._status = status
+        registry = CollectorRegistry()
+        registry.register(self)
+        ProcessCollector(registry=registry)
+        try:
+            self._server, _ = start_http_server(port, "127.0.0.1", registry)
+        except OSError as error:
+            raise Refused(f"Cannot serve metrics on port {port}: {explain(error)}. Choose another.") from None
+
+    def collect(self) -> Iterator[Metric]:
+        status = self._status()
+        for family, table in (GaugeMetricFamily, GAUGES), (CounterMetricFamily, COUNTERS):
+            for name, (place, meaning) in table.items():
+                if (value := _find(status, place)) is not None:
+                    yield family(f"lanternfish_{name}", meaning, value)
+        for name, (place, meaning) in COUNTERS_BY_REASON.items():
+            counter = CounterMetricFamily(f"lanternfish_{name}", meaning, labels=["reason"])
+            for reason, count in sorted(status[place].items()):
+                counter.add_metric([reason], count)
+            yield counter
+
+    def close(self) -> None:
+        self._server.shutdown()
+        self._server.server_close()
+
+
+def _find(status: dict[str, Any], place: str) -> Any:
+    section, _, name = place.rpartition(".")
+    return (status[section] if section else status).get(name)
