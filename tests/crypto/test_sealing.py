@@ -40,3 +40,8 @@ def test_numbers_go_on_when_the_counter_wraps():
 
 def test_counters_under_different_keys_have_nothing_in_common():
     assert len({Sealer(bytes([n]) * 32).seal(b"")[:4] for n in range(20)}) == 20
+
+
+def test_the_vector_in_the_protocol_document():
+    sealed = Sealer(KEY).seal(b"lanternfish")
+    assert sealed.hex() == "0ceddb6e62dddbaad05eeddb61dbc1979418de51d58fd89f1caf31400cb329"

@@ -88,3 +88,8 @@ def test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use(monke
 def test_ipv6_addresses_are_counted_by_subnet():
     assert gate.origin(("2001:db8::1", 1)) == gate.origin(("2001:db8::ffff:2", 2))
     assert gate.origin(("2001:db8::1", 1)) != gate.origin(("2001:db8:0:1::1", 1))
+
+
+def test_the_vector_in_the_protocol_document():
+    datagram = handshake.hello(bytes(range(32)), bytes(4), bytes(handshake.MESSAGE), b"")
+    assert datagram == bytes(56) + bytes.fromhex("8ae660c230b74490486336dc343628ac")
