@@ -12,7 +12,7 @@ from typing import NoReturn
 import click
 
 from lanternfish import __version__
-from lanternfish.cli import federation, monitor, relay, status, transfers
+from lanternfish.cli import catalogue, federation, monitor, preservation, relay, status, transfers
 from lanternfish.cli.output import printable
 from lanternfish.daemon import Refused, explain
 
@@ -27,7 +27,7 @@ def lanternfish() -> None:
     """Share and download files without anyone learning who shares or reads what."""
 
 
-for module in transfers, status, relay, monitor, federation:
+for module in transfers, status, preservation, catalogue, relay, monitor, federation:
     for command in module.COMMANDS:
         lanternfish.add_command(command)
 

@@ -49,8 +49,12 @@ class Parsed(click.ParamType):  # type: ignore[type-arg]
 def _parse_link(text: str) -> "ShareLink":
     from lanternfish.manifest import ShareLink
 
+    return ShareLink.parse(link_text(text))
+
+
+def link_text(argument: str) -> str:
     # Every user of a machine can read a process's arguments, and a link is all it takes to download.
-    return ShareLink.parse((sys.stdin.readline(LONGEST_LINK) if text == "-" else text).strip())
+    return (sys.stdin.readline(LONGEST_LINK) if argument == "-" else argument).strip()
 
 
 def _parse_seconds(text: str) -> float:

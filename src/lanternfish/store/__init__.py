@@ -5,14 +5,16 @@ nothing, and the same call may be tried again.
 """
 
 from lanternfish.store.destination import Destination
-from lanternfish.store.disk import Disk, Kind, LocalDisk
+from lanternfish.store.disk import LOCAL, Disk, Kind, LocalDisk, walk
 from lanternfish.store.memory import MemoryDisk
 from lanternfish.store.pieces import PieceStore
-from lanternfish.store.saved import Holding, saved_at
+from lanternfish.store.saved import Holding, saved_at, workshop_name
 from lanternfish.store.shelf import Shelf
-from lanternfish.store.source import Damaged, Source, StoreError
+from lanternfish.store.source import WORKSHOP, Damaged, Source, StoreError
 
 __all__ = [
+    "LOCAL",
+    "WORKSHOP",
     "Damaged",
     "Destination",
     "Disk",
@@ -25,4 +27,6 @@ __all__ = [
     "Source",
     "StoreError",
     "saved_at",
+    "walk",
+    "workshop_name",
 ]

@@ -41,12 +41,12 @@ def note_saved(disk: Disk, workshop: Path, manifest: Manifest, files: Iterable[i
     disk.sync(workshop)
 
 
-def saved_at(path: Path, disk: Disk = LOCAL) -> Holding | None:
-    """The download that was last saved under this path, if any."""
+def saved_at(path: Path, disk: Disk = LOCAL, *, since: int = 0) -> Holding | None:
+    """The download that was last saved under this path, unless that was before `since` (in ns)."""
     workshops = path.parent / WORKSHOP
     names = disk.names(workshops) if disk.stat(workshops) else []
     saved = [(entry.modified, name) for name in names if (entry := disk.stat(workshops / name / "saved"))]
-    for _, name in sorted(saved, reverse=True):
+    for _, name in sorted((each for each in saved if each[0] > since), reverse=True):
         encoded = read_or_nothing(disk, workshops / name / "manifest", 0, LARGEST_MANIFEST)
         if workshop_name(ShareLink.of(encoded)) == name and (manifest := Manifest(encoded)).name == path.name:
             marks = disk.read(workshops / name / "saved", 0, len(manifest.files))

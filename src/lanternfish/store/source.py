@@ -12,7 +12,7 @@ from lanternfish.store.disk import Disk
 WORKSHOP = ".lanternfish"
 
 # These say that one file is gone or unreadable. Any other error is the machine's, and may pass.
-_DAMAGE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.EIO, errno.EBADMSG})
+DAMAGE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.EIO, errno.EBADMSG})
 
 
 class StoreError(Exception):
@@ -53,7 +53,7 @@ def read_or_nothing(disk: Disk, path: Path, offset: int, size: int) -> bytes:
     try:
         return disk.read(path, offset, size)
     except OSError as error:
-        if error.errno not in _DAMAGE:
+        if error.errno not in DAMAGE:
             raise
         return b""
 

@@ -1,0 +1,121 @@
+"""BagIt (RFC 8493): bags are validated before they are shared, and any download can be copied into one.
+
+`bagit` is slow to import and most collections are not bags, so it is imported where it is needed.
+Every call blocks.
+"""
+
+import contextlib
+import logging
+import shutil
+import tempfile
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+
+from lanternfish.archive.fixity import check
+from lanternfish.manifest import shown
+from lanternfish.store import LOCAL, Holding, Shelf, StoreError, walk, workshop_name
+
+DECLARATION = "bagit.txt"
+CHECKSUMS = ["sha256", "sha512"]
+
+logging.getLogger("bagit").setLevel(logging.CRITICAL)  # it would name every file, and we report its errors
+
+
+def open_shelf(path: Path, cache: Path) -> Shelf:
+    """Like `Shelf.open`, but refuses a bag that is not valid.
+
+    Each bag is validated once. After that the shelf's own hashes guard it, so a restart is quick, and rot
+    costs the damaged pieces and not the whole collection.
+    """
+    shelf = Shelf.open(path, cache)
+    mark = cache / f"valid-bag-{workshop_name(shelf.manifest.link)}"
+    if is_bag(shelf.path) and not mark.exists():
+        validate(shelf.path)
+        with contextlib.suppress(OSError):
+            mark.touch()
+    return shelf
+
+
+def is_bag(path: Path) -> bool:
+    return (path / DECLARATION).is_file()
+
+
+def validate(path: Path) -> None:
+    import bagit
+
+    with _refusing(f"{shown(path)} is not a valid bag"):
+        bagit.Bag(str(path)).validate()
+
+
+def description(path: Path) -> str:
+    """What a valid bag says of itself, or nothing."""
+    if not is_bag(path):
+        return ""
+    import bagit
+
+    with _refusing(f"{shown(path)} is not a valid bag"):
+        text = bagit.Bag(str(path)).info.get("External-Description", "")
+    return " ".join((text if isinstance(text, str) else " ".join(text)).split())
+
+
+def save(holding: Holding, target: Path) -> None:
+    """Copies the files into a new bag, which appears whole or not at all. A whole valid bag is copied as is.
+
+    It changes the working folder meanwhile, as `bagit` does, so no other thread may depend on that.
+    """
+    if LOCAL.stat(target):
+        raise StoreError(f"{shown(target)} exists already; name another place with --to")
+    if target.is_relative_to(holding.path):
+        raise StoreError("a bag cannot go inside its own collection; name another place with --to")
+    manifest = holding.manifest
+    with tempfile.TemporaryDirectory(prefix=".lanternfish-bag-", dir=target.parent) as scratch:
+        draft = Path(scratch, "bag")
+        copy = replace(holding, path=draft if manifest.is_folder else draft / manifest.name)
+        for file in holding.files:
+            copy.path_of(file).parent.mkdir(parents=True, exist_ok=True)
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copyfile(holding.path_of(file), copy.path_of(file))
+        # The bag's checksums will vouch for the copy, so it is the copy that must be right.
+        if check(copy).unsound:
+            raise StoreError(f"{shown(holding.path)} is damaged; mend it first with `lanternfish verify`")
+        if not _is_valid_bag(draft):
+            _wrap(draft, holding)
+        for parts, _ in walk(LOCAL, draft):
+            LOCAL.sync(draft.joinpath(*parts))
+        LOCAL.rename(draft, target)
+    LOCAL.sync(target.parent)
+
+
+def _is_valid_bag(path: Path) -> bool:
+    with contextlib.suppress(StoreError):
+        if is_bag(path):
+            validate(path)
+            return True
+    return False
+
+
+def _wrap(folder: Path, holding: Holding) -> None:
+    import bagit
+
+    info = {
+        "External-Identifier": str(holding.manifest.link),
+        "Internal-Sender-Identifier": holding.manifest.name,
+    }
+    with _refusing(f"{shown(holding.path)} has a name that a bag cannot hold"):
+        bag = bagit.make_bag(str(folder), info, checksums=CHECKSUMS)
+        # It declares the last draft before the RFC, though what it writes meets both.
+        (folder / DECLARATION).write_text("BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n")
+        bag.save()
+        bagit.Bag(str(folder)).validate(completeness_only=True)
+
+
+@contextlib.contextmanager
+def _refusing(what: str) -> Iterator[None]:
+    import bagit
+
+    try:
+        yield
+    except (bagit.BagError, ValueError, LookupError) as error:  # it lets some complaints about text through
+        details = getattr(error, "details", None)
+        raise StoreError(f"{what}: {shown(details[0] if details else error)[:300]}") from None

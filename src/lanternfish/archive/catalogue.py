@@ -1,0 +1,51 @@
+"""The document that an edition holds. Its text is the publisher's, and may be anything."""
+
+import unicodedata
+from typing import Annotated
+
+import msgspec
+
+from lanternfish.manifest import ShareLink
+from lanternfish.wire import Malformed
+
+FILE_NAME = "catalogue.json"
+LARGEST_CATALOGUE = 16 << 20  # some 40,000 collections with a few lines about each
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
+
+
+class Entry(msgspec.Struct, frozen=True):
+    name: str
+    link: str
+    files: Count
+    bytes: Count
+    description: str = ""
+
+    def __post_init__(self) -> None:
+        ShareLink.parse(self.link)
+
+
+class Catalogue(msgspec.Struct, frozen=True):
+    title: str
+    publisher: str  # only a claim; the key is what is known
+    collections: tuple[Entry, ...]
+
+    def encode(self) -> bytes:
+        return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
+
+    @classmethod
+    def decode(cls, document: bytes) -> "Catalogue":
+        try:
+            return msgspec.json.decode(document, type=cls)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            raise Malformed("it is not a catalogue") from None
+
+    def search(self, query: str) -> list[Entry]:
+        """Those whose name or description has every word, whatever its case and accents."""
+        words = _plain(query).split()
+        texts = ((entry, _plain(f"{entry.name} {entry.description}")) for entry in self.collections)
+        return [entry for entry, text in texts if all(word in text for word in words)]
+
+
+def _plain(text: str) -> str:
+    return "".join(c for c in unicodedata.normalize("NFKD", text).casefold() if not unicodedata.combining(c))

@@ -1,0 +1,102 @@
+"""Checks that a collection on disk is still what it was, and keeps a log of the checks.
+
+A check only reads, and takes no lock, so it can run beside a seeder. Every call blocks.
+"""
+
+import contextlib
+import hashlib
+import json
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from lanternfish.manifest import LARGEST_MANIFEST, Manifest, Tree, shown
+from lanternfish.store import LOCAL, WORKSHOP, Holding, Kind, Shelf, StoreError, saved_at, walk
+from lanternfish.store.source import DAMAGE, hash_pieces
+
+
+@dataclass(frozen=True, slots=True)
+class Findings:
+    damaged: list[int]
+    missing: list[int]
+    added: list[str]  # not part of the collection, and left alone
+
+    @property
+    def unsound(self) -> list[int]:
+        return sorted(self.damaged + self.missing)
+
+
+def expected_at(path: Path, baselines: Path, cache: Path, *, accept: bool = False) -> Holding:
+    """A download is held to its manifest. Anything else is held to what it was when first checked.
+
+    That first check trusts the hashes in `cache`, and so finds what has rotted since it was first shared.
+    With `accept`, files that were edited, added or removed since then make a new baseline.
+    """
+    record = baselines / hashlib.sha256(bytes(path)).hexdigest()[:32]
+    baseline = LOCAL.stat(record)
+    if not accept and (download := saved_at(path, since=baseline.modified if baseline else 0)):
+        return download
+    if not path.exists():
+        raise StoreError(f"{shown(path)} is not there; check the path, and that its disk is connected")
+    if accept or not baseline:
+        manifest = Shelf.open(path, cache).manifest
+        draft, stored = record.with_suffix(".new"), manifest.link.info_hash + manifest.encoded
+        LOCAL.write(draft, 0, stored, len(stored))
+        LOCAL.sync(draft)
+        draft.replace(record)
+        LOCAL.sync(baselines)
+    else:
+        stored = LOCAL.read(record, 0, 32 + LARGEST_MANIFEST)
+        if hashlib.sha256(stored[32:]).digest() != stored[:32]:
+            raise StoreError(f"the record of {shown(path)} is itself damaged; make a new one with --accept")
+        manifest = Manifest(stored[32:])
+    return Holding(LOCAL.resolve(path), manifest, range(len(manifest.files)))
+
+
+def check(holding: Holding) -> Findings:
+    """Reads every byte."""
+    manifest, entries = holding.manifest, walk(LOCAL, holding.path, skip=WORKSHOP)
+    found = {parts or (manifest.name,): entry for parts, entry in entries if entry.kind is not Kind.FOLDER}
+    damaged, missing = [], []
+    for index in holding.files:
+        file = manifest.files[index]
+        if not (entry := found.pop(file.path, None)):
+            missing.append(index)
+        elif entry[:2] != (Kind.FILE, file.size) or _root(holding.path_of(index), file.size) != file.root:
+            damaged.append(index)
+    return Findings(damaged, missing, ["/".join(parts) for parts in found])
+
+
+def _root(path: Path, size: int) -> bytes | None:
+    try:
+        return Tree(hash_pieces(LOCAL, path, size)).root
+    except OSError as error:
+        if error.errno not in DAMAGE:
+            raise
+        return None
+
+
+class Log:
+    """One JSON object a line, only ever added to. It names files, but holds no links."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def add(self, entry: dict[str, Any]) -> None:
+        with open(self.path, "a+b") as log:
+            # A line that a crash cut short must not swallow this one.
+            torn = log.tell() and os.pread(log.fileno(), 1, log.tell() - 1) != b"\n"
+            log.write(b"\n" * torn + json.dumps(entry).encode() + b"\n")
+            log.flush()
+            os.fsync(log.fileno())
+
+    def last_checks(self) -> dict[str, str]:
+        """When each path was last read through."""
+        times = {}
+        with contextlib.suppress(FileNotFoundError), open(self.path, "rb") as log:
+            for line in log:
+                with contextlib.suppress(ValueError, KeyError, TypeError):
+                    if (entry := json.loads(line))["event"] == "checked":
+                        times[entry["path"]] = entry["time"]
+        return times

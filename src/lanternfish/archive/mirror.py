@@ -1,0 +1,89 @@
+"""Keeps a copy of all that a catalogue lists, and seeds it, the catalogue included.
+
+It deletes nothing. A collection that leaves the catalogue is no longer seeded, and its files stay.
+"""
+
+from collections import deque
+from functools import partial
+from pathlib import Path
+
+from lanternfish.archive.catalogue import Catalogue
+from lanternfish.archive.herald import Herald
+from lanternfish.archive.order import Order
+from lanternfish.archive.pointer import CatalogueLink, Pointer
+from lanternfish.archive.subscriber import Subscriber, place_for
+from lanternfish.archive.subscriptions import Subscriptions
+from lanternfish.manifest import ShareLink
+from lanternfish.node.user import UserNode
+from lanternfish.store import Destination
+
+AT_ONCE = 3
+PATIENCE = 60.0  # a download that makes no progress for this long gives up its turn
+REVIEW_INTERVAL = 5.0
+
+
+class Mirror:
+    def __init__(
+        self, user: UserNode, link: CatalogueLink, subscriptions: Subscriptions, folder: Path, now: float
+    ) -> None:
+        self._user = user
+        self._link = link
+        self._disk = subscriptions.disk
+        self._folder = folder
+        self._herald: Herald | None = None
+        self._version = 0
+        self._told = False
+        self._waiting: deque[tuple[ShareLink, float]] = deque()  # each with when it may next be tried
+        self._fetching: dict[ShareLink, Order] = {}
+        self._seeding: dict[ShareLink, Order] = {}
+        self._timer = user.host.timer(self._review, now + REVIEW_INTERVAL)
+        self._subscriber = Subscriber(user, link, subscriptions, folder, now, on_edition=self._on_edition)
+
+    def close(self, now: float) -> None:
+        self._timer.cancel()
+        for part in self._subscriber, self._herald, *self._fetching.values(), *self._seeding.values():
+            if part:
+                part.close(now)
+
+    def _on_edition(self, pointer: Pointer, catalogue: Catalogue, now: float) -> None:
+        if self._herald:
+            self._herald.close(now)
+        self._herald = Herald(self._user, pointer, now, lambda now: None)
+        self._version, self._told = pointer.version, False
+        listed = dict.fromkeys(ShareLink.parse(entry.link) for entry in catalogue.collections)
+        for orders in self._fetching, self._seeding:
+            for link in [link for link in orders if link not in listed]:
+                orders.pop(link).close(now)
+        started = self._fetching | self._seeding
+        self._waiting = deque((link, now) for link in listed if link not in started)
+        self._report("edition", f"Following {catalogue.title}, which lists {len(listed)} in all.")
+        self._review(now)
+
+    def _review(self, now: float) -> None:
+        self._timer.set(now + REVIEW_INTERVAL)
+        if not self._herald:
+            cause = self._subscriber.refusal or self._subscriber.waiting
+            self._user.host.report("waiting", stage="catalogue", cause=cause, retry_s=REVIEW_INTERVAL)
+            return
+        for link, order in list(self._fetching.items()):
+            if self._waiting and now > order.moved_at + PATIENCE:
+                self._fetching.pop(link).close(now)
+                self._waiting.append((link, now + REVIEW_INTERVAL))
+        while self._waiting and len(self._fetching) < AT_ONCE and self._waiting[0][1] <= now:
+            link, _ = self._waiting.popleft()
+            claim = partial(Destination, link, place_for(link, self._folder), disk=self._disk)
+            self._fetching[link] = Order(self._user, link, claim, now, partial(self._on_end, link), seed=True)
+        if not self._waiting and not self._fetching and not self._told:
+            self._told = True
+            self._report("mirrored", "Everything in this edition is saved, and is being seeded.")
+
+    def _on_end(self, link: ShareLink, path: Path | None, now: float) -> None:
+        order = self._fetching.pop(link)
+        if path:
+            self._seeding[link] = order
+        else:
+            self._waiting.append((link, now + PATIENCE))
+        self._review(now)
+
+    def _report(self, event: str, message: str) -> None:
+        self._user.host.report(event, link=str(self._link), edition=self._version, message=message)

@@ -1,0 +1,83 @@
+"""A download that a program waits for, and not a person."""
+
+from collections.abc import Callable, Collection
+from pathlib import Path
+
+from lanternfish.manifest import ShareLink
+from lanternfish.node.user import UserNode
+from lanternfish.store import Destination, StoreError
+from lanternfish.swarm import Download
+
+QUEUE = "orders"
+WATCH_INTERVAL = 0.2
+
+
+class Order:
+    """Calls `on_end` once: with the path that was saved, or with None after a "failed" has been reported."""
+
+    def __init__(
+        self,
+        user: UserNode,
+        link: ShareLink,
+        claim: Callable[[], Destination],
+        now: float,
+        on_end: Callable[[Path | None, float], object],
+        *,
+        seed: bool = False,
+        files: Collection[int] | None = None,
+        largest: int | None = None,
+    ) -> None:
+        self.moved_at = now  # when it last made progress
+        self._user = user
+        self._link = link
+        self._on_end = on_end
+        self._seed = seed
+        self._files = files
+        self._largest = largest
+        self._download: Download | None = None
+        self._progress: object = None
+        self._closed = False
+        self._timer = user.host.timer(self._watch)
+        user.host.run(QUEUE, claim, self._on_claimed, self._on_refused)
+
+    def close(self, now: float) -> None:
+        self._closed = True
+        self._timer.cancel()
+        if self._download:
+            self._download.close(now)
+
+    def _on_claimed(self, destination: Destination, now: float) -> None:
+        if self._closed:
+            self._user.host.run(QUEUE, destination.close, lambda *_: None)
+            return
+        self._download = self._user.get(self._link, destination, now, seed=self._seed, files=self._files)
+        self._timer.set(now)
+
+    def _on_refused(self, error: Exception, now: float) -> None:
+        if not isinstance(error, StoreError | OSError):
+            raise error
+        if not self._closed:
+            self._fail(str(error), now)
+
+    def _watch(self, now: float) -> None:
+        download = self._download
+        assert download
+        if download.manifest and self._largest is not None and download.manifest.total_bytes > self._largest:
+            self._fail(f"{download.manifest.name} is larger than it may be", now)
+        elif download.saved:
+            if not self._seed:
+                self.close(now)
+            self._on_end(download.saved, now)
+        elif download.closed:
+            self._on_end(None, now)
+        else:
+            # With every piece in hand it is only waiting for its own disk, which no seeder could hasten.
+            checking = download.store is not None and download.verified_bytes == download.total_bytes
+            if checking or download.verified_bytes != self._progress:
+                self._progress, self.moved_at = download.verified_bytes, now
+            self._timer.set(now + WATCH_INTERVAL)
+
+    def _fail(self, message: str, now: float) -> None:
+        self.close(now)
+        self._user.host.report("failed", link=str(self._link), message=message)
+        self._on_end(None, now)

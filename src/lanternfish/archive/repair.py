@@ -1,0 +1,100 @@
+"""Replaces a collection's damaged files with copies from the swarm.
+
+Nothing is mended in place. The files are downloaded on the side, starting from whatever pieces are still
+good, and exchanged by renaming. What they replace is kept: the "damage" may have been somebody's edit.
+Every call blocks.
+"""
+
+import contextlib
+import shutil
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from lanternfish.manifest import shown
+from lanternfish.store import (
+    LOCAL,
+    WORKSHOP,
+    Damaged,
+    Destination,
+    Holding,
+    Kind,
+    PieceStore,
+    Shelf,
+    Source,
+    StoreError,
+    saved_at,
+    workshop_name,
+)
+
+SALVAGE_BATCH = 64  # pieces in memory at once
+
+
+class Repair:
+    def __init__(self, holding: Holding, files: Sequence[int], cache: Path) -> None:
+        self._holding = holding
+        self._files = files
+        self._cache = cache
+        self._link = holding.manifest.link
+        self._workshop = holding.path.parent / WORKSHOP
+        self._bench = self._workshop / f"repair-{workshop_name(self._link)}"
+
+    def prepare(self) -> None:
+        """Copies the good pieces of the damaged files to the side."""
+        with contextlib.closing(Destination(self._link, self._bench)) as destination:
+            store = destination.open(self._holding.manifest, self._files)
+            with contextlib.ExitStack() as stack:
+                if source := self._source(stack):
+                    _salvage(source, store)
+
+    def claim(self) -> Destination:
+        """Where to download the files to."""
+        return Destination(self._link, self._bench)
+
+    def finish(self, label: str) -> Path:
+        """Once they are saved there. Returns the folder, named by `label`, that holds what was replaced."""
+        manifest, kept = self._holding.manifest, self._workshop / "replaced" / label
+        mended = Holding(self._bench / manifest.name, manifest, self._files)
+        replaced = Holding(kept / manifest.name, manifest, self._files)
+        for file in self._files:
+            path, new = self._holding.path_of(file), mended.path_of(file)
+            if entry := LOCAL.stat(path):
+                if entry.kind is Kind.FILE:
+                    shutil.copymode(path, new)
+                self._move(path, replaced.path_of(file))
+            self._move(new, path)
+        shutil.rmtree(self._bench)
+        return kept
+
+    def _source(self, stack: contextlib.ExitStack) -> Source | None:
+        """Whatever has the proofs that tell good pieces from bad. Without it, whole files are fetched."""
+        holding, source = self._holding, None
+        with contextlib.suppress(StoreError, OSError):
+            if saved_at(holding.path):
+                destination = Destination(self._link, holding.path.parent, repair=True)
+                stack.callback(destination.close)
+                return destination.open(holding.manifest, holding.files)
+            source = Shelf.open(holding.path, self._cache)
+        return source if source and source.manifest.link == self._link else None
+
+    def _move(self, old: Path, new: Path) -> None:
+        for folder in self._folders_to(new):
+            if not (entry := LOCAL.stat(folder)):
+                LOCAL.make_folder(folder)
+                LOCAL.sync(folder.parent)
+            elif entry.kind is not Kind.FOLDER:
+                raise StoreError(f"{shown(folder)} is in the way of a folder; move it, and verify again")
+        LOCAL.rename(old, new)
+        LOCAL.sync(new.parent)
+
+    def _folders_to(self, path: Path) -> Iterator[Path]:
+        return reversed(path.parents[: len(path.parts) - len(self._workshop.parts)])
+
+
+def _salvage(source: Source, store: PieceStore) -> None:
+    pieces = sorted(store.wanted() - store.pieces())
+    for first in range(0, len(pieces), SALVAGE_BATCH):
+        parcels = {}
+        for piece in pieces[first : first + SALVAGE_BATCH]:
+            with contextlib.suppress(Damaged):
+                parcels[piece] = source.read(piece)
+        store.commit(parcels)

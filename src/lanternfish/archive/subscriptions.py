@@ -1,0 +1,85 @@
+"""The catalogues that a home knows, each with the newest pointer it has ever seen.
+
+That memory is all that stands between a reader and an old edition passed off as new. So it is durable before
+it is acted on, and only moves forwards, even when several commands use it at once. Every call blocks.
+"""
+
+import contextlib
+import errno
+import sqlite3
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from lanternfish.archive.catalogue import Catalogue
+from lanternfish.archive.pointer import CatalogueLink, Pointer
+from lanternfish.store import LOCAL, Disk
+from lanternfish.wire import Malformed
+
+_SCHEMA = """CREATE TABLE IF NOT EXISTS catalogues
+    (key BLOB PRIMARY KEY, seen INTEGER NOT NULL, pointer BLOB NOT NULL, held INTEGER, document BLOB)"""
+
+
+@dataclass(frozen=True, slots=True)
+class Subscription:
+    link: CatalogueLink
+    newest: Pointer
+    version: int | None  # of the edition that is held, which may be older than the newest
+    catalogue: Catalogue | None
+
+    @property
+    def up_to_date(self) -> bool:
+        return self.version == self.newest.version
+
+
+class Subscriptions:
+    def __init__(self, folder: Path, disk: Disk = LOCAL) -> None:
+        self.disk = disk
+        self._path = folder / "catalogues.db"
+
+    def links(self) -> list[CatalogueLink]:
+        with self._transaction() as database:
+            return [CatalogueLink(key) for (key,) in database.execute("SELECT key FROM catalogues")]
+
+    def get(self, link: CatalogueLink) -> Subscription | None:
+        with self._transaction() as database:
+            query = "SELECT pointer, held, document FROM catalogues WHERE key = ?"
+            if not (row := database.execute(query, [link.key]).fetchone()):
+                return None
+            pointer, held, document = row
+            return Subscription(
+                link, Pointer.decode(link, pointer), held, document and Catalogue.decode(document)
+            )
+
+    def see(self, pointer: Pointer) -> None:
+        with self._transaction() as database:
+            database.execute(
+                "INSERT INTO catalogues (key, seen, pointer) VALUES (?, ?, ?) ON CONFLICT (key)"
+                " DO UPDATE SET seen = excluded.seen, pointer = excluded.pointer WHERE excluded.seen > seen",
+                [pointer.key, pointer.version, pointer.encode()],
+            )
+
+    def hold(self, pointer: Pointer, catalogue: Catalogue) -> None:
+        with self._transaction() as database:
+            database.execute(
+                "UPDATE catalogues SET held = ?, document = ? WHERE key = ? AND coalesce(held, -1) < ?",
+                [pointer.version, catalogue.encode(), pointer.key, pointer.version],
+            )
+
+    def drop(self, link: CatalogueLink) -> None:
+        with self._transaction() as database:
+            database.execute("PRAGMA secure_delete = ON")
+            database.execute("DELETE FROM catalogues WHERE key = ?", [link.key])
+
+    @contextlib.contextmanager
+    def _transaction(self) -> Iterator[sqlite3.Connection]:
+        try:
+            with contextlib.closing(self.disk.connect(self._path)) as database:
+                database.execute(_SCHEMA)
+                yield database
+                changed = database.in_transaction
+                database.commit()
+        except (sqlite3.DatabaseError, Malformed) as error:
+            raise OSError(errno.EIO, str(error), str(self._path)) from error
+        if changed:
+            self.disk.sync(self._path.parent)

@@ -1,0 +1,321 @@
+"""`catalogue`: publishing one, following one, and reading those that are followed."""
+
+import math
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Protocol
+
+import click
+
+from lanternfish.cli.options import Common, Parsed, common, link_text
+from lanternfish.cli.output import emit, printable, remark, result
+from lanternfish.cli.preservation import DURATION, describe_size
+from lanternfish.cli.process import Process
+from lanternfish.daemon import Refused
+from lanternfish.host import Event
+
+if TYPE_CHECKING:
+    from lanternfish.archive.catalogue import Entry
+    from lanternfish.archive.pointer import CatalogueLink
+    from lanternfish.archive.subscriptions import Subscription, Subscriptions
+    from lanternfish.node.user import UserNode
+
+WATCH_INTERVAL_S = 0.25
+EXPLAIN_INTERVAL_S = 6
+
+
+class _Closable(Protocol):
+    def close(self, now: float) -> None: ...
+
+
+def _parse_link(text: str) -> "CatalogueLink":
+    from lanternfish.archive.pointer import CatalogueLink
+
+    return CatalogueLink.parse(link_text(text))
+
+
+CATALOGUE_LINK = Parsed("link", _parse_link)
+
+
+@click.group()
+def catalogue() -> None:
+    """Publish, follow and search signed lists of collections."""
+
+
+@catalogue.command()
+@click.argument(
+    "paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path)
+)
+@click.option("--title", help="The catalogue's title. Needed the first time only.")
+@click.option("--publisher", help="Who you say you are. Remembered, like the title.")
+@click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
+@common
+def publish(
+    common: Common, paths: tuple[Path, ...], title: str | None, publisher: str | None, public: bool
+) -> None:
+    """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
+    from lanternfish.archive import bags
+    from lanternfish.archive.catalogue import Catalogue, Entry
+    from lanternfish.archive.herald import Herald, issue
+    from lanternfish.archive.pointer import CatalogueLink
+    from lanternfish.node.user import UserNode
+    from lanternfish.store import StoreError
+
+    def findable(now: float) -> None:
+        if all(seeding.findable for seeding in seedings):
+            process.host.report("published", link=str(link), edition=pointer.version, signer=link.fingerprint)
+        else:
+            process.host.timer(findable, now + WATCH_INTERVAL_S)
+
+    def narrate(event: Event, now: float) -> None:
+        if event["event"] == "published":
+            remark(f"Published the edition of {_date(pointer.version)}, signed by {link.fingerprint}.")
+            remark("This link stays the same from one edition to the next. Press Ctrl-C to stop sharing.")
+            result(str(link))
+        elif event["event"] != "sharing":
+            show(event, now)
+
+    home, subscriptions = common.home, _subscriptions(common)
+    with Process(common, "publish") as process, home.exclusive("catalogue"):
+        secret = home.secret("catalogue")
+        link = CatalogueLink.of(secret)
+        if (last := subscriptions.get(link)) and last.catalogue:
+            title = title or last.catalogue.title
+            publisher = last.catalogue.publisher if publisher is None else publisher
+        if not title:
+            raise Refused("A new catalogue needs a title. Give one with --title.")
+        try:
+            shelves, entries = {}, {}
+            for path in paths:
+                if not common.json:
+                    remark(f"Reading {path}")
+                shelf = bags.open_shelf(path, home.folder("hashes"))
+                manifest, text = shelf.manifest, bags.description(shelf.path)
+                shelves[manifest.link] = shelf
+                entries[manifest.link] = Entry(
+                    manifest.name, str(manifest.link), len(manifest.files), manifest.total_bytes, text
+                )
+            listed = tuple(sorted(entries.values(), key=lambda entry: (entry.name, entry.link)))
+            now = process.driver.now()
+            document = Catalogue(printable(title), printable(publisher or ""), listed)
+            pointer, edition = issue(
+                secret, document, subscriptions, home.folder("edition"), process.host.unix_time(now)
+            )
+        except StoreError as error:
+            raise Refused(str(error)) from None
+        if not common.json:
+            show, process.show = process.show, narrate
+        user = UserNode(process.host, process.network, now)
+        seedings = [user.share(shelf, now, public=public) for shelf in (edition, *shelves.values())]
+        herald = Herald(user, pointer, now, findable)
+        _run(process, user, [herald, *seedings])
+
+
+@catalogue.command()
+@click.argument("link", type=CATALOGUE_LINK)
+@common
+def subscribe(common: Common, link: "CatalogueLink") -> None:
+    """Fetch a catalogue's newest edition, and remember the catalogue. Give - to read LINK from stdin."""
+    _refresh(common, [link], math.inf)
+
+
+@catalogue.command()
+@click.option("--patience", type=DURATION, default="1m", help="How long to wait for a catalogue.")
+@common
+def update(common: Common, patience: float) -> None:
+    """Fetch the newest edition of each catalogue that you follow."""
+    _refresh(common, [subscription.link for subscription in _chosen(common, None)], patience)
+
+
+@catalogue.command("list")
+@common
+def list_(common: Common) -> None:
+    """Show the catalogues that you follow, and who signed them."""
+    for subscription in _chosen(common, None):
+        _show_heading(common, subscription)
+
+
+@catalogue.command()
+@click.argument("which", required=False)
+@common
+def browse(common: Common, which: str | None) -> None:
+    """List the collections in your catalogues. WHICH is a link, a signer, or part of a title."""
+    for subscription in _chosen(common, which):
+        _show(common, subscription, subscription.catalogue.collections if subscription.catalogue else ())
+
+
+@catalogue.command()
+@click.argument("words", nargs=-1, required=True)
+@common
+def search(common: Common, words: tuple[str, ...]) -> None:
+    """Find collections by name and description. The words never leave this machine."""
+    found = [(s, s.catalogue.search(" ".join(words))) for s in _chosen(common, None) if s.catalogue]
+    for subscription, entries in found:
+        if entries:
+            _show(common, subscription, entries)
+    if not common.json and not any(entries for _, entries in found):
+        remark("No collection has all of those words.")
+
+
+@catalogue.command()
+@click.argument("which")
+@common
+def unsubscribe(common: Common, which: str) -> None:
+    """Forget a catalogue, and which editions of it you have seen."""
+    chosen = _chosen(common, which)
+    if len(chosen) > 1:
+        raise Refused(f"{len(chosen)} catalogues match {which!r}. Name one by its signer or its link.")
+    _subscriptions(common).drop(chosen[0].link)
+
+
+@catalogue.command()
+@click.argument("link", type=CATALOGUE_LINK)
+@click.option(
+    "--to", type=click.Path(file_okay=False, path_type=Path), required=True, help="The folder to fill."
+)
+@common
+def mirror(common: Common, link: "CatalogueLink", to: Path) -> None:
+    """Download and seed all that a catalogue lists, and follow its new editions, until stopped."""
+    from lanternfish.archive.mirror import Mirror
+    from lanternfish.node.user import UserNode
+
+    def narrate(event: Event, now: float) -> None:
+        if event["event"] == "failed":
+            remark(f"{event['message']} (to be tried again)")
+        elif event["event"] != "sharing":
+            show(event, now)
+
+    with Process(common, "mirror") as process:
+        to.mkdir(parents=True, exist_ok=True)
+        if not common.json:
+            show, process.show = process.show, narrate
+        now = process.driver.now()
+        user = UserNode(process.host, process.network, now)
+        _run(process, user, [Mirror(user, link, _subscriptions(common), to.absolute(), now)])
+
+
+def _run(process: Process, user: "UserNode", parts: Sequence[_Closable]) -> None:
+    def close(now: float) -> None:
+        for part in parts:
+            part.close(now)
+        process.finish(now)
+
+    process.run(user, on_signal=close)
+
+
+def _refresh(common: Common, links: list["CatalogueLink"], patience: float) -> None:
+    import tempfile
+
+    from lanternfish.archive.subscriber import Subscriber
+    from lanternfish.node.user import UserNode
+
+    def watch(now: float) -> None:
+        if now > began + patience or all(subscriber.is_settled(now) for subscriber in subscribers):
+            process.finish(now)
+        else:
+            process.host.timer(watch, now + WATCH_INTERVAL_S)
+
+    def explain(now: float) -> None:
+        for subscriber in subscribers:
+            if not (subscriber.heard and subscriber.subscription and subscriber.subscription.up_to_date):
+                wait = {"stage": "catalogue", "cause": subscriber.waiting, "retry_s": EXPLAIN_INTERVAL_S}
+                show({"event": "waiting", **wait}, now)
+        process.host.timer(explain, now + EXPLAIN_INTERVAL_S)
+
+    with (
+        Process(common, "catalogue") as process,
+        tempfile.TemporaryDirectory(dir=common.home.folder("edition"), ignore_cleanup_errors=True) as scratch,
+    ):
+        show, process.show = process.show, lambda *_: None  # how editions travel is of no interest
+        began, subscriptions = process.driver.now(), _subscriptions(common)
+        user = UserNode(process.host, process.network, began)
+        subscribers = [Subscriber(user, link, subscriptions, Path(scratch), began) for link in links]
+        process.host.timer(watch, began)
+        process.host.timer(explain, began + EXPLAIN_INTERVAL_S)
+        _run(process, user, subscribers)
+    troubles = []
+    for subscriber in subscribers:
+        known, heard = subscriber.subscription, subscriber.heard
+        if known:
+            _show_heading(common, known)
+        if subscriber.refusal or not (heard and known and known.up_to_date):
+            troubles.append(f"{subscriber.link.fingerprint}: {subscriber.refusal or subscriber.waiting}")
+        elif heard.version < known.newest.version:
+            message = f"Only an older edition, of {_date(heard.version)}, was on offer. It was ignored."
+            show({"event": "outdated", "link": str(known.link), "message": message}, began)
+    if troubles:
+        raise Refused(f"Not brought up to date. {'; '.join(troubles)}. Try again later.")
+
+
+def _subscriptions(common: Common) -> "Subscriptions":
+    from lanternfish.archive.subscriptions import Subscriptions
+
+    return Subscriptions(common.home.folder())
+
+
+def _chosen(common: Common, which: str | None) -> list["Subscription"]:
+    subscriptions = _subscriptions(common)
+    known = [subscription for link in subscriptions.links() if (subscription := subscriptions.get(link))]
+    if not known:
+        raise Refused("You follow no catalogue yet. Begin with `lanternfish catalogue subscribe LINK`.")
+    if which is None:
+        return known
+    # A publisher chooses its title, and could put another's link in it.
+    named = [s for s in known if which.lower() in (str(s.link), s.link.fingerprint)]
+    if chosen := named or [
+        s for s in known if s.catalogue and which.casefold() in s.catalogue.title.casefold()
+    ]:
+        return chosen
+    raise Refused(f"No catalogue of yours matches {which!r}. See them with `lanternfish catalogue list`.")
+
+
+def _show_heading(common: Common, subscription: "Subscription") -> None:
+    link, document = subscription.link, subscription.catalogue
+    if common.json:
+        emit(
+            {
+                "event": "catalogue",
+                "link": str(link),
+                "signer": link.fingerprint,
+                "title": document and document.title,
+                "publisher": document and document.publisher,
+                "collections": document and len(document.collections),
+                "edition": subscription.version,
+                "newest_edition": subscription.newest.version,
+            }
+        )
+        return
+    result(document.title if document else "(not fetched yet)")
+    claim = f", who gives the name {document.publisher}" if document and document.publisher else ""
+    result(f"  Signed by {link.fingerprint}{claim}")
+    if document and subscription.version is not None:
+        result(f"  Edition of {_date(subscription.version)}, listing {len(document.collections):,}")
+    if not subscription.up_to_date:
+        result(f"  There is a newer edition, of {_date(subscription.newest.version)}, that has not arrived")
+    result(f"  {link}")
+
+
+def _show(common: Common, subscription: "Subscription", entries: Sequence["Entry"]) -> None:
+    import msgspec
+
+    _show_heading(common, subscription)
+    for entry in entries:
+        if common.json:
+            emit(
+                {"event": "collection", "signer": subscription.link.fingerprint} | msgspec.to_builtins(entry)
+            )
+            continue
+        result("")
+        result(f"  {entry.name} ({describe_size(entry.files, entry.bytes)})")
+        for line in filter(None, [entry.description, entry.link]):
+            result(f"    {line}")
+    if not common.json:
+        result("")
+
+
+def _date(version: int) -> str:
+    return datetime.fromtimestamp(version, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
+
+
+COMMANDS = (catalogue,)

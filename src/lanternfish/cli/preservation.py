@@ -1,0 +1,210 @@
+"""`verify` and `bag`."""
+
+import os
+import re
+import time
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from lanternfish.cli.options import Common, Parsed, common
+from lanternfish.cli.output import emit, remark, result
+from lanternfish.cli.process import Process
+from lanternfish.daemon import Refused, explain
+from lanternfish.daemon.units import show_duration, show_size
+
+if TYPE_CHECKING:
+    from lanternfish.store import Holding
+
+UNITS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
+NAMES_SHOWN = 10  # the log has them all
+LONGEST_SLEEP_S = 60  # a sleep does not count the time for which the machine is suspended
+
+
+def _parse_duration(text: str) -> float:
+    found = re.fullmatch(r"([1-9]\d{0,5}) ?([smhd])", text.strip())
+    if not found:
+        raise ValueError(f"{text!r} is not a length of time. Write one such as 90s, 10m, 12h or 30d.")
+    return int(found[1]) * UNITS[found[2]]
+
+
+DURATION = Parsed("duration", _parse_duration)
+
+
+@click.command()
+@click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(path_type=Path))
+@click.option(
+    "--repair/--no-repair", default=True, help="Fetch damaged files again. What they replace is kept."
+)
+@click.option("--every", type=DURATION, help="Keep running, and check each path this often, such as 30d.")
+@click.option(
+    "--patience", type=DURATION, default="10m", help="Give up a repair that is stuck for this long."
+)
+@click.option("--accept", is_flag=True, help="Take your own edits as the new truth.")
+@click.option(
+    "--log", type=click.Path(dir_okay=False, path_type=Path), help="Instead of the home's fixity.log."
+)
+@common
+def verify(
+    common: Common,
+    paths: tuple[Path, ...],
+    repair: bool,
+    every: float | None,
+    patience: float,
+    accept: bool,
+    log: Path | None,
+) -> None:
+    """Check every byte of downloaded or shared collections, log the result, and repair damage."""
+    if accept and every:
+        raise click.UsageError("--accept is for one occasion, and cannot be used with --every")
+    inspector = _Inspector(common, log or common.home.folder() / "fixity.log", repair, patience, accept)
+    places = [Path(os.path.abspath(path)) for path in paths]
+    if every:
+        inspector.watch(places, every)
+    elif unsound := sum(not inspector.inspect(path) for path in places):
+        raise Refused(f"{unsound} of {len(places)} did not pass. The details are in {inspector.log.path}.")
+
+
+class _Inspector:
+    def __init__(self, common: Common, log: Path, repair: bool, patience: float, accept: bool) -> None:
+        from lanternfish.archive.fixity import Log
+
+        self.log = Log(log)
+        self._common = common
+        self._repair = repair
+        self._patience = patience
+        self._accept = accept
+        self._cache = common.home.folder("hashes")
+        log.touch()  # so that a log that cannot be written is found before hours of reading
+
+    def watch(self, paths: Sequence[Path], every: float) -> None:
+        """The log says when each is due, so a restart neither skips a check nor brings it forward."""
+        checked = self.log.last_checks()
+        last = {p: datetime.fromisoformat(checked[str(p)]).timestamp() for p in paths if str(p) in checked}
+        due = {path: min(last.get(path, -every), time.time()) + every for path in paths}
+        while True:
+            path = min(due, key=due.__getitem__)
+            if not self._common.json and due[path] > time.time():
+                remark(f"The next check is of {path}, in {show_duration(due[path] - time.time())}.")
+            while (left := due[path] - time.time()) > 0:
+                time.sleep(min(left, LONGEST_SLEEP_S))
+            self.inspect(path)
+            due[path] = time.time() + every
+
+    def inspect(self, path: Path) -> bool:
+        """Whether it is sound in the end."""
+        from lanternfish.archive.fixity import check, expected_at
+        from lanternfish.store import StoreError
+
+        try:
+            holding = expected_at(path, self._common.home.folder("fixity"), self._cache, accept=self._accept)
+            findings = check(holding)
+            size = sum(holding.manifest.files[file].size for file in holding.files)
+            damaged, missing = _names(holding, findings.damaged), _names(holding, findings.missing)
+            lists = {"damaged": damaged, "missing": missing, "added": findings.added}
+            verdict = "NOT INTACT" if findings.unsound else "intact"
+            lines = [f"{path}: {verdict} ({describe_size(len(holding.files), size)})", *_listing(lists)]
+            self._record("checked", path, lines, intact=not findings.unsound, bytes=size, **lists)
+            if findings.unsound and self._repair:
+                kept = self._mend(holding, findings.unsound)
+                note = f" What was replaced is in {kept}" if findings.damaged else ""
+                files = _names(holding, findings.unsound)
+                kept_in = str(kept) if findings.damaged else None
+                self._record("repaired", path, [f"{path}: repaired.{note}"], files=files, kept_in=kept_in)
+            return self._repair or not findings.unsound
+        except (StoreError, Refused, OSError) as error:
+            message = explain(error) if isinstance(error, OSError) else str(error)
+            self._record("failed", path, [f"{path}: {message}"], message=message)
+            return False
+
+    def _mend(self, holding: "Holding", files: list[int]) -> Path:
+        from lanternfish.archive.order import Order
+        from lanternfish.archive.repair import Repair
+        from lanternfish.host import Event
+        from lanternfish.node.user import UserNode
+
+        repair = Repair(holding, files, self._cache)
+        repair.prepare()
+        outcome: Event = {"message": "not repaired, since nobody is seeding a sound copy; try again later"}
+
+        def hear(event: Event, now: float) -> None:
+            if event["event"] in ("saved", "failed"):  # of the copy on the side, which is our own business
+                outcome.update(event)
+            elif event["event"] == "waiting" or self._common.json:
+                show(event, now)
+
+        def end(_: Path | None, now: float) -> None:
+            timer.cancel()
+            order.close(now)
+            process.finish(now)
+
+        def watch(now: float) -> None:
+            timer.set(order.moved_at + self._patience)
+            if timer.due <= now:
+                end(None, now)
+
+        with Process(self._common, "verify") as process:
+            show, process.show, now = process.show, hear, process.driver.now()
+            user = UserNode(process.host, process.network, now)
+            order = Order(user, holding.manifest.link, repair.claim, now, end, files=files)
+            timer = process.host.timer(watch, now)
+            process.run(user)
+        if process.signalled:
+            raise click.Abort
+        if outcome.get("event") != "saved":
+            raise Refused(outcome["message"])
+        return repair.finish(datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ"))
+
+    def _record(self, event: str, path: Path, lines: list[str], **fields: Any) -> None:
+        entry = {"event": event, "time": datetime.now(UTC).isoformat(timespec="seconds"), "path": str(path)}
+        self.log.add(entry | fields)
+        if self._common.json:
+            emit(entry | fields)
+        else:
+            for line in lines:
+                result(line)
+
+
+def describe_size(files: int, size: int) -> str:
+    return f"{files:,} {'file' if files == 1 else 'files'}, {show_size(size)}"
+
+
+def _names(holding: "Holding", files: list[int]) -> list[str]:
+    return ["/".join(holding.manifest.files[file].path) for file in files]
+
+
+def _listing(lists: dict[str, list[str]]) -> list[str]:
+    lines = []
+    for kind, names in lists.items():
+        lines += [f"  {kind:8}{name}" for name in names[:NAMES_SHOWN]]
+        if len(names) > NAMES_SHOWN:
+            lines.append(f"  {kind:8}and {len(names) - NAMES_SHOWN:,} more")
+    return lines
+
+
+@click.command()
+@click.argument("path", type=click.Path(exists=True, path_type=Path))
+@click.option("--to", type=click.Path(path_type=Path), help="The bag to make. By default, PATH.bag.")
+@common
+def bag(common: Common, path: Path, to: Path | None) -> None:
+    """Copy a finished download into a BagIt bag, with SHA-256 and SHA-512 checksums."""
+    from lanternfish.archive import bags
+    from lanternfish.store import StoreError, saved_at
+
+    path = path.resolve()
+    target = to.resolve() if to else Path(f"{path}.bag")
+    if not (holding := saved_at(path)):
+        raise Refused(f"{path} was not saved there by `lanternfish get`. Give the path that it printed.")
+    if not target.parent.is_dir():
+        raise Refused(f"{target.parent} is not a folder. Name another place with --to.")
+    try:
+        bags.save(holding, target)
+    except StoreError as error:
+        raise Refused(str(error)) from None
+    emit({"event": "bagged", "path": str(target)}) if common.json else result(f"Made the bag {target}")
+
+
+COMMANDS = (verify, bag)
