@@ -20,6 +20,7 @@ from lanternfish.directory.enrolment import (
     read_description,
 )
 from lanternfish.directory.follower import Follower
+from lanternfish.directory.gauge import Gauge, Rating
 from lanternfish.directory.keys import KEY_SIZE, DirectorySecret
 from lanternfish.directory.messages import Topic, listen
 from lanternfish.directory.records import Records, encode_relay
@@ -44,6 +45,7 @@ class Watch:
 
     def __init__(self, key: bytes, address: Address, credential: bytes, now: float) -> None:
         self.key, self.address, self.credential = key, address, credential
+        self.rating: Rating | None = None  # while it is on the roll
         self.link: Link | None = None
         self.link6: Link | None = None
         self.address6: Address | None = None  # as claimed
@@ -55,12 +57,19 @@ class Watch:
 
 class Census:
     def __init__(
-        self, host: Host, links: Links, follower: Follower, secret: DirectorySecret, now: float
+        self,
+        host: Host,
+        links: Links,
+        follower: Follower,
+        secret: DirectorySecret,
+        bandwidth: float,
+        now: float,
     ) -> None:
         self._heard_at = -math.inf
         self._host, self._links, self._follower, self._secret = host, links, follower, secret
         self._periods, self._testing = follower.periods, follower.network.testing
         self._roll = Roll(self._testing)
+        self._gauge = Gauge(host, links, self._periods, bandwidth, self._badge)
         self._watches: dict[tuple[bytes, Address], Watch] = {}
         self._candidates: Counter[bytes] = Counter()  # by machine
         self._verdicts: dict[tuple[bytes, Address], Verdict] = {}
@@ -72,11 +81,14 @@ class Census:
     def opinion(self, now: float) -> Records:
         records = []
         for key, relay in self._roll.relays.items():
-            listed, uptime = self._listed(key), now - self._watches[key, relay.address].since
-            if listed or uptime >= self._periods.probation:
+            watch, listed = self._watches[key, relay.address], self._listed(key)
+            rating, uptime = watch.rating, now - watch.since
+            assert rating
+            if listed or uptime >= (self._periods.probation if rating.proven else self._periods.gauge_wait):
                 stable = uptime >= self._periods.stable_after or bool(listed and listed.stable)
+                place = listed.place if listed else b""
                 records.append(
-                    encode_relay(replace(relay, place=listed.place if listed else b"", stable=stable))
+                    encode_relay(replace(relay, capacity=rating.capacity, place=place, stable=stable))
                 )
         return tuple(sorted(records))
 
@@ -98,6 +110,7 @@ class Census:
                 watch.timer.set(now + self._host.random.uniform(0, self._interval()))
                 watch.address6, watch.misses6 = relay.address6, 0 if relay.address6 else IPV6_MISSES
                 self._roll.enter(relay)
+                self._rate(watch, relay, now)
 
     def _watch(self, key: bytes, address: Address, now: float) -> Watch:
         watch = self._watches[key, address] = Watch(key, address, self._secret.sign(credential(key)), now)
@@ -192,10 +205,21 @@ class Census:
         if refusal:
             self._strike_off(watch, refusal)
             return
-        if not before:
-            watch.since = now
+        self._rate(watch, relay, now)
         self._end_candidacy(watch)
         self._verdicts.pop((watch.key, watch.address), None)
+
+    def _rate(self, watch: Watch, relay: Relay, now: float) -> None:
+        if watch.rating is None:
+            listed = self._listed(relay.key)
+            watch.rating = Rating(relay.address, relay.key, listed.capacity if listed else None)
+            watch.since = now
+            self._gauge.add(watch.rating, now)
+        self._gauge.claim(watch.rating, relay.capacity, now)
+
+    def _badge(self, key: bytes) -> bytes:
+        seat = self._follower.network.seat(self._secret.public)
+        return bytes([seat or 0]) + self._secret.sign(credential(key))
 
     def _strike_off(self, watch: Watch, verdict: Verdict) -> None:
         """We go on watching a relay for as long as it is listed, or we would only adopt it again."""
@@ -203,6 +227,9 @@ class Census:
         enrolled, listed = self._roll.relays.get(watch.key), self._listed(watch.key)
         if enrolled and enrolled.address == watch.address:
             self._roll.remove(watch.key)
+        if watch.rating:
+            self._gauge.remove(watch.rating)
+            watch.rating = None
         self._verdicts[name] = verdict
         if len(self._verdicts) > MOST_VERDICTS:
             del self._verdicts[next(iter(self._verdicts))]

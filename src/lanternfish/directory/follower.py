@@ -177,7 +177,8 @@ class Follower:
         return mirrors
 
     def _listed_directories(self) -> list[Source]:
-        return [(member.address, member.key.link) for member in self.network.directories]
+        members, choice = self.network.directories, 0 if self._host.has_ipv4 else -1
+        return [(member.addresses[choice], member.key.link) for member in members]
 
     def _on_part(self, link: Link, reader: Reader, now: float) -> None:
         part = Part.read(reader)

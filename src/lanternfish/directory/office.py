@@ -22,12 +22,18 @@ MEMORY = "first-network"
 
 class Office:
     def __init__(
-        self, host: Host, links: Links, network: Network, secret: DirectorySecret, now: float
+        self,
+        host: Host,
+        links: Links,
+        network: Network,
+        secret: DirectorySecret,
+        bandwidth: float,
+        now: float,
     ) -> None:
         self._wanted, self._key = network, secret.public
         self.follower = Follower(host, links, self._first(host), now, mirrors=None, directories=self._others)
         self.mirror = Mirror(host, links, self.follower)
-        self.census = Census(host, links, self.follower, secret, now)
+        self.census = Census(host, links, self.follower, secret, bandwidth, now)
         self.gossip = Gossip(host, links, self.follower, secret, self._locate)
         self.council = Council(
             host,

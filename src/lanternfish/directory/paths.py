@@ -7,11 +7,12 @@ that we choose share a relay, a family or a subnet.
 
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import replace
 from functools import lru_cache
 from types import MappingProxyType
 from typing import Any
 
-from lanternfish.directory.addresses import subnet
+from lanternfish.directory.addresses import is_ipv6, subnet
 from lanternfish.directory.entries import Entries
 from lanternfish.directory.follower import Follower
 from lanternfish.directory.periods import DAY
@@ -41,7 +42,10 @@ class Paths:
         self.side = side
         self._random, self._follower = host.random, follower
         interval = follower.periods.new_entry
-        self._entry_sample = Sample(host, f"entries-{side.value}", ENTRIES, ENTRY_TERM, interval)
+        # Only some relays can be reached without IPv4, so such a network has entry relays of its own.
+        self._ipv6_only = not host.has_ipv4
+        name = f"entries-{side.value}" + "-ipv6" * self._ipv6_only
+        self._entry_sample = Sample(host, name, ENTRIES, ENTRY_TERM, interval)
         self._middles = Sample(host, "middles", MIDDLES, MIDDLE_TERM, interval) if side is Side.SEED else None
         self._entries = Entries()
         self._load = Load()
@@ -113,16 +117,23 @@ class Paths:
             self._weights = _weigh(listed)
         self._listed, self._review_at = listed, now + REVIEW_EVERY
         candidates = self._weights.entries[self.side]
-        self._entry_sample.review(self._on_our_side, lambda members: self._recruit(candidates, members), now)
-        self._entries.update(self._entry_sample.members)
+        if self._ipv6_only:
+            candidates = Pool(
+                [relay for relay in listed.relays if self._as_entry(relay.id)], lambda relay: relay.capacity
+            )
+        self._entry_sample.review(self._as_entry, lambda members: self._recruit(candidates, members), now)
+        members = self._entry_sample.members
+        self._entries.update([_by_ipv6(relay) for relay in members] if self._ipv6_only else members)
         if self._middles:
             self._middles.review(
                 listed.get, lambda members: self._recruit(self._weights.middles, members), now
             )
 
-    def _on_our_side(self, relay_id: bytes) -> Relay | None:
+    def _as_entry(self, relay_id: bytes) -> Relay | None:
         relay = self._listed.get(relay_id)
-        return relay if relay and relay.side is self.side else None
+        if relay is None or relay.side is not self.side:
+            return None
+        return relay if not self._ipv6_only or is_ipv6(relay.addresses[-1]) else None
 
     def _recruit(self, pool: Pool, members: list[Relay]) -> Relay | None:
         """By the list's weights alone: whoever can break our circuits must have no say in this."""
@@ -168,3 +179,8 @@ class Paths:
             or any(subnet(address, testing) in subnets for address in other.addresses)
             for other in others
         )
+
+
+def _by_ipv6(relay: Relay) -> Relay:
+    """The addresses change places. The IPv4 one stays, since it still counts for the rule on subnets."""
+    return replace(relay, address=relay.address6, address6=relay.address) if relay.address6 else relay

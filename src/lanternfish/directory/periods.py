@@ -17,6 +17,8 @@ class Periods:
     probation: float  # before a new relay is vouched for
     stable_after: float  # before it may be an entry relay
     gauge: float  # between measurements of a relay's capacity
+    regauge: float  # the same, after it fell short of its claim
+    gauge_wait: float  # how long a new relay is kept off the list for want of a measurement
     gauge_budget: float  # bytes a second that a directory spends on those
     new_entry: float  # a user may replace one delisted entry relay this often
     fleet: int  # with more relays than this, routine messages slow down so that directories can keep up
@@ -34,6 +36,8 @@ REAL = Periods(
     probation=5 * MINUTE,
     stable_after=2 * HOUR,
     gauge=12 * HOUR,
+    regauge=HOUR,
+    gauge_wait=5 * MINUTE,
     gauge_budget=400_000,
     new_entry=2 * HOUR,
     fleet=5000,
@@ -47,6 +51,8 @@ TESTING = Periods(
     probation=0,
     stable_after=0,
     gauge=HOUR,
+    regauge=MINUTE,
+    gauge_wait=45,
     gauge_budget=4_000_000,
     new_entry=30,
     fleet=300,

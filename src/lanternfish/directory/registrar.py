@@ -1,13 +1,14 @@
 """A relay's dealings with the directories: it knocks, answers their probes, and says when it is listed."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from statistics import mode
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory.enrolment import VERDICTS, Verdict, credential, describe, encode_any_address
 from lanternfish.directory.follower import Follower
+from lanternfish.directory.gauge import ATTEMPTS, send_train, train_length
 from lanternfish.directory.keys import SIGNATURE_SIZE, DirectoryKey
 from lanternfish.directory.messages import Topic, listen
 from lanternfish.directory.network import Directory
@@ -22,6 +23,7 @@ FIRST_KNOCK_PAUSE = 1.0  # doubles, up to this many probe intervals:
 LONGEST_KNOCK_PAUSE = 5
 SETTLING = 3.0  # once listed, time for the other directories and relays to get the same list
 PATIENCE = 15.0  # before telling the operator what we are waiting for
+MOST_TRAINS = 3 * ATTEMPTS  # for one directory in a `regauge` period, so that a hostile one costs us little
 NO_ANSWER = "no directory answers: check the network file, and that UDP can leave this machine"
 
 
@@ -36,6 +38,7 @@ class Contact:
     probed_at: float = -math.inf
     knock_at: float = -math.inf
     knock_pause: float = FIRST_KNOCK_PAUSE
+    trains: list[tuple[int, float]] = field(default_factory=list)  # circuit id and time
 
 
 class Registrar:
@@ -65,6 +68,7 @@ class Registrar:
         self._timer = host.timer(self._tend, now)
         follower.listeners.append(self._timer.set)
         listen(host, links, Topic.PROBE, self._on_probe)
+        listen(host, links, Topic.GAUGE, self._on_gauge)
         listen(host, links, Topic.VERDICT, self._on_verdict)
 
     def withdraw(self, now: float) -> None:
@@ -160,7 +164,7 @@ class Registrar:
         if not verdicts:
             return NO_ANSWER
         if refusals := [verdict for verdict in verdicts if verdict is not Verdict.CHECKING]:
-            return mode(refusals).value
+            return str(mode(refusals).value)
         if len(verdicts) < self._follower.network.majority:
             return "too few directories answer to sign a new list"
         longest = self._periods.probation + self._periods.edition + 2 * self._periods.step
@@ -189,6 +193,16 @@ class Registrar:
             contact.probe_link, contact.probed_at = link, now
             if serial > self._follower.edition.serial:
                 self._follower.hurry(now, member.address)
+
+    def _on_gauge(self, link: Link, reader: Reader, now: float) -> None:
+        _, contact = self._authenticate(reader)
+        circuit_id, cells = reader.uint(3), reader.uint(3)
+        if contact is None:
+            raise Malformed("not from a directory")
+        recent = [(id, then) for id, then in contact.trains if now - then < self._periods.regauge]
+        if len(recent) < MOST_TRAINS and all(id != circuit_id for id, _ in recent):
+            contact.trains = [*recent, (circuit_id, now)]
+            send_train(link, circuit_id, max(1, min(cells, train_length(self._relay.capacity))), now)
 
     def _authenticate(self, reader: Reader) -> tuple[Directory, Contact] | tuple[None, None]:
         """A probe is answered in any case: it may come from a directory that we have yet to hear of."""

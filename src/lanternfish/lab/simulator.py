@@ -24,7 +24,10 @@ CALM = Weather()
 
 
 class Simulator:
-    def __init__(self, seed: int, weather: Weather = CALM, *, timer_slack: float = 0.0002) -> None:
+    def __init__(
+        self, seed: int, weather: Weather = CALM, *, timer_slack: float = 0.0002, public: bool = False
+    ) -> None:
+        """`public` gives machines addresses that a network without `--testing` accepts, in 5,000 subnets."""
         self.seed = seed
         self.weather = weather
         self.timer_slack = timer_slack  # real timers are always a little late
@@ -36,6 +39,10 @@ class Simulator:
         self._chance = Random(f"{seed} routes")
         self._at_address: dict[Address, Machine] = {}
         self._addresses = ((f"10.{n % 250 + 1}.{n // 250}.1", PORT) for n in itertools.count())
+        if public:
+            self._addresses = (
+                (f"{n % 20 + 20}.{n // 20 % 250}.{n // 5000}.1", PORT) for n in itertools.count()
+            )
         self._agenda: list[tuple[float, int, Callable[[Any], object], Any]] = []
         self._order = itertools.count()
 

@@ -8,17 +8,19 @@ from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.wire import Address
 
-# Nothing that a directory sends is steady enough to reveal its uplink's rate, so it is told one.
-UPLOAD = 100e6 / 8
+USUAL_BANDWIDTH = 100e6 / 8
 
 
 class DirectoryNode:
-    def __init__(self, host: Host, network: Network, secret: bytes, now: float) -> None:
+    def __init__(
+        self, host: Host, network: Network, secret: bytes, now: float, bandwidth: float = USUAL_BANDWIDTH
+    ) -> None:
+        """`bandwidth` is that of this machine's link, in the slower direction."""
         self.host = host
         keys = DirectorySecret(secret)
-        self.links = Links(host, identity=PrivateKey(keys.link_secret), ceiling=UPLOAD)
+        self.links = Links(host, identity=PrivateKey(keys.link_secret), ceiling=bandwidth)
         self.links.is_relay = self._is_listed
-        self.office = Office(host, self.links, network, keys, now)
+        self.office = Office(host, self.links, network, keys, bandwidth, now)
         host.report("ready")
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
