@@ -12,7 +12,18 @@ from typing import NoReturn
 import click
 
 from lanternfish import __version__
-from lanternfish.cli import catalogue, federation, monitor, preservation, relay, status, transfers
+from lanternfish.cli import (
+    catalogue,
+    completion,
+    daemon,
+    doctor,
+    federation,
+    monitor,
+    preservation,
+    relay,
+    status,
+    transfers,
+)
 from lanternfish.cli.output import printable
 from lanternfish.daemon import Refused, explain
 
@@ -21,15 +32,31 @@ MISUSED = 2
 INTERRUPTED = 130
 
 
-@click.group(context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100})
+# The modules of commands, under the heading that --help shows them.
+SECTIONS = {
+    "Reading and sharing": (transfers, daemon),
+    "Keeping an archive": (preservation, catalogue),
+    "Running the network": (relay, monitor, federation),
+    "For everyone": (status, doctor, completion),
+}
+
+
+class _Sections(click.Group):
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        for heading, modules in SECTIONS.items():
+            commands = [command for module in modules for command in module.COMMANDS]
+            with formatter.section(heading):
+                formatter.write_dl([(f"{one.name:10}", one.get_short_help_str(120)) for one in commands])
+
+
+@click.group(
+    cls=_Sections,
+    commands=[command for modules in SECTIONS.values() for module in modules for command in module.COMMANDS],
+    context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
+)
 @click.version_option(__version__)
 def lanternfish() -> None:
-    """Share and download files without anyone learning who shares or reads what."""
-
-
-for module in transfers, status, preservation, catalogue, relay, monitor, federation:
-    for command in module.COMMANDS:
-        lanternfish.add_command(command)
+    """Share and download files through onion circuits, so that no one relay sees both ends."""
 
 
 def main() -> NoReturn:

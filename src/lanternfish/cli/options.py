@@ -136,6 +136,27 @@ def common(function: Function) -> Function:
     return command
 
 
+def limits(function: Function) -> Function:
+    """Adds the settings that limit a user's traffic, and passes them as `limits`."""
+
+    @setting("--upload-limit", type=RATE, help="The most to send, such as 2Mbit.")
+    @setting("--download-limit", type=RATE, help="The most to download, such as 20Mbit.")
+    @setting("--monthly-limit", type=SIZE, help="Wait for next month after this much traffic, such as 200GB.")
+    @functools.wraps(function)
+    def command(
+        *first: Any,
+        upload_limit: float | None,
+        download_limit: float | None,
+        monthly_limit: int | None,
+        **rest: Any,
+    ) -> Any:
+        from lanternfish.daemon.library import Limits
+
+        return function(*first, limits=Limits(upload_limit, download_limit, monthly_limit), **rest)
+
+    return command
+
+
 def _enter_home(ctx: click.Context, _: click.Parameter, path: Path | None) -> Home:
     home = Home(path)
     if not ctx.resilient_parsing:

@@ -1,104 +1,131 @@
-"""`share`, `get` and `ping`."""
+"""`get`, `share`, `files` and `ping`. The first two hand their work to the daemon, if one is running."""
 
-import functools
-from pathlib import Path
+import contextlib
+import os
+from collections.abc import Callable, Iterator
+from time import monotonic
 from typing import TYPE_CHECKING
 
 import click
 
-from lanternfish.cli.options import LINK, SECONDS, Common, common
-from lanternfish.cli.output import remark
+from lanternfish.cli.options import LINK, SECONDS, Common, common, limits
+from lanternfish.cli.output import Narrator, emit, emit_event, remark, result
 from lanternfish.cli.process import Process
-from lanternfish.daemon import Refused, explain
+from lanternfish.cli.remote import Remote
+from lanternfish.daemon import Refused
+from lanternfish.daemon.units import show_size
 from lanternfish.host import Event
 
 if TYPE_CHECKING:
+    from lanternfish.daemon.library import Limits
+    from lanternfish.daemon.transfers import Record, Transfer
     from lanternfish.manifest import ShareLink
 
+Show = Callable[[Event, float], object]
+
 MOST_CIRCUITS = 64
-
-
-@click.command()
-@click.argument(
-    "paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path)
-)
-@click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
-@common
-def share(common: Common, paths: tuple[Path, ...], public: bool) -> None:
-    """Seed files or folders in place, each as one collection, and print their links."""
-    from lanternfish.node.user import UserNode
-    from lanternfish.store import Shelf, StoreError
-
-    seedings = []
-
-    def opened(shelf: Shelf, now: float) -> None:
-        seedings.append(user.share(shelf, now, public=public))
-
-    def unreadable(error: Exception, now: float) -> None:
-        if isinstance(error, StoreError | OSError):
-            raise Refused(explain(error) if isinstance(error, OSError) else str(error))
-        raise error
-
-    def close(now: float) -> None:
-        for seeding in seedings:
-            seeding.close(now)
-        process.finish(now)
-
-    with Process(common, "share") as process:
-        user = UserNode(process.host, process.network, process.driver.now())
-        cache = common.home.folder("hashes")
-        for path in paths:
-            process.host.run("hashing", functools.partial(Shelf.open, path, cache), opened, unreadable)
-        if not common.json:
-            remark("Reading the files, and joining the network. Press Ctrl-C to stop sharing.")
-        process.run(user, on_signal=close)
 
 
 @click.command()
 @click.argument("link", type=LINK)
 @click.option(
     "--to",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=click.Path(file_okay=False),
     default=".",
     help="The folder in which to save the collection. By default, the current one.",
 )
+@click.option(
+    "--only", metavar="PATTERN", multiple=True, help="A file, folder or wildcard to fetch. Repeatable."
+)
 @click.option("--seed", is_flag=True, help="Serve it to others too, during and after, until stopped.")
 @click.option("--circuits", type=click.IntRange(1, MOST_CIRCUITS), help="Fix how many circuits carry data.")
+@click.option("--detach", is_flag=True, help="Leave it to the daemon, and return at once.")
 @common
-def get(common: Common, link: "ShareLink", to: Path, seed: bool, circuits: int | None) -> None:
-    """Download a collection, or resume doing so. Give - as the LINK to read it from stdin."""
-    from lanternfish.node.user import UserNode
-    from lanternfish.store import Destination, StoreError
+@limits
+def get(
+    common: Common,
+    link: "ShareLink",
+    to: str,
+    only: tuple[str, ...],
+    seed: bool,
+    circuits: int | None,
+    detach: bool,
+    limits: "Limits",
+) -> None:
+    """Download a collection, or resume doing so.
 
-    outcome: Event = {}
+    Give - as the LINK to read it from stdin, where other users of this machine cannot see it.
+    """
+    from lanternfish.daemon.transfers import Record
 
-    def close(now: float) -> None:
-        download.close(now)
-        process.finish(now)
-
-    def watch(event: Event, now: float) -> None:
-        if event["event"] in ("saved", "failed"):
-            outcome.update(event)
-            if event["event"] == "failed" or not seed:
-                close(now)
-
-    with Process(common, "get") as process:
-        try:
-            destination = Destination(link, to.absolute())
-        except StoreError as error:
-            raise Refused(str(error)) from None
+    daemon, to = Remote(common), os.path.abspath(to)
+    if daemon.takes_over() or detach:
+        added = daemon.call("get", link=str(link), to=to, only=only, seed=seed, circuits=circuits)
+        if detach:
+            emit({"event": "added"} | added) if common.json else result(added["id"])
+            return
         if not common.json:
-            from lanternfish.cli.bar import Bar
+            remark(f"The daemon has this download, as {added['id']}. It carries on if you press Ctrl-C.")
+        with _progress(common) as show:
+            for event in daemon.follow(added["id"]):
+                show(event, monotonic())
+        return
+    record = Record(
+        "get", to, str(link), seed=seed, circuits=circuits, files=[] if only else None, only=[*only]
+    )
+    with _progress(common) as show:
+        _alone(common, "get", [record], limits, show, until=None if seed else "saved")
+    if not record.saved:
+        raise Refused("Stopped before the end. Run the same command again to resume.")
 
-            process.show = bar = Bar()
-            process.callback(bar.close)
-        process.driver.listeners.append(watch)
-        now = process.driver.now()
-        user = UserNode(process.host, process.network, now)
-        download = user.get(link, destination, now, seed=seed, circuits=circuits)
-        process.run(user, on_signal=close)
-    if outcome.get("event") != "saved":
-        raise Refused(outcome.get("message", "Stopped before the end. Run the same command again to resume."))
+
+@click.command()
+@click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(exists=True))
+@click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
+@common
+@limits
+def share(common: Common, paths: tuple[str, ...], public: bool, limits: "Limits") -> None:
+    """Seed files or folders in place, and print their links.
+
+    Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
+    """
+    from lanternfish.daemon.transfers import Record
+
+    daemon, show = Remote(common), emit_event if common.json else Narrator()
+    records = [Record("share", os.path.abspath(path), public=public) for path in paths]
+    if not daemon.takes_over():
+        if not common.json:
+            remark("Reading the files, and joining the network. Press Ctrl-C to stop sharing.")
+        _alone(common, "share", records, limits, show)
+        return
+    for added in [daemon.call("share", path=record.path, public=public) for record in records]:
+        for event in daemon.follow(added["id"]):
+            show(event, monotonic())
+    if not common.json:
+        remark("The daemon goes on seeding, until you say `lanternfish remove`.")
+
+
+@click.command()
+@click.argument("link", type=LINK)
+@common
+@limits
+def files(common: Common, link: "ShareLink", limits: "Limits") -> None:
+    """List a collection's files without fetching them."""
+    from lanternfish.daemon.transfers import Record
+
+    record = Record("get", str(common.home.path), str(link), files=[])
+    [transfer] = _alone(
+        common, "files", [record], limits, emit_event if common.json else Narrator(), "manifest"
+    )
+    if transfer.manifest is None:
+        raise Refused("Stopped before the list of files arrived.")
+    for index, (path, size, _) in enumerate(transfer.manifest.files):
+        if common.json:
+            emit({"event": "file", "index": index, "path": "/".join(path), "size": size})
+        else:
+            result(f"{show_size(size):>9}  {'/'.join(path)}")
+    if not common.json:
+        remark(f"{show_size(transfer.manifest.total_bytes):>9}  in all, in {transfer.manifest.name}")
 
 
 @click.command()
@@ -106,7 +133,7 @@ def get(common: Common, link: "ShareLink", to: Path, seed: bool, circuits: int |
 @click.option("--interval", type=SECONDS, default="1", help="The time between probes.")
 @common
 def ping(common: Common, link: "ShareLink", interval: float) -> None:
-    """Time single cells to a seeder and back, over one ordinary circuit."""
+    """Time single cells to a seeder and back."""
     from lanternfish.node.user import UserNode
 
     with Process(common, "ping") as process:
@@ -116,4 +143,50 @@ def ping(common: Common, link: "ShareLink", interval: float) -> None:
         process.run(user)
 
 
-COMMANDS = (get, share, ping)
+def _alone(
+    common: Common,
+    command: str,
+    records: "list[Record]",
+    limits: "Limits",
+    show: Show,
+    until: str | None = None,
+) -> "list[Transfer]":
+    """Runs transfers in this process, until that event, a failure or a signal."""
+    from lanternfish.daemon.library import Library
+
+    failures = []
+
+    def stop(now: float) -> None:
+        library.stop(now)
+        process.finish(now)
+
+    def watch(event: Event, now: float) -> None:
+        if event["event"] == "failed":
+            failures.append(event["message"])
+        if event["event"] in ("failed", until):
+            stop(now)
+
+    with Process(common, command) as process:
+        process.show = show
+        library = Library(process.driver, common.home, process.network, limits, lasting=False)
+        process.callback(library.close)
+        process.driver.listeners.append(watch)
+        transfers = [library.add(record, process.driver.now()) for record in records]
+        process.run(library.user, on_signal=stop)
+    if failures:
+        raise Refused(failures[0])
+    return transfers
+
+
+@contextlib.contextmanager
+def _progress(common: Common) -> Iterator[Show]:
+    if common.json:
+        yield emit_event
+        return
+    from lanternfish.cli.bar import Bar
+
+    with contextlib.closing(Bar()) as bar:
+        yield bar
+
+
+COMMANDS = (get, share, files, ping)

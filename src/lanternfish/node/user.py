@@ -1,7 +1,6 @@
 """A user: downloads through entry relays of one side, and seeds through those of the other."""
 
 from collections.abc import Callable, Collection
-from functools import partial
 from typing import Any
 
 from lanternfish.directory import Follower, Network, Paths, Relay, Side
@@ -11,7 +10,7 @@ from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous import Listener
 from lanternfish.store import Destination, Source
-from lanternfish.swarm import Allowance, Download, Fleet, Pinger, Seeder, Seeding, bits
+from lanternfish.swarm import Allowance, Customer, Download, Fleet, Pinger, Reserve, Seeder, Seeding, bits
 from lanternfish.wire import Address
 
 SECRET = "seeder secret"
@@ -26,6 +25,7 @@ class UserNode:
         self._listeners: dict[bool, Listener] = {}  # by whether it is public
         self._seeder = Seeder(host, self.links.uplink)
         self._allowance = Allowance()
+        self._reserve: Reserve | None = None
         self._downloads: list[Download] = []
         self._shares: list[Seeding] = []
 
@@ -53,12 +53,16 @@ class UserNode:
         circuits: int | None = None,
         files: Collection[int] | None = None,
     ) -> Download:
+        def new_fleet(customer: Customer, now: float) -> Fleet:
+            spares = None if self._reserve is None else self._reserve.hand_over(now)
+            return Fleet(self.host, self.circuits(Side.DOWNLOAD), self.follower, link, customer, now, spares)
+
         download = Download(
             self.host,
             link,
             destination,
             now,
-            new_fleet=partial(Fleet, self.host, self.circuits(Side.DOWNLOAD), self.follower, link),
+            new_fleet=new_fleet,
             new_seeding=self._seed if seed else None,
             allowance=self._allowance,
             circuits=circuits,
@@ -70,6 +74,14 @@ class UserNode:
     def ping(self, link: ShareLink, interval: float, now: float) -> Pinger:
         return Pinger(self.host, self.circuits(Side.DOWNLOAD), self.follower, link, interval, now)
 
+    def stand_by(self, wanted: bool, now: float) -> None:
+        """Keeps circuits ready for the next download, or stops doing so."""
+        if wanted and self._reserve is None:
+            self._reserve = Reserve(self.host, self.circuits(Side.DOWNLOAD), now)
+        elif not wanted and self._reserve is not None:
+            self._reserve.close(now)
+            self._reserve = None
+
     def limit(self, upload: float | None, download: float | None) -> None:
         self.links.uplink.ceiling = upload
         self._allowance.rate = download
@@ -79,6 +91,7 @@ class UserNode:
             "role": "user",
             "relay_list": self.follower.status(now),
             "links": self.links.status(now),
+            "circuits_ready": len(self._reserve or ()),
             "downloads": [download.status(now) for download in self._downloads if not download.closed],
             "shares": [share.status(now) for share in self._shares if not share.closed],
             "drops": dict(self.host.drops),

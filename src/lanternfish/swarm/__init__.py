@@ -5,9 +5,20 @@ together again, `fetch` has it checked, and `keeper` commits it.
 """
 
 from lanternfish.swarm.allowance import Allowance
-from lanternfish.swarm.download import Download
-from lanternfish.swarm.fleet import Fleet
+from lanternfish.swarm.download import Download, store_queue
+from lanternfish.swarm.fleet import Customer, Fleet
 from lanternfish.swarm.ping import Pinger
+from lanternfish.swarm.reserve import Reserve
 from lanternfish.swarm.seeding import Seeder, Seeding
 
-__all__ = ["Allowance", "Download", "Fleet", "Pinger", "Seeder", "Seeding"]
+__all__ = [
+    "Allowance",
+    "Customer",
+    "Download",
+    "Fleet",
+    "Pinger",
+    "Reserve",
+    "Seeder",
+    "Seeding",
+    "store_queue",
+]

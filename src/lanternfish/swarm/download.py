@@ -24,6 +24,11 @@ PATIENCE = 4.0
 NewSeeding = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
 
 
+def store_queue(link: ShareLink) -> str:
+    """The job queue on which a download uses its destination."""
+    return f"store {link.info_hash[:4].hex()}"
+
+
 class Download:
     def __init__(
         self,
@@ -52,7 +57,7 @@ class Download:
         self._files = files
         self._wanted: set[int] = set()
         self._keeper: Keeper | None = None
-        self._errand = DiskErrand(host, f"store {link.info_hash[:4].hex()}", self._fail)
+        self._errand = DiskErrand(host, store_queue(link), self._fail)
         self._new_fetch = partial(
             Fetch,
             host,
@@ -71,6 +76,12 @@ class Download:
         self._waiting: tuple[str, str] | None = None
         self._timer = host.timer(self._watch, now + WATCH_INTERVAL)
         self._errand.run(destination.stored_manifest, self._on_stored_manifest)
+
+    def choose(self, files: Collection[int] | None, now: float) -> None:
+        """Goes on from the manifest, in a download that began with no files."""
+        assert self.manifest and self._files is not None and not self._files
+        self._files, self._moved_at = files, now
+        self._errand.run(partial(self._open, self.manifest), self._on_open)
 
     def prefer(self, pieces: Iterable[int], now: float) -> None:
         """These are fetched before any others, in order."""

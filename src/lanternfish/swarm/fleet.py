@@ -62,6 +62,7 @@ class Fleet:
         link: ShareLink,
         customer: Customer,
         now: float,
+        spares: Spares | None = None,
     ) -> None:
         self.feeds: list[Feed] = []
         self.size = 1  # how many feeds should be at work
@@ -75,7 +76,8 @@ class Fleet:
         self._suppliers: dict[bytes, Supplier] = {}
         self._invited: dict[Meeting, Supplier] = {}
         self._replace_at = now
-        self._spares = Spares(host, circuits, self._invite)
+        self._spares = Spares(host, circuits) if spares is None else spares
+        self._spares.on_ready = self._invite
         self._spares.on_failed = self._on_unanswered
         self._finder = Finder(host, circuits, follower, link, now, self._on_peer)
 

@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 from lanternfish.host import Host
 from lanternfish.rendezvous import Channel
@@ -11,6 +12,7 @@ from lanternfish.swarm.messages import Down, Hello, Up
 from lanternfish.swarm.stock import Stock
 from lanternfish.transport import Sender
 from lanternfish.wire import Malformed, Reader
+from lanternfish.wire.sizes import CHUNK
 
 # An honest downloader has far fewer requests open; one that goes beyond loses the channel.
 MOST_WANTED_PARCELS = 1024
@@ -83,6 +85,14 @@ class Outlet:
         if self._watched and now >= self._news_at + wait and self._told != self._stock.held:
             self._news_due = True
             self._sender.nudge(now)
+
+    def status(self) -> dict[str, Any]:
+        return {
+            "relays": [relay.id.hex()[:8] for relay in self.circuit.path],
+            "health": "flowing" if self.busy else "idle",
+            "rate": round(self._sender.rate * CHUNK) if self.busy else 0,
+            "rtt_ms": round(self._sender.rtt * 1000),
+        }
 
     def close(self, now: float) -> None:
         if not self._closed:

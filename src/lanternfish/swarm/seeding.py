@@ -112,6 +112,7 @@ class Seeding:
             "findable": self.findable,
             "downloaders": len({outlet.token for outlet in self._outlets}),
             "channels": len(self._outlets),
+            "circuits": [outlet.status() for outlet in self._outlets],
             "sent_bytes": chunks * CHUNK,
             "damaged_pieces": self._damaged_pieces,
         }

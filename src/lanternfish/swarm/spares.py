@@ -16,10 +16,10 @@ PAUSE = 0.25
 
 
 class Spares:
-    def __init__(self, host: Host, circuits: Circuits, on_ready: Callable[[float], None]) -> None:
+    def __init__(self, host: Host, circuits: Circuits) -> None:
         self._host = host
         self._circuits = circuits
-        self._on_ready = on_ready
+        self.on_ready: Callable[[float], None] = lambda now: None
         self.on_failed: Callable[[Meeting, float], None] = lambda meeting, now: None  # one that was taken
         self._seed_side: dict[Meeting, bool] = {}  # every spare, ready or not
         self._ready: dict[Meeting, float] = {}  # since when
@@ -28,9 +28,9 @@ class Spares:
     def __len__(self) -> int:
         return len(self._ready)
 
-    def stock(self, for_public: int, for_hidden: int, now: float) -> None:
+    def stock(self, for_public: int, for_hidden: int, now: float, shelf_life: float = SHELF_LIFE) -> None:
         for meeting, since in list(self._ready.items()):
-            if now > since + SHELF_LIFE:
+            if now > since + shelf_life:
                 self._discard(meeting, now)
         for seed_side, wanted in (True, for_public), (False, for_hidden):
             for _ in range(wanted - sum(side == seed_side for side in self._seed_side.values())):
@@ -44,6 +44,10 @@ class Spares:
                         on_failed=self._failed,
                     )
                     self._seed_side[meeting] = seed_side
+
+    def freshen(self, now: float) -> None:
+        """Gives each spare its whole shelf life again."""
+        self._ready = dict.fromkeys(self._ready, now)
 
     def take(self, peer: Peer) -> Meeting | None:
         """The spare whose relays have the most to give."""
@@ -65,7 +69,7 @@ class Spares:
 
     def _became_ready(self, meeting: Meeting, now: float) -> None:
         self._ready[meeting] = now
-        self._on_ready(now)
+        self.on_ready(now)
 
     def _failed(self, meeting: Meeting, now: float) -> None:
         if meeting in self._seed_side:

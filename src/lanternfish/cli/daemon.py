@@ -1,0 +1,152 @@
+"""`daemon`, and the commands that look after what it keeps."""
+
+import logging
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from lanternfish.cli.options import Common, common, limits, setting
+from lanternfish.cli.output import describe_wait, emit, printable, remark, result
+from lanternfish.cli.process import Process
+from lanternfish.cli.remote import Remote
+from lanternfish.daemon import Home, Refused, ask
+from lanternfish.daemon.units import show_duration, show_size
+from lanternfish.host import Event
+
+if TYPE_CHECKING:
+    from lanternfish.daemon.library import Limits
+
+log = logging.getLogger(__name__)
+
+
+@click.command()
+@setting("--page/--no-page", help="Serve the web page from the start, and print its address.")
+@setting("--page-port", type=click.IntRange(0, 65535), default=0, help="By default, any free port.")
+@setting(
+    "--downloads", type=click.Path(file_okay=False, path_type=Path), help="Where the page proposes to save."
+)
+@common
+@limits
+def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, limits: "Limits") -> None:
+    """Keep downloads and shares going, across restarts.
+
+    While it runs, `get` and `share` in the same home hand their work to it.
+    """
+    import platformdirs
+
+    from lanternfish.daemon.api import Api
+    from lanternfish.daemon.library import Library
+
+    def stop(now: float) -> None:
+        library.stop(now)
+        process.finish(now)
+
+    with Process(common, "daemon") as process:
+        process.enter_context(common.home.exclusive("daemon"))
+        library = Library(process.driver, common.home, process.network, limits, lasting=True)
+        process.callback(library.close)
+        folder = (downloads or platformdirs.user_downloads_path()).expanduser().absolute()
+        api = Api(process.driver, library, process.network, folder, page_port)
+        process.host.report("ready", **({"page": api.page_url()} if page else {}))
+        if not common.json:
+            process.show = _log
+        process.run(library.user, on_signal=stop, answer=api.answer)
+
+
+def _log(event: Event, now: float) -> None:
+    """Logs outlive a session, so this one never says what was shared or read."""
+    match event:
+        case {"event": "ready", "page": url}:
+            remark("The daemon is running. Open this address in a browser, and keep it to yourself:")
+            result(url)
+        case {"event": "ready"}:
+            remark("The daemon is running. See `lanternfish list`, or `lanternfish page`.")
+        case {"event": "waiting"} if "link" not in event:
+            log.info("%s", printable(describe_wait(event)))
+        case {"event": "failed" | "damaged"}:
+            log.warning("A collection needs attention. See `lanternfish list`.")
+
+
+@click.command()
+@common
+def page(common: Common) -> None:
+    """Print the address of the daemon's web page."""
+    answer = Remote(common).call("page")
+    emit(answer) if common.json else result(answer["url"])
+
+
+@click.command("list")
+@click.option("--links", is_flag=True, help="Show each collection's link too.")
+@common
+def list_(common: Common, links: bool) -> None:
+    """List the daemon's downloads and shares."""
+    overview = Remote(common).call("list")
+    if common.json:
+        emit(overview)
+        return
+    row = "{:8}{:13}{:>20}{:>12}{:>9}  {}".format
+    result(
+        row("ID", "STATE", "VERIFIED", "SPEED", "LEFT", "NAME") if overview["transfers"] else "Nothing yet."
+    )
+    for one in overview["transfers"]:
+        speed = f"{show_size(one['rate'])}/s" if one["rate"] else ""
+        left = show_duration(one["left_s"]) if one["left_s"] else ""
+        result(row(one["id"], one["state"], _amount(one), speed, left, one["name"] or ""))
+        for note in one["waiting"] and describe_wait(one["waiting"]), links and one["link"]:
+            if note:
+                result(f"{'':8}{note}")
+    month = overview["month"]
+    limit = f" of {show_size(month['limit_bytes'])}" if month["limit_bytes"] else ""
+    remark(f"Traffic this month: {show_size(month['used_bytes'])}{limit}.")
+
+
+def _amount(transfer: dict[str, Any]) -> str:
+    verified, total = transfer["verified_bytes"], transfer["total_bytes"]
+    if total is None:
+        return ""
+    return show_size(total) if verified == total else f"{show_size(verified)} of {show_size(total)}"
+
+
+def _complete(ctx: click.Context, _: click.Parameter, start: str) -> list[str]:
+    try:
+        transfers = ask((ctx.params.get("home") or Home()).path / "run" / "daemon.sock", "list", timeout=1)
+    except (OSError, Refused):
+        return []
+    return [one["id"] for one in transfers["transfers"] if one["id"].startswith(start)]
+
+
+which = click.argument("which", metavar="ID_OR_NAME", shell_complete=_complete)
+
+
+def _act(common: Common, method: str, done: str, **params: Any) -> None:
+    transfer = Remote(common).call(method, **params)
+    emit(transfer) if common.json else result(done.format(transfer["name"] or transfer["id"]))
+
+
+@click.command()
+@which
+@common
+def pause(common: Common, which: str) -> None:
+    """Pause one of the daemon's downloads or shares."""
+    _act(common, "pause", "Paused {}.", id=which)
+
+
+@click.command()
+@which
+@common
+def resume(common: Common, which: str) -> None:
+    """Go on with one that was paused, or that failed."""
+    _act(common, "resume", "Resumed {}.", id=which)
+
+
+@click.command()
+@which
+@click.option("--discard", is_flag=True, help="Also delete the data of a download that is not finished.")
+@common
+def remove(common: Common, which: str, discard: bool) -> None:
+    """Have the daemon forget one. Saved and shared files stay."""
+    _act(common, "remove", "Removed {}.", id=which, discard=discard)
+
+
+COMMANDS = (daemon, page, list_, pause, resume, remove)

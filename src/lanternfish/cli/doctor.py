@@ -1,0 +1,177 @@
+"""`doctor`: finds out why things do not work, and says what to do.
+
+It joins the network as a downloader would, so it shows this machine's address to nobody new.
+"""
+
+import os
+import shutil
+import socket
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import click
+
+from lanternfish.cli.options import SECONDS, Common, common
+from lanternfish.cli.output import emit, remark, result
+from lanternfish.cli.process import Process
+from lanternfish.daemon import Refused, Udp, explain
+from lanternfish.daemon.units import show_duration, show_size
+from lanternfish.directory import RelayList, Side
+
+LOOK_INTERVAL_S = 0.1
+LITTLE_SPACE = 1_000_000_000
+SMALL_BUFFER = 1_000_000
+RELAYS_FOR_PUBLIC = 3
+RELAYS_FOR_HIDDEN = 8
+
+# A list is signed every few minutes, and takes a few more to reach everyone.
+FUTURE_LIST_S = 300
+OLD_LIST_S = 3600
+
+
+class Finding(NamedTuple):
+    check: str
+    verdict: Literal["ok", "warning", "problem"]
+    found: str
+    advice: str = ""
+
+
+@click.command()
+@click.option("--to", type=click.Path(path_type=Path), default=".", help="The folder you download to.")
+@click.option("--patience", type=SECONDS, default="20", help="How long to wait for the network.")
+@common
+def doctor(common: Common, to: Path, patience: float) -> None:
+    """Check the network file, UDP, the clock and the disk."""
+    problems = 0
+    for finding in _examine(common, to, patience):
+        problems += finding.verdict == "problem"
+        if common.json:
+            emit({"event": "finding"} | finding._asdict())
+        else:
+            result(f"{finding.verdict:9}{finding.check}: {finding.found}")
+            if finding.advice:
+                result(f"{'':9}{finding.advice}")
+    if problems:
+        raise Refused("Something needs putting right, as described above.")
+
+
+def _examine(common: Common, to: Path, patience: float) -> Iterator[Finding]:
+    yield (home := check_folder("home", common.home.path, private=True))
+    yield check_folder("downloads", to.absolute())
+    try:
+        network = common.network()
+    except Refused as refusal:
+        yield Finding("network file", "problem", str(refusal), "Whoever runs your network has a copy.")
+        return
+    found = f"names {len(network.directories)} directories"
+    if network.testing:
+        yield Finding("network file", "warning", f"{found}, for testing", "Do not rely on it to hide you.")
+    else:
+        yield Finding("network file", "ok", found)
+    if home.verdict != "problem":
+        if not common.json:
+            remark("Joining the network...")
+        yield from _join(common, patience)
+
+
+def check_folder(check: str, path: Path, private: bool = False) -> Finding:
+    nearest = next(folder for folder in (path, *path.parents) if os.path.exists(folder))
+    try:
+        with tempfile.TemporaryFile(dir=nearest) as probe:
+            probe.write(bytes(4096))
+            probe.flush()
+            os.fsync(probe.fileno())
+    except OSError as error:
+        found = f"cannot write in {nearest}: {error.strerror or explain(error)}"
+        return Finding(check, "problem", found, "Make room, correct its permissions, or name another folder.")
+    free = shutil.disk_usage(nearest).free
+    found = f"{path} can be written, and has {show_size(free)} free"
+    if private and nearest == path and path.stat().st_mode & 0o077:
+        return Finding(check, "warning", f"others may look into {path}", f"Run: chmod 700 {path}")
+    if free < LITTLE_SPACE:
+        return Finding(check, "warning", found, "Make room. A download waits while its disk is full.")
+    return Finding(check, "ok", found)
+
+
+def _join(common: Common, patience: float) -> Iterator[Finding]:
+    from lanternfish.node.user import UserNode
+
+    answered = set()
+
+    def look(now: float) -> None:
+        nonlocal circuits
+        circuits = user.status(now)["circuits_ready"]
+        if (circuits and user.follower.caught_up) or now > began + patience:
+            user.stand_by(False, now)
+            process.finish(now)
+        else:
+            timer.set(now + LOOK_INTERVAL_S)
+
+    with Process(common, "doctor") as process:
+        process.show = lambda event, now: None
+        began, circuits = process.driver.now(), 0
+        user = UserNode(process.host, process.network, began)
+        user.follower.on_answer.append(lambda address, now: answered.add(address))
+        user.stand_by(True, began)
+        timer = process.host.timer(look, began)
+        process.run(user)
+        buffers = check_buffers(process.driver.udp)
+    if process.signalled:
+        raise click.Abort
+    if not answered and not circuits:
+        refusals = [reason for reason in process.host.drops if reason.startswith("send")]
+        found = f"nobody answered within {patience:g} s" + "".join(f" ({reason})" for reason in refusals[:1])
+        advice = (
+            "Check that you are online, that no firewall blocks outgoing UDP, and that the file is current."
+        )
+        yield Finding("UDP", "problem", found, advice)
+        return
+    yield Finding("UDP", "ok", "the network answers")
+    yield buffers
+    if (relays := user.follower.current) is None:
+        yield Finding("relay list", "problem", user.follower.waiting or "", "Tell whoever runs your network.")
+        return
+    yield check_clock(process.host.unix_time(process.driver.now()) - relays.serial)
+    yield check_relays(relays)
+    if circuits:
+        yield Finding("circuits", "ok", "built one through three relays")
+    else:
+        advice = (
+            "The relays may be down or busy, or a firewall may let only some UDP through. Try again later."
+        )
+        yield Finding("circuits", "problem", f"none could be built within {patience:g} s", advice)
+
+
+def check_buffers(udp: Udp) -> Finding:
+    size = min(sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) for sock in udp.sockets.values())
+    found = f"the system holds {show_size(size)} of waiting datagrams"
+    if size < SMALL_BUFFER:
+        advice = "For more than about 50 Mbit/s, have root run: sysctl -w net.core.rmem_max=4194304"
+        return Finding("UDP buffer", "warning", found, advice)
+    return Finding("UDP buffer", "ok", found)
+
+
+def check_clock(list_age: float) -> Finding:
+    """The newest signed list is the only clock that we can trust, and it needs no time server."""
+    advice = "Turn on automatic time, for example with: timedatectl set-ntp true"
+    if list_age < -FUTURE_LIST_S:
+        return Finding("clock", "problem", f"is {show_duration(-list_age)} behind the directories'", advice)
+    if list_age > OLD_LIST_S:
+        found = f"is {show_duration(list_age)} ahead, or else the directories have stopped signing"
+        return Finding("clock", "problem", found, advice)
+    return Finding("clock", "ok", "agrees with the newest relay list")
+
+
+def check_relays(relays: RelayList) -> Finding:
+    count = len(relays.relays)
+    advice = "The network needs more volunteers, on both sides."
+    if count < RELAYS_FOR_PUBLIC or {relay.side for relay in relays.relays} != set(Side):
+        return Finding("relay list", "problem", f"{count} relays cannot make a circuit to a seeder", advice)
+    if count < RELAYS_FOR_HIDDEN:
+        return Finding("relay list", "warning", f"{count} relays may be too few for hidden seeders", advice)
+    return Finding("relay list", "ok", f"{count} relays")
+
+
+COMMANDS = (doctor,)

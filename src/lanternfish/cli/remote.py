@@ -1,0 +1,87 @@
+"""Commands as clients of the daemon."""
+
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import click
+from click.core import ParameterSource
+
+from lanternfish.cli.options import Common
+from lanternfish.daemon import Refused, ask
+from lanternfish.host import Event
+
+POLL_S = 0.2
+ABSENT_POLL_S = 1
+ABSENT = (FileNotFoundError, NotADirectoryError, ConnectionError)
+
+
+class Remote:
+    def __init__(self, common: Common) -> None:
+        self._common = common
+        self._path = common.home.path / "run" / "daemon.sock"
+
+    def call(self, method: str, **params: Any) -> Any:
+        try:
+            return ask(self._path, method, params)
+        except ABSENT:
+            home = self._common.home.path
+            raise Refused(f"No daemon is running in {home}. Start one with `lanternfish daemon`.") from None
+        except TimeoutError:
+            raise Refused("The daemon does not answer. See whether it is suspended, or restart it.") from None
+
+    def takes_over(self) -> bool:
+        """Whether a daemon runs here. If so, refuses what the user asked for and it would not honour."""
+        try:
+            network = ask(self._path, "network")
+        except ABSENT:
+            return False
+        if self._common.network_file and self._common.network().to_toml() != network:
+            raise Refused("The daemon in this home is on another network. Use another home, with --home.")
+        for name in "upload_limit", "download_limit", "monthly_limit":
+            if click.get_current_context().get_parameter_source(name) is ParameterSource.COMMANDLINE:
+                raise Refused(
+                    f"A daemon is running here. Give --{name.replace('_', '-')} to the daemon instead."
+                )
+        return True
+
+    def follow(self, id: str) -> Iterator[Event]:
+        """Watches a transfer until it is saved or can be found, and makes the events that it would alone."""
+        before: dict[str, Event] = {}
+        while True:
+            try:
+                events = _events(ask(self._path, "summary", {"id": id}))
+            except (*ABSENT, TimeoutError):
+                cause = "it has stopped, and will carry on when it is started again"
+                events = [{"event": "waiting", "stage": "daemon", "cause": cause, "retry_s": ABSENT_POLL_S}]
+                time.sleep(ABSENT_POLL_S)
+            for event in events:
+                if (news := event | {"retry_s": None}) != before.get(event["event"]):
+                    before[event["event"]] = news
+                    yield event
+                if event["event"] in ("saved", "sharing"):
+                    return
+            time.sleep(POLL_S)
+
+
+def _events(transfer: dict[str, Any]) -> list[Event]:
+    if transfer["error"]:
+        raise Refused(transfer["error"])
+    events: list[Event] = []
+
+    def add(event: str, *names: str, **fields: object) -> None:
+        events.append({"event": event, **{name: transfer[name] for name in ("link", *names)}, **fields})
+
+    if transfer["kind"] == "get" and transfer["name"]:
+        add("manifest", "name")
+        if transfer["verified_bytes"] or transfer["state"] == "downloading":
+            add("progress", "verified_bytes", "total_bytes")
+    if transfer["waiting"]:
+        add("waiting", **transfer["waiting"])
+    if transfer["state"] == "paused":
+        add("waiting", stage="paused", cause=f"go on with `lanternfish resume {transfer['id']}`")
+    if transfer["saved"]:
+        add("saved", path=transfer["saved"])
+    if transfer["kind"] == "share" and transfer["state"] == "seeding":
+        add("sharing", "name")
+    return events

@@ -1,0 +1,234 @@
+"""The daemon's API (docs/api.md), which the command line and the web page both use.
+
+Each method is a struct of its parameters. A request is checked whole, and off the loop, before anything
+is changed; and a change is on disk before it is confirmed.
+"""
+
+import itertools
+import os
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+
+from lanternfish.daemon.driver import Driver
+from lanternfish.daemon.errors import Refused, explain
+from lanternfish.daemon.library import Library
+from lanternfish.daemon.transfers import Get, Record, Transfer
+from lanternfish.daemon.views import Views, list_files
+from lanternfish.directory import Network
+from lanternfish.manifest import ShareLink
+from lanternfish.store import Destination, StoreError
+
+MOST_CIRCUITS = 64
+MOST_SUGGESTIONS = 50
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
+
+
+class Params(msgspec.Struct, forbid_unknown_fields=True):
+    pass
+
+
+class Which(Params):
+    id: str  # or the collection's name, or its link
+
+
+class GetParams(Params):
+    link: str
+    to: str
+    files: list[Count] | None = None
+    only: list[str] = []
+    seed: bool = False
+    circuits: Annotated[int, msgspec.Meta(ge=1, le=MOST_CIRCUITS)] | None = None
+
+
+class ShareParams(Params):
+    path: str
+    public: bool = False
+
+
+class FilesParams(Which):
+    search: str = ""
+    offset: Count = 0
+    limit: Count = 1000
+
+
+class ChooseParams(Which):
+    files: Annotated[list[Count], msgspec.Meta(min_length=1)] | None
+
+
+class RemoveParams(Which):
+    discard: bool = False
+
+
+class FoldersParams(Params):
+    prefix: str = ""
+
+
+class Api:
+    def __init__(
+        self, driver: Driver, library: Library, network: Network, folder: Path, page_port: int
+    ) -> None:
+        """`folder` is where the page proposes to save things."""
+        self.driver = driver
+        self._library = library
+        self._views = Views(driver, library)
+        self._folder = folder
+        self._methods: dict[str, tuple[type[Params], Callable[[Any], Any]]] = {
+            "list": (Params, self._list),
+            "summary": (Which, self._summary),
+            "show": (Which, self._show),
+            "files": (FilesParams, self._files),
+            "get": (GetParams, self._get),
+            "share": (ShareParams, self._share),
+            "choose": (ChooseParams, self._choose),
+            "pause": (Which, lambda which: self._pause(which, True)),
+            "resume": (Which, lambda which: self._pause(which, False)),
+            "remove": (RemoveParams, self._remove),
+            "folders": (FoldersParams, _folders),
+            "network": (Params, lambda _: network.to_toml()),
+            "page": (Params, lambda _: {"url": self.page_url()}),
+        }
+        self._page_port = page_port
+        self._page_url: str | None = None
+        self._starting_page = threading.Lock()
+
+    def answer(self, method: str, params: dict[str, Any]) -> Any:
+        """Blocks, so it is for any thread but the loop's. Raises Refused."""
+        if method not in self._methods:
+            raise Refused(f"There is no method {method[:40]!r}. The methods are {', '.join(self._methods)}.")
+        kind, handle = self._methods[method]
+        try:
+            checked = msgspec.convert(params, kind)
+        except (msgspec.ValidationError, UnicodeError) as error:
+            raise Refused(f"Bad parameters for {method!r}: {error}.") from None
+        return handle(checked)
+
+    def page_url(self) -> str:
+        """The page is served only once it is asked for, and only then is its server imported."""
+        from lanternfish.daemon.page import serve
+
+        with self._starting_page:
+            self._page_url = self._page_url or serve(self, self._page_port)
+            return self._page_url
+
+    def find(self, which: str) -> Transfer:
+        """On the loop."""
+        transfers = self._library.transfers
+        if which in transfers:
+            return transfers[which]
+        found = [one for one in transfers.values() if which in (one.record.link, one.record.name)]
+        if len(found) > 1:
+            raise Refused("Several collections have that name. Give one's id, which `list` shows.")
+        if not found:
+            raise Refused("There is no such collection. Give an id or name that `list` shows.")
+        return found[0]
+
+    def _change(self, change: Callable[[float], Transfer]) -> dict[str, Any]:
+        summary = self.driver.call(lambda now: self._views.summary(change(now), now))
+        self._library.save()
+        return summary
+
+    def _list(self, _: Params) -> dict[str, Any]:
+        return self.driver.call(self._views.overview) | {"folder": str(self._folder)}
+
+    def _summary(self, which: Which) -> dict[str, Any]:
+        return self.driver.call(lambda now: self._views.summary(self.find(which.id), now))
+
+    def _show(self, which: Which) -> dict[str, Any]:
+        finish = self.driver.call(lambda now: self._views.detail(self.find(which.id), now))
+        return finish()
+
+    def _files(self, asked: FilesParams) -> dict[str, Any]:
+        contents = self.driver.call(lambda now: self._views.contents(self.find(asked.id), now))
+        if contents is None:
+            raise Refused("Its list of files has not arrived yet. Try again shortly.")
+        return list_files(contents, asked.search, asked.offset, asked.limit)
+
+    def _get(self, asked: GetParams) -> dict[str, Any]:
+        try:
+            link = ShareLink.parse(asked.link)
+        except ValueError as error:
+            raise Refused(_capital(str(error))) from None
+        if asked.files:
+            raise Refused("Pass `files` as [] and then call `choose`, or name the files in `only`.")
+        folder = _absolute(asked.to)
+        if not self.driver.call(lambda now: self._library.with_link(str(link))):
+            try:
+                Destination(link, folder).close()  # so that a folder that will not do is refused at once
+            except StoreError as error:
+                raise Refused(str(error)) from None
+            except OSError as error:
+                raise Refused(f"Cannot save there: {explain(error)}. Choose another folder.") from None
+        record = Record("get", str(folder), str(link), seed=asked.seed, circuits=asked.circuits)
+        record.files, record.only = [] if asked.only else asked.files, asked.only
+        return self._change(lambda now: self._library.add(record, now))
+
+    def _share(self, asked: ShareParams) -> dict[str, Any]:
+        path = _absolute(asked.path)
+        if not os.access(path, os.R_OK):
+            raise Refused(f"{path} is missing or unreadable. Give the path of a file or folder.")
+        return self._change(
+            lambda now: self._library.add(Record("share", str(path), public=asked.public), now)
+        )
+
+    def _choose(self, asked: ChooseParams) -> dict[str, Any]:
+        def choose(now: float) -> Transfer:
+            transfer = self.find(asked.id)
+            if not isinstance(transfer, Get) or transfer.manifest is None:
+                raise Refused("Files can be chosen only in a download whose list of files has arrived.")
+            if asked.files and max(asked.files) >= len(transfer.manifest.files):
+                raise Refused("There is no file with that index. Choose from what `files` lists.")
+            transfer.choose(asked.files, now)
+            return transfer
+
+        return self._change(choose)
+
+    def _pause(self, which: Which, paused: bool) -> dict[str, Any]:
+        def pause(now: float) -> Transfer:
+            transfer = self.find(which.id)
+            self._library.pause(transfer, paused, now)
+            return transfer
+
+        return self._change(pause)
+
+    def _remove(self, asked: RemoveParams) -> dict[str, Any]:
+        def remove(now: float) -> Transfer:
+            transfer = self.find(asked.id)
+            self._library.remove(transfer, now)
+            if asked.discard and isinstance(transfer, Get) and not transfer.record.saved:
+                transfer.discard()
+            return transfer
+
+        return self._change(remove) | {"state": "removed"}
+
+
+def _absolute(text: str) -> Path:
+    path = os.path.expanduser(text.strip("\n"))
+    if "\0" in path or not os.path.isabs(path):
+        raise Refused(f"Give a whole path, such as {Path.home() / 'Archive'}.")
+    return Path(os.path.normpath(path))
+
+
+def _capital(text: str) -> str:
+    return f"{text[:1].upper()}{text[1:]}."
+
+
+def _folders(asked: FoldersParams) -> list[str]:
+    """A page cannot learn a real path from the browser's own file dialogue, so it completes paths instead."""
+    parent, start = os.path.split(os.path.expanduser(asked.prefix or "~/"))
+    try:
+        with os.scandir(parent) as entries:
+            folders = (
+                os.path.join(entry.path, "")
+                for entry in entries
+                if entry.name.startswith(start)
+                and (start or not entry.name.startswith("."))
+                and entry.is_dir()
+            )
+            return sorted(itertools.islice(folders, MOST_SUGGESTIONS))
+    except (OSError, ValueError):
+        return []

@@ -1,0 +1,5 @@
+"""The local web page: its files, the API over HTTP, and playback. Nothing else imports `aiohttp`."""
+
+from lanternfish.daemon.page.server import serve
+
+__all__ = ["serve"]

@@ -1,0 +1,110 @@
+"""Serves a file of a collection over HTTP, in any range, while it downloads.
+
+Every byte comes from a parcel that was checked against the manifest as it was read. Where a piece is
+still missing, the response waits for it, and the download fetches it and those after it first.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
+from urllib.parse import quote
+
+from aiohttp import web
+
+from lanternfish.daemon.driver import Driver
+from lanternfish.daemon.errors import Refused
+from lanternfish.daemon.page.threads import off_loop
+from lanternfish.daemon.transfers import Get, Transfer
+from lanternfish.daemon.views import media_type
+from lanternfish.manifest import PIECE, Manifest
+from lanternfish.store import Damaged, StoreError
+
+READ_AHEAD = 16  # pieces: several seconds of video
+POLL_S = 0.1
+
+# Even if it is opened in a tab of its own, content gets no scripts and an origin that is not the page's.
+SANDBOX = "sandbox; default-src 'none'; frame-ancestors 'none'"
+
+
+class Playback:
+    def __init__(self, driver: Driver, find: Callable[[str], Transfer]) -> None:
+        self._driver = driver
+        self._find = find
+
+    async def respond(self, request: web.Request, id: str, file: int) -> web.StreamResponse:
+        manifest = await off_loop(partial(self._driver.call, partial(self._manifest, id, file)))
+        path, size, _ = manifest.files[file]
+        start, stop = _range(request, size)
+        kind = media_type(path[-1])
+        response = web.StreamResponse(
+            headers={
+                "Accept-Ranges": "bytes",
+                "Content-Type": kind or "application/octet-stream",
+                "Content-Disposition": f"{'inline' if kind else 'attachment'}; filename*=UTF-8''{quote(path[-1])}",
+                "Content-Length": str(stop - start),
+                "Content-Security-Policy": SANDBOX,
+            }
+        )
+        if "Range" in request.headers:
+            response.set_status(206)
+            response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
+        await response.prepare(request)
+        pieces = manifest.pieces_of(file)[start // PIECE : (stop + PIECE - 1) // PIECE]
+        with contextlib.suppress(Refused, Damaged, StoreError, OSError):
+            for at, piece in enumerate(pieces):
+                parcel = await self._parcel(id, pieces[at : at + READ_AHEAD])
+                for span, content in manifest.unpack(piece, parcel):
+                    if span.file == file:
+                        await response.write(content[max(0, start - span.offset) : stop - span.offset])
+            return response
+        # The status has been sent. Only a broken connection can still say that the file is not whole.
+        if request.transport:
+            request.transport.close()
+        return response
+
+    def _manifest(self, id: str, file: int, now: float) -> Manifest:
+        transfer = self._find(id)
+        manifest, chosen = transfer.manifest, transfer.record.files
+        if manifest is None or file >= len(manifest.files) or (chosen is not None and file not in chosen):
+            raise Refused("That file is not being downloaded. Choose it first.")
+        return manifest
+
+    async def _parcel(self, id: str, coming: range) -> bytes:
+        while True:
+            future: Future[bytes | None] = Future()
+            future.set_running_or_notify_cancel()  # so that a player that hangs up cannot cancel it
+            self._driver.post(partial(self._read, id, coming, future))
+            if (parcel := await asyncio.wrap_future(future)) is not None:
+                return parcel
+            await asyncio.sleep(POLL_S)
+
+    def _read(self, id: str, coming: range, future: "Future[bytes | None]", now: float) -> None:
+        """On the node's loop. Gives the future the parcel of the first piece, or None if it is not there yet."""
+        try:
+            transfer = self._find(id)
+        except Refused as removed:
+            future.set_exception(removed)
+            return
+        held = transfer.held()
+        if isinstance(transfer, Get) and (missing := [piece for piece in coming if piece not in held]):
+            transfer.prefer(missing, now)
+        if coming[0] not in held or (reader := transfer.reader(now)) is None:
+            future.set_result(None)
+            return
+        queue, read = reader
+        self._driver.host.run(
+            queue,
+            partial(read, coming[0]),
+            lambda parcel, now: future.set_result(parcel),
+            lambda error, now: future.set_exception(error),
+        )
+
+
+def _range(request: web.Request, size: int) -> tuple[int, int]:
+    with contextlib.suppress(ValueError):
+        start, stop, _ = request.http_range.indices(size)
+        if start < stop or "Range" not in request.headers:
+            return start, stop
+    raise web.HTTPRequestRangeNotSatisfiable(headers={"Content-Range": f"bytes */{size}"})

@@ -1,0 +1,149 @@
+"""The page's HTTP server, and the rules that keep other sites and other users of this machine out of it.
+
+- It listens on loopback only, and answers only to its own name, which defeats DNS rebinding.
+- The API wants a token in a header. A cookie would be sent to every other port of this machine as well.
+- A player cannot send headers, so content wants a ticket in its address, which opens one collection only.
+- A collection's content is never served as anything that a browser would run.
+"""
+
+import asyncio
+import hmac
+import secrets
+import socket
+import threading
+from collections.abc import Awaitable, Callable
+from importlib import resources
+from typing import Any, Protocol
+
+from aiohttp import web
+
+from lanternfish.daemon.control import LONGEST_REQUEST
+from lanternfish.daemon.driver import Driver
+from lanternfish.daemon.errors import Refused, explain
+from lanternfish.daemon.page.playback import Playback
+from lanternfish.daemon.page.threads import off_loop
+from lanternfish.daemon.transfers import Transfer
+
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+STATIC_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
+HEADERS = {
+    "Cache-Control": "no-store",  # or the browser would keep its own record of what was read
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self'; "
+        "media-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+        "require-trusted-types-for 'script'"
+    ),
+    "Cross-Origin-Opener-Policy": "same-origin",
+    "Cross-Origin-Resource-Policy": "same-origin",
+    "Referrer-Policy": "same-origin",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+class Backend(Protocol):
+    driver: Driver
+
+    def answer(self, method: str, params: dict[str, Any]) -> Any: ...
+
+    def find(self, which: str) -> Transfer: ...
+
+
+def serve(backend: Backend, port: int) -> str:
+    """Serves the page from a thread of its own, until the process ends. Returns its address, with the token."""
+    try:
+        listener = socket.create_server(("127.0.0.1", port))
+    except OSError as error:
+        raise Refused(
+            f"Cannot serve the page on port {port}: {explain(error)}. Change --page-port."
+        ) from None
+    site = Site(backend, listener.getsockname()[1])
+    threading.Thread(target=asyncio.run, args=(site.run(listener),), daemon=True).start()
+    return f"http://127.0.0.1:{site.port}/#{site.token}"
+
+
+class Site:
+    def __init__(self, backend: Backend, port: int) -> None:
+        self.port = port
+        self.token = secrets.token_urlsafe(24)  # new at each start, since another program may get the port
+        self._backend = backend
+        self._playback = Playback(backend.driver, backend.find)
+        self._static = {
+            file.name: file.read_bytes() for file in resources.files(__package__).joinpath("static").iterdir()
+        }
+
+    async def run(self, listener: socket.socket) -> None:
+        @web.middleware
+        async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
+            return self._refusal(request) or await handler(request)
+
+        app = web.Application(middlewares=[guard], client_max_size=LONGEST_REQUEST)
+        app.on_response_prepare.append(_add_headers)
+        app.router.add_post("/api/{method}", self._api)
+        app.router.add_get(r"/content/{id}/{ticket}/{file:\d{1,9}}", self._content, allow_head=False)
+        app.router.add_get("/{name:[a-z.]*}", self._file)
+        runner = web.AppRunner(app, access_log=None, handler_cancellation=True)
+        await runner.setup()
+        await web.SockSite(runner, listener).start()
+        await asyncio.Event().wait()
+
+    def _refusal(self, request: web.Request) -> web.Response | None:
+        host = request.headers.get("Host")
+        if host not in (f"127.0.0.1:{self.port}", f"localhost:{self.port}"):
+            return _error(403, "This page answers only at the address that `lanternfish page` prints.")
+        if request.headers.get("Origin", f"http://{host}") != f"http://{host}":
+            return _error(403, "Other sites may not use this page.")
+        return None
+
+    async def _file(self, request: web.Request) -> web.Response:
+        name = request.match_info["name"] or "index.html"
+        if name not in self._static:
+            return _error(404, "There is no such file.")
+        return web.Response(body=self._static[name], content_type=STATIC_TYPES[name.rpartition(".")[2]])
+
+    async def _api(self, request: web.Request) -> web.Response:
+        if not _same(request.headers.get("Authorization", ""), f"Bearer {self.token}"):
+            return _error(401, "This page needs its key. Open the whole address printed by: lanternfish page")
+        try:
+            params = await request.json()
+        except (ValueError, LookupError, RecursionError):
+            params = None
+        if not isinstance(params, dict):
+            return _error(400, "Send the parameters as one JSON object.")
+        method = request.match_info["method"]
+        try:
+            result = await off_loop(lambda: self._backend.answer(method, params))
+        except Refused as refusal:
+            return _error(400, str(refusal))
+        if method == "show":
+            result["ticket"] = self._ticket(result["id"])
+        return web.json_response({"result": result})
+
+    async def _content(self, request: web.Request) -> web.StreamResponse:
+        id, ticket, file = (request.match_info[part] for part in ("id", "ticket", "file"))
+        if not _same(ticket, self._ticket(id)):
+            return _error(403, "That ticket is wrong or out of date. Open the file from the page again.")
+        try:
+            return await self._playback.respond(request, id, int(file))
+        except Refused as refusal:
+            return _error(404, str(refusal))
+
+    def _ticket(self, id: str) -> str:
+        return hmac.digest(self.token.encode(), _bytes(id), "sha256")[:16].hex()
+
+
+async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
+    for name, value in HEADERS.items():
+        response.headers.setdefault(name, value)
+
+
+def _bytes(text: str) -> bytes:
+    return text.encode(errors="replace")
+
+
+def _same(given: str, secret: str) -> bool:
+    return hmac.compare_digest(_bytes(given), _bytes(secret))
+
+
+def _error(status: int, message: str) -> web.Response:
+    return web.json_response({"error": message}, status=status)

@@ -1,0 +1,27 @@
+// The daemon's API (docs/api.md).
+
+// The token comes after the # of the address, which browsers never send anywhere. It is moved from there at
+// once, so that it is not seen on the screen or kept in a bookmark.
+function takeToken() {
+  if (!location.hash) return;
+  sessionStorage.setItem("token", location.hash.slice(1));
+  history.replaceState(null, "", "/");
+}
+takeToken();
+addEventListener("hashchange", takeToken);
+
+export async function call(method, params = {}) {
+  let response;
+  try {
+    response = await fetch(`api/${method}`, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Content-Type": "application/json" },
+      body: JSON.stringify(params),
+    });
+  } catch {
+    throw new Error("The daemon is not answering. If it was restarted, get a new address with: lanternfish page");
+  }
+  const reply = await response.json();
+  if ("error" in reply) throw new Error(reply.error);
+  return reply.result;
+}

@@ -1,0 +1,329 @@
+"""One collection that is being got or shared: starting it, stopping it, and knowing how it stands.
+
+Everything here runs on the loop, except what is handed to `host.run`. A transfer can be stopped at any
+moment, so the result of each job is ignored unless it belongs to the current attempt.
+"""
+
+import os
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass, field
+from fnmatch import fnmatchcase
+from functools import partial
+from pathlib import Path
+from typing import Any, Protocol, TypeVar
+
+from lanternfish.daemon.errors import explain
+from lanternfish.daemon.home import Home
+from lanternfish.directory import Side
+from lanternfish.host import Event
+from lanternfish.manifest import Manifest, ShareLink
+from lanternfish.node.user import UserNode
+from lanternfish.store import Destination, PieceStore, Shelf, StoreError
+from lanternfish.swarm import Download, Seeding, store_queue
+
+T = TypeVar("T")
+Reader = tuple[str, Callable[[int], bytes]]
+
+# A stopped download is opened to be played, and let go of again so that other commands can have it.
+VISIT_S = 20
+
+
+@dataclass(slots=True)
+class Record:
+    """What is kept of a transfer across restarts."""
+
+    kind: str  # "get" or "share"
+    path: str  # the folder to save in, or what is shared
+    link: str | None = field(default=None, repr=False)  # a share has none until it has been read
+    id: str = field(default_factory=lambda: os.urandom(3).hex())
+    public: bool = False
+    seed: bool = False
+    circuits: int | None = None
+    files: list[int] | None = None  # None for all of them; empty until some are chosen
+    only: list[str] = field(default_factory=list)  # patterns, which join `files` once the manifest is known
+    paused: bool = False
+    name: str | None = None
+    total_bytes: int | None = None
+    verified_bytes: int = 0
+    saved: str | None = None
+
+
+class Owner(Protocol):
+    user: UserNode
+    home: Home
+
+    def changed(self, now: float) -> None: ...
+
+    def with_link(self, link: str) -> "Transfer | None": ...
+
+
+class Transfer(ABC):
+    def __init__(self, owner: Owner, record: Record) -> None:
+        self.record = record
+        self.manifest: Manifest | None = None
+        self.error: str | None = None
+        self.failed_at = 0.0
+        self._owner = owner
+        self._host = owner.user.host
+        self._attempt: object | None = None
+
+    @property
+    def running(self) -> bool:
+        return self._attempt is not None
+
+    @property
+    def finished(self) -> bool:
+        """There is nothing left to run for."""
+        return self.record.saved is not None and not self.record.seed
+
+    def start(self, now: float) -> None:
+        self._attempt, self.error = object(), None
+
+    def stop(self, now: float) -> None:
+        self._attempt = None
+
+    @abstractmethod
+    def activity(self, now: float) -> dict[str, Any]:
+        """While running: the state, and whichever of rate, sent_bytes, waiting and circuits apply."""
+
+    @abstractmethod
+    def held(self) -> Collection[int]: ...
+
+    @abstractmethod
+    def reader(self, now: float) -> Reader | None:
+        """A job queue, and a function to run on it that reads a held piece's parcel and checks it."""
+
+    def _run(self, queue: str, work: Callable[[], T], done: Callable[[T, float], object]) -> None:
+        attempt = self._attempt
+
+        def failed(error: Exception, now: float) -> None:
+            if not isinstance(error, StoreError | OSError):
+                raise error
+            if attempt is self._attempt:
+                self._fail(explain(error) if isinstance(error, OSError) else str(error), now)
+
+        self._host.run(
+            queue, work, lambda result, now: attempt is self._attempt and done(result, now), failed
+        )
+
+    def _fail(self, message: str, now: float) -> None:
+        self.stop(now)
+        self.error, self.failed_at = message, now
+        self._host.report("failed", link=self.record.link, message=message)
+
+
+class Share(Transfer):
+    def __init__(self, owner: Owner, record: Record) -> None:
+        super().__init__(owner, record)
+        self._shelf: Shelf | None = None
+        self._seeding: Seeding | None = None
+
+    def start(self, now: float) -> None:
+        super().start(now)
+        self._owner.user.circuits(Side.SEED)  # its entry relays keep the list fresh while we read
+        self._run("hashing", self._open, self._on_open)  # one queue, since disks dislike being hurried
+
+    def stop(self, now: float) -> None:
+        super().stop(now)
+        if self._seeding:
+            self._seeding.close(now)
+            self._seeding = None
+
+    def activity(self, now: float) -> dict[str, Any]:
+        if not self._seeding:
+            return {"state": "reading"}
+        return {"state": "seeding" if self._seeding.findable else "announcing"} | self._seeding.status(now)
+
+    def held(self) -> Collection[int]:
+        return range(self.manifest.piece_count if self.manifest else 0)
+
+    def reader(self, now: float) -> Reader | None:
+        return ("playback", self._shelf.read) if self._shelf else None
+
+    def _open(self) -> Shelf:
+        return Shelf.open(Path(self.record.path), self._owner.home.path / "hashes")
+
+    def _on_open(self, shelf: Shelf, now: float) -> None:
+        record, manifest = self.record, shelf.manifest
+        if (twin := self._owner.with_link(str(manifest.link))) not in (None, self):
+            assert twin
+            self._fail(f"{record.path} is the same collection as in {twin.record.path}; keep only one", now)
+            return
+        self._shelf, self.manifest = shelf, manifest
+        record.link, record.name = str(manifest.link), manifest.name
+        record.total_bytes = record.verified_bytes = manifest.total_bytes
+        self._seeding = self._owner.user.share(shelf, now, public=record.public)
+        self._owner.changed(now)
+
+
+class Get(Transfer):
+    def __init__(self, owner: Owner, record: Record) -> None:
+        super().__init__(owner, record)
+        assert record.link
+        self._link = ShareLink.parse(record.link)
+        self._queue = store_queue(self._link)  # the download's own, so that we follow its last job
+        self._download: Download | None = None
+        self._held: Collection[int] = ()  # while there is no download to ask
+        self._looked = False
+        self._visit_timer = self._host.timer(self._release)
+        # These two belong to the queue: a destination that no download has charge of, and its store.
+        self._claim: Destination | None = None
+        self._store: PieceStore | None = None
+
+    def start(self, now: float) -> None:
+        super().start(now)
+        self._owner.user.circuits(Side.DOWNLOAD)  # with no entry relays, the node would ask a directory
+        self._visit_timer.cancel()
+        self._run(self._queue, self._take_claim, self._on_claimed)
+
+    def stop(self, now: float) -> None:
+        super().stop(now)
+        if self._download:
+            if self._download.store:
+                self._held = self._download.held
+            self._download.close(now)
+            self._download = None
+        self._release(now)
+
+    def discard(self) -> None:
+        """Once stopped: deletes the unfinished data."""
+        self._host.run(self._queue, lambda: self._take_claim().discard(), _ignore, _ignore)
+
+    def choose(self, files: Iterable[int] | None, now: float) -> None:
+        """Adds to the choice of files. None is all of them."""
+        record, was_choosing = self.record, self.record.files == []
+        chosen = None if files is None or record.files is None else sorted({*record.files, *files})
+        if chosen == record.files:
+            return
+        record.files, record.saved = chosen, None
+        if was_choosing and self._download and self._download.manifest:
+            self._download.choose(chosen, now)
+        else:
+            self.stop(now)  # and the owner starts it afresh
+        self._owner.changed(now)
+
+    def prefer(self, pieces: Iterable[int], now: float) -> None:
+        if self._download:
+            self._download.prefer(pieces, now)
+
+    def look_inside(self, now: float) -> None:
+        """Finds the files and pieces of a download that has not run since the daemon started."""
+
+        def look() -> tuple[Manifest, set[int]]:
+            store = self._visit()
+            return store.manifest, store.pieces()
+
+        def found(contents: tuple[Manifest, set[int]], now: float) -> None:
+            self.manifest, self._held = contents
+
+        if not (self._looked or self.running or self.manifest):
+            self._looked = True
+            self._host.run(self._queue, look, found, _ignore)
+            self._release(now)
+
+    def hear(self, event: Event, now: float) -> None:
+        """Something that the node reported about this link."""
+        record, download = self.record, self._download
+        if download is None:
+            return
+        match event["event"]:
+            case "manifest" if download.manifest:
+                self.manifest, record.name = download.manifest, download.manifest.name
+                if record.files == []:
+                    record.total_bytes = download.manifest.total_bytes
+                if record.only:
+                    self._run(self._queue, partial(_match, download.manifest, record.only), self._on_matched)
+                self._owner.changed(now)
+            case "progress":
+                record.verified_bytes, record.total_bytes = event["verified_bytes"], event["total_bytes"]
+                if record.verified_bytes < record.total_bytes:
+                    record.saved = None
+            case "saved" if not record.only:
+                record.saved = event["path"]
+                self._owner.changed(now)
+            case "failed":
+                self.stop(now)
+                self.error, self.failed_at = event["message"], now
+
+    def activity(self, now: float) -> dict[str, Any]:
+        download = self._download
+        if download is None:
+            return {"state": "looking"}
+        if self.record.saved and download.seeding:
+            return {"state": "seeding"} | download.seeding.status(now)
+        choosing = self.record.files == [] and not self.record.only
+        state = "looking" if not download.manifest else "choosing" if choosing else "downloading"
+        return {"state": state} | download.status(now)
+
+    def held(self) -> Collection[int]:
+        return self._download.held if self._download and self._download.store else self._held
+
+    def reader(self, now: float) -> Reader | None:
+        if self._download and self._download.store:
+            return self._queue, self._download.store.read
+        if self.running:
+            return None  # the download is about to open its store
+        self._visit_timer.set(now + VISIT_S)
+        return self._queue, lambda piece: self._visit().read(piece)
+
+    def _on_claimed(self, destination: Destination, now: float) -> None:
+        record = self.record
+        self._host.run(self._queue, self._hand_over, _ignore)
+        self._download = self._owner.user.get(
+            self._link, destination, now, seed=record.seed, circuits=record.circuits, files=record.files
+        )
+
+    def _on_matched(self, matches: dict[str, list[int]], now: float) -> None:
+        self.record.only = []
+        if unmatched := [pattern for pattern, files in matches.items() if not files]:
+            self._fail(f"no file of {self.record.name} matches {unmatched[0]!r}; list them with `files`", now)
+        else:
+            self.choose([file for files in matches.values() for file in files], now)
+
+    def _release(self, now: float) -> None:
+        self._host.run(self._queue, self._drop_claim, _ignore, _ignore)
+
+    # The rest runs on the queue.
+
+    def _take_claim(self) -> Destination:
+        self._drop_claim()
+        folder = Path(self.record.path)
+        if self.record.verified_bytes and not folder.exists():
+            # Making it again would fetch everything afresh, perhaps onto the disk under an empty mount point.
+            raise StoreError(f"{folder} has gone; reconnect its disk, or remove this download")
+        self._claim = Destination(self._link, folder)
+        return self._claim
+
+    def _hand_over(self) -> None:
+        self._claim = None
+
+    def _drop_claim(self) -> None:
+        claim, self._claim, self._store = self._claim, None, None
+        if claim:
+            claim.close()
+
+    def _visit(self) -> PieceStore:
+        if self._store is None:
+            claim = self._take_claim()
+            if (manifest := claim.stored_manifest()) is None:
+                raise StoreError("nothing of this collection is stored")
+            self._store = claim.open(manifest, self.record.files)
+        return self._store
+
+
+def _match(manifest: Manifest, patterns: list[str]) -> dict[str, list[int]]:
+    """A pattern names a file or a folder inside the collection, and may hold wildcards."""
+    paths = ["/".join(file.path) for file in manifest.files]
+    return {
+        pattern: [
+            index
+            for index, path in enumerate(paths)
+            if f"{path}/".startswith(f"{pattern.rstrip('/')}/") or fnmatchcase(path, pattern)
+        ]
+        for pattern in patterns
+    }
+
+
+def _ignore(outcome: object, now: float) -> None:
+    pass

@@ -1,0 +1,190 @@
+"""How the API describes transfers. What takes time in proportion to a collection's size is done off the loop."""
+
+from collections import deque
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from typing import Any
+
+from lanternfish.daemon.driver import Driver
+from lanternfish.daemon.library import RETRY_S, Library
+from lanternfish.daemon.meter import DATAGRAM_BYTES
+from lanternfish.daemon.transfers import Get, Transfer
+from lanternfish.manifest import PIECE, Manifest
+
+HISTORY_S = 120
+SETTLING_S = 10  # the time left is reckoned from the mean rate over this long
+MOST_MARKS = 440  # in the map of pieces
+
+# All that the page will show by itself. None of these can hold a script, which is why SVG is not here.
+MEDIA_TYPES = {
+    **{"mp3": "audio/mpeg", "m4a": "audio/mp4", "aac": "audio/aac", "flac": "audio/flac", "wav": "audio/wav"},
+    **{"ogg": "audio/ogg", "oga": "audio/ogg", "opus": "audio/ogg"},
+    **{"mp4": "video/mp4", "m4v": "video/mp4", "mov": "video/mp4", "webm": "video/webm", "mkv": "video/webm"},
+    **{
+        "png": "image/png",
+        "jpg": "image/jpeg",
+        "jpeg": "image/jpeg",
+        "gif": "image/gif",
+        "webp": "image/webp",
+    },
+}
+
+
+def media_type(name: str) -> str | None:
+    return MEDIA_TYPES.get(name.rpartition(".")[2].lower()) if "." in name else None
+
+
+@dataclass(frozen=True, slots=True)
+class Contents:
+    """A snapshot that another thread may study."""
+
+    manifest: Manifest
+    chosen: frozenset[int] | None
+    held: Collection[int]
+
+
+@dataclass(slots=True)
+class _Rates:
+    history: deque[int] = field(default_factory=lambda: deque(maxlen=HISTORY_S))  # one a second
+    total: int = 0
+
+    def count(self, total: int) -> None:
+        self.history.append(max(0, total - self.total))
+        self.total = total
+
+    def mean(self, seconds: int) -> int:
+        recent = list(self.history)[-seconds:]
+        return sum(recent) // len(recent) if recent else 0
+
+
+class Views:
+    def __init__(self, driver: Driver, library: Library) -> None:
+        self._udp = driver.udp
+        self._library = library
+        self._rates: dict[str, _Rates] = {}  # by transfer
+        self._up, self._down = _Rates(), _Rates()
+        self._timer = driver.host.timer(self._sample, driver.now() + 1)
+
+    def overview(self, now: float) -> dict[str, Any]:
+        library = self._library
+        relays = library.user.follower.current
+        return {
+            "transfers": [self.summary(transfer, now) for transfer in library.transfers.values()],
+            "relays": len(relays.relays) if relays else None,
+            "download_rate": self._down.mean(3),
+            "upload_rate": self._up.mean(3),
+            "download_limit": library.limits.download,
+            "upload_limit": library.limits.upload,
+            "month": {
+                "used_bytes": library.meter and library.meter.used,
+                "limit_bytes": library.limits.monthly,
+            },
+        }
+
+    def summary(self, transfer: Transfer, now: float) -> dict[str, Any]:
+        record, activity = transfer.record, self._activity(transfer, now)
+        rates = self._rates.get(record.id, _Rates()) if transfer.running else _Rates()
+        pace = rates.mean(SETTLING_S) if activity["state"] == "downloading" else 0
+        return {
+            **{name: getattr(record, name) for name in ("id", "kind", "name", "link", "path", "saved")},
+            **{name: getattr(record, name) for name in ("public", "seed", "verified_bytes", "total_bytes")},
+            "state": activity["state"],
+            "rate": rates.mean(3),
+            "left_s": round(((record.total_bytes or 0) - record.verified_bytes) / pace) if pace else None,
+            "waiting": activity.get("waiting"),
+            "error": transfer.error,
+        }
+
+    def detail(self, transfer: Transfer, now: float) -> Callable[[], dict[str, Any]]:
+        """Returns a function that finishes the description, off the loop."""
+        contents = self.contents(transfer, now)
+        fields = self.summary(transfer, now) | {
+            "file_count": len(contents.manifest.files) if contents else None,
+            "history": list(self._rates.get(transfer.record.id, _Rates()).history),
+            "circuits": self._activity(transfer, now).get("circuits", []),
+        }
+        return lambda: fields | {"pieces": map_pieces(contents)}
+
+    def contents(self, transfer: Transfer, now: float) -> Contents | None:
+        if isinstance(transfer, Get):
+            transfer.look_inside(now)
+        if transfer.manifest is None:
+            return None
+        files, held = transfer.record.files, transfer.held()
+        chosen = None if files is None else frozenset(files)
+        return Contents(transfer.manifest, chosen, held.copy() if isinstance(held, set) else held)
+
+    def _activity(self, transfer: Transfer, now: float) -> dict[str, Any]:
+        if transfer.running:
+            return transfer.activity(now)
+        if transfer.error:
+            retry_s = max(1, round(transfer.failed_at + RETRY_S - now))
+            return {
+                "state": "failed",
+                "waiting": {"stage": "failed", "cause": transfer.error, "retry_s": retry_s},
+            }
+        if transfer.finished:
+            return {"state": "saved"}
+        if transfer.record.paused:
+            return {"state": "paused"}
+        return {"state": "waiting", "waiting": self._library.limit_wait(now)}
+
+    def _sample(self, now: float) -> None:
+        self._timer.set(now + 1)
+        self._up.count(self._udp.sent * DATAGRAM_BYTES)
+        self._down.count(self._udp.received * DATAGRAM_BYTES)
+        self._rates = {id: self._rates.get(id) or _Rates() for id in self._library.transfers}
+        for id, transfer in self._library.transfers.items():
+            activity = transfer.activity(now) if transfer.running else {}
+            if "sent_bytes" in activity:
+                self._rates[id].count(activity["sent_bytes"])
+            else:
+                self._rates[id].history.append(activity.get("rate", 0))
+
+
+def map_pieces(contents: Contents | None) -> dict[str, Any]:
+    """One mark for each run of pieces: `#` all verified, `+` some, `.` none, and a space if not chosen."""
+    if contents is None:
+        return {"map": "", "held": 0, "wanted": 0}
+    manifest, held = contents.manifest, contents.held
+    count = manifest.piece_count
+    wanted: Collection[int] = range(count)
+    if contents.chosen is not None:
+        wanted = {piece for file in contents.chosen for piece in manifest.pieces_of(file)}
+    marks = min(count, MOST_MARKS)
+    text, total = "", 0
+    for mark in range(marks):
+        run = [
+            piece in held
+            for piece in range(mark * count // marks, (mark + 1) * count // marks)
+            if piece in wanted
+        ]
+        total += sum(run)
+        text += " " if not run else "#" if all(run) else "+" if any(run) else "."
+    return {"map": text, "held": total, "wanted": len(wanted)}
+
+
+def list_files(contents: Contents, search: str, offset: int, limit: int) -> dict[str, Any]:
+    manifest, search = contents.manifest, search.casefold()
+    matches: Collection[int] = range(len(manifest.files))
+    if search:
+        matches = [index for index in matches if search in "/".join(manifest.files[index].path).casefold()]
+    return {
+        "matches": len(matches),
+        "files": [_file(contents, i) for i in list(matches)[offset : offset + limit]],
+    }
+
+
+def _file(contents: Contents, index: int) -> dict[str, Any]:
+    path, size, _ = contents.manifest.files[index]
+    pieces = enumerate(contents.manifest.pieces_of(index))
+    return {
+        "index": index,
+        "path": "/".join(path),
+        "size": size,
+        "wanted": contents.chosen is None or index in contents.chosen,
+        "verified_bytes": sum(
+            min(PIECE, size - at * PIECE) for at, piece in pieces if piece in contents.held
+        ),
+        "media": (media_type(path[-1]) or "").partition("/")[0] or None,
+    }
