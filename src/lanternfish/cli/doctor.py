@@ -98,7 +98,7 @@ def check_folder(check: str, path: Path, private: bool = False) -> Finding:
 def _join(common: Common, patience: float) -> Iterator[Finding]:
     from lanternfish.node.user import UserNode
 
-    answered = set()
+    answered, circuits = set(), 0
 
     def look(now: float) -> None:
         nonlocal circuits
@@ -111,7 +111,7 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
 
     with Process(common, "doctor") as process:
         process.show = lambda event, now: None
-        began, circuits = process.driver.now(), 0
+        began = process.driver.now()
         user = UserNode(process.host, process.network, began)
         user.follower.on_answer.append(lambda address, now: answered.add(address))
         user.stand_by(True, began)

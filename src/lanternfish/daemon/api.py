@@ -4,6 +4,7 @@ Each method is a struct of its parameters. A request is checked whole, and off t
 is changed; and a change is on disk before it is confirmed.
 """
 
+import contextlib
 import itertools
 import os
 import threading
@@ -207,10 +208,11 @@ class Api:
 
 
 def _absolute(text: str) -> Path:
-    path = os.path.expanduser(text.strip("\n"))
-    if "\0" in path or not os.path.isabs(path):
-        raise Refused(f"Give a whole path, such as {Path.home() / 'Archive'}.")
-    return Path(os.path.normpath(path))
+    with contextlib.suppress(ValueError):  # characters that no path can hold
+        path = os.path.expanduser(text)
+        if os.path.isabs(path) and b"\0" not in os.fsencode(path):
+            return Path(os.path.normpath(path))
+    raise Refused(f"Give a whole path, such as {Path.home() / 'Archive'}.")
 
 
 def _capital(text: str) -> str:

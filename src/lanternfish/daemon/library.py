@@ -1,11 +1,12 @@
 """A user's transfers, and which of them should be running.
 
-The daemon keeps its library in `library.json`. A `get` or `share` that works alone has one too, and forgets it.
+The daemon keeps its library in `library.json`. A command that works alone has one too, and forgets it.
 """
 
 import dataclasses
 import json
 import logging
+import os
 import threading
 from dataclasses import dataclass
 from pathlib import Path
@@ -64,8 +65,8 @@ class Library:
 
     def add(self, record: Record, now: float) -> Transfer:
         """Asking again for what is there already resumes it, and widens it if more is asked for."""
-        path = Path(record.path)
-        if record.kind == "share" and self.home.path.resolve().is_relative_to(path.resolve()):
+        path, home = Path(os.path.realpath(record.path)), self.home.path.resolve()
+        if record.kind == "share" and (home.is_relative_to(path) or path.is_relative_to(home)):
             raise Refused(f"{path} holds this node's keys and history. Share only folders that do not.")
         old = self.with_link(record.link) if record.link else self._share_of(record.path)
         if old is None:

@@ -1,4 +1,4 @@
-"""How the API describes transfers. What takes time in proportion to a collection's size is done off the loop."""
+"""How the API describes transfers. Work that grows with a collection's size is done off the loop."""
 
 from collections import deque
 from collections.abc import Callable, Collection
@@ -17,16 +17,24 @@ MOST_MARKS = 440  # in the map of pieces
 
 # All that the page will show by itself. None of these can hold a script, which is why SVG is not here.
 MEDIA_TYPES = {
-    **{"mp3": "audio/mpeg", "m4a": "audio/mp4", "aac": "audio/aac", "flac": "audio/flac", "wav": "audio/wav"},
-    **{"ogg": "audio/ogg", "oga": "audio/ogg", "opus": "audio/ogg"},
-    **{"mp4": "video/mp4", "m4v": "video/mp4", "mov": "video/mp4", "webm": "video/webm", "mkv": "video/webm"},
-    **{
-        "png": "image/png",
-        "jpg": "image/jpeg",
-        "jpeg": "image/jpeg",
-        "gif": "image/gif",
-        "webp": "image/webp",
-    },
+    "mp3": "audio/mpeg",
+    "m4a": "audio/mp4",
+    "aac": "audio/aac",
+    "flac": "audio/flac",
+    "wav": "audio/wav",
+    "ogg": "audio/ogg",
+    "oga": "audio/ogg",
+    "opus": "audio/ogg",
+    "mp4": "video/mp4",
+    "m4v": "video/mp4",
+    "mov": "video/mp4",
+    "webm": "video/webm",
+    "mkv": "video/webm",
+    "png": "image/png",
+    "jpg": "image/jpeg",
+    "jpeg": "image/jpeg",
+    "gif": "image/gif",
+    "webp": "image/webp",
 }
 
 

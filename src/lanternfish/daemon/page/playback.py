@@ -38,11 +38,12 @@ class Playback:
         path, size, _ = manifest.files[file]
         start, stop = _range(request, size)
         kind = media_type(path[-1])
+        disposition = "inline" if kind else "attachment"
         response = web.StreamResponse(
             headers={
                 "Accept-Ranges": "bytes",
                 "Content-Type": kind or "application/octet-stream",
-                "Content-Disposition": f"{'inline' if kind else 'attachment'}; filename*=UTF-8''{quote(path[-1])}",
+                "Content-Disposition": f"{disposition}; filename*=UTF-8''{quote(path[-1])}",
                 "Content-Length": str(stop - start),
                 "Content-Security-Policy": SANDBOX,
             }
@@ -81,7 +82,7 @@ class Playback:
             await asyncio.sleep(POLL_S)
 
     def _read(self, id: str, coming: range, future: "Future[bytes | None]", now: float) -> None:
-        """On the node's loop. Gives the future the parcel of the first piece, or None if it is not there yet."""
+        """On the node's loop. The future gets the first piece's parcel, or None if it is not there yet."""
         try:
             transfer = self._find(id)
         except Refused as removed:

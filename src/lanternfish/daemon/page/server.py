@@ -50,7 +50,7 @@ class Backend(Protocol):
 
 
 def serve(backend: Backend, port: int) -> str:
-    """Serves the page from a thread of its own, until the process ends. Returns its address, with the token."""
+    """Serves the page from its own thread until the process ends. Returns its address, with the token."""
     try:
         listener = socket.create_server(("127.0.0.1", port))
     except OSError as error:

@@ -1,0 +1,182 @@
+"""A network of real processes on loopback, and users who run the real command against it."""
+
+import contextlib
+import json
+import os
+import random
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+import lanternfish
+
+PATIENCE_S = 120
+RELAYS = 8
+
+
+def wait_for(condition, patience=PATIENCE_S):
+    deadline = time.monotonic() + patience
+    while not (outcome := condition()):
+        assert time.monotonic() < deadline, "gave up waiting"
+        time.sleep(0.05)
+    return outcome
+
+
+class Running:
+    """A command in the background."""
+
+    def __init__(self, argv, environment, events):
+        self._events = events
+        with open(events, "wb") as stdout:
+            self.process = subprocess.Popen(argv, env=environment, stdout=stdout, stdin=subprocess.DEVNULL)
+
+    def said(self, kind):
+        lines = self._events.read_bytes().split(b"\n")[:-1]
+        return [event for event in map(json.loads, lines) if event["event"] == kind]
+
+    def wait_for(self, kind, test=lambda event: True):
+        def found():
+            ended = self.process.poll() is not None
+            events = [event for event in self.said(kind) if test(event)]
+            assert events or not ended, f"it ended without saying {kind}"
+            return events
+
+        return wait_for(found)[0]
+
+    def terminate(self):
+        self.process.terminate()
+        return self.process.wait(PATIENCE_S)
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+
+class Person(contextlib.ExitStack):
+    """Somebody with a home of their own. Whatever they start is killed at the end."""
+
+    wait_for = staticmethod(wait_for)
+
+    def __init__(self, folder, network_file=None):
+        super().__init__()
+        self.folder, self.home = folder, folder / "home"
+        folder.mkdir(parents=True)
+        self.environment = {name: value for name, value in os.environ.items() if "LANTERNFISH" not in name}
+        self.environment["PYTHONPATH"] = str(Path(lanternfish.__file__).parent.parent)
+        self.environment["LANTERNFISH_HOME"] = str(self.home)
+        if network_file:
+            self.environment["LANTERNFISH_NETWORK"] = str(network_file)
+
+    def run(self, *argv, stdin="", **environment):
+        return subprocess.run(
+            [sys.executable, "-m", "lanternfish", *map(str, argv)],
+            env=self.environment | environment,
+            cwd=self.folder,
+            input=stdin,
+            capture_output=True,
+            text=True,
+            timeout=PATIENCE_S,
+        )
+
+    def ask(self, *argv, **details):
+        """The last thing that a command, which must succeed, says with --json."""
+        done = self.run(*argv, "--json", **details)
+        assert done.returncode == 0, done.stderr
+        return json.loads(done.stdout.splitlines()[-1])
+
+    def refusal(self, *argv, **details):
+        """The complaint of a command that must fail, in one line."""
+        done = self.run(*argv, "--json", **details)
+        assert done.returncode != 0
+        [line] = done.stderr.splitlines()
+        assert line.startswith("lanternfish: ")
+        return line
+
+    def start(self, *argv):
+        events = self.folder / f"events-{len(list(self.folder.glob('events-*')))}"
+        command = [sys.executable, "-m", "lanternfish", *map(str, argv), "--json"]
+        running = Running(command, self.environment, events)
+        self.callback(running.kill)
+        return running
+
+    def daemon(self, *options):
+        running = self.start("daemon", *options)
+        running.wait_for("ready")
+        return running
+
+    def transfer(self, **expected):
+        """Waits until the daemon lists a transfer like that."""
+
+        def matches(transfer):
+            return all(
+                want(transfer[k]) if callable(want) else transfer[k] == want for k, want in expected.items()
+            )
+
+        return wait_for(lambda: list(filter(matches, self.ask("list")["transfers"])))[0]
+
+    def offer(self, name, files):
+        """Writes a collection, shares it, and returns its link."""
+        for path, content in files.items():
+            (self.folder / name / path).parent.mkdir(parents=True, exist_ok=True)
+            (self.folder / name / path).write_bytes(content)
+        return self.start("share", self.folder / name).wait_for("sharing")["link"]
+
+    def has(self, name):
+        """The files under a folder, by path."""
+        root = self.folder / name
+        return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+
+
+def free_addresses(count):
+    # Where all of 127/8 is this machine, an address of our own keeps tests out of each other's way.
+    host = (
+        f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1" if sys.platform == "linux" else "127.0.0.1"
+    )
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
+        for sock in sockets:
+            sock.bind((host, 0))
+        return [f"{host}:{sock.getsockname()[1]}" for sock in sockets]
+
+
+@pytest.fixture(scope="session")
+def network_file(tmp_path_factory):
+    root = tmp_path_factory.mktemp("network")
+    path = root / "network.toml"
+    address, *others = free_addresses(1 + RELAYS)
+    with contextlib.ExitStack() as stack:
+        founder = stack.enter_context(Person(root / "directory", path))
+        member = f"{founder.run('directory', 'keygen').stdout.strip()}@{address}"
+        path.write_text(founder.run("network", "create", "--testing", "--directory", member).stdout)
+        founder.start("directory", "run", "--listen", address).wait_for("ready")
+        relays = []
+        for number, listen in enumerate(others):
+            volunteer = stack.enter_context(Person(root / f"relay{number}", path))
+            side = ("seed", "download")[number % 2]
+            relays.append(volunteer.start("relay", "--listen", listen, "--upload", "100Mbit", "--side", side))
+        for relay in relays:
+            relay.wait_for("ready")
+        yield path
+
+
+@pytest.fixture
+def newcomer(tmp_path):
+    """Knows of no network."""
+    with Person(tmp_path / "newcomer") as person:
+        yield person
+
+
+@pytest.fixture
+def reader(tmp_path, network_file):
+    with Person(tmp_path / "reader", network_file) as person:
+        yield person
+
+
+@pytest.fixture
+def archivist(tmp_path, network_file):
+    with Person(tmp_path / "archivist", network_file) as person:
+        yield person

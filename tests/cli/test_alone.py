@@ -1,0 +1,104 @@
+"""The commands without a daemon, as real processes on a real network."""
+
+import json
+import os
+import random
+import signal
+
+import pytest
+
+pytestmark = pytest.mark.slow
+
+FILES = {
+    "tapes/first.wav": random.Random(1).randbytes(3_000_000),
+    "tapes/second.wav": random.Random(2).randbytes(700_000),
+    "notes/index.txt": b"two tapes",
+    "notes/empty": b"",
+}
+
+
+@pytest.fixture
+def link(archivist):
+    """Each test has a collection of its own, so that it finds no seeder left over from another."""
+    return archivist.offer("talks", FILES | {"serial": os.urandom(8)})
+
+
+def test_get_reads_the_link_from_stdin_and_the_network_file_is_remembered(
+    newcomer, archivist, link, network_file
+):
+    done = newcomer.run("get", "-", "--network", network_file, stdin=f"{link}\n")
+    assert (done.returncode, done.stdout) == (0, f"Saved {newcomer.folder / 'talks'}\n")
+    assert newcomer.ask("get", link, "--to", "again")["event"] == "saved"
+    assert newcomer.has("talks") == newcomer.has("again/talks") == archivist.has("talks")
+
+
+def test_files_are_listed_first_and_only_the_chosen_are_fetched(reader, link):
+    events = map(json.loads, reader.run("files", link, "--json").stdout.splitlines())
+    listed = {event["path"]: event["size"] for event in events if event["event"] == "file"}
+    assert listed == {path: len(content) for path, content in FILES.items()} | {"serial": 8}
+    assert "no file of talks matches 'tape'" in reader.refusal("get", link, "--only", "tape")
+    assert not (reader.folder / "talks").exists()
+    reader.ask("get", link, "--only", "notes", "--only", "*/sec*")
+    assert reader.has("talks") == {path: FILES[path] for path in FILES if "first" not in path}
+
+
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_a_stopped_download_fails_and_then_resumes(reader, archivist, link, stop):
+    first = reader.start("get", link, "--to", reader.folder, "--download-limit", "2Mbit")
+    first.wait_for("progress", lambda event: event["verified_bytes"])
+    assert "already being fetched" in reader.refusal("get", link)
+    assert [one["command"] for one in reader.ask("status")["running"]] == ["get"]
+    first.process.send_signal(stop)
+    assert first.process.wait() != 0
+    assert reader.ask("status") == {"running": []}
+    second = reader.start("get", link, "--to", reader.folder)
+    assert second.process.wait() == 0
+    assert second.said("progress")[0]["verified_bytes"] >= first.said("progress")[-1]["verified_bytes"]
+    assert reader.has("talks") == archivist.has("talks")
+
+
+def test_two_downloads_share_a_home(reader, archivist, link):
+    other = archivist.offer("other", {"file": os.urandom(500_000)})
+    both = [reader.start("get", one, "--to", reader.folder) for one in (link, other)]
+    assert [one.process.wait() for one in both] == [0, 0]
+    assert reader.has("other") == archivist.has("other")
+
+
+def test_other_data_under_the_name_is_left_alone(reader, link):
+    (reader.folder / "talks").mkdir()
+    (reader.folder / "talks" / "diary").write_bytes(b"mine")
+    assert "talks" in reader.refusal("get", link)
+    assert reader.has("talks") == {"diary": b"mine"}
+
+
+def test_a_seeding_download_outlives_its_saving_and_ends_well(reader, link):
+    seeding = reader.start("get", link, "--to", reader.folder, "--seed")
+    seeding.wait_for("saved")
+    seeding.wait_for("sharing")
+    assert seeding.terminate() == 0
+
+
+def test_ping(reader, link):
+    pinger = reader.start("ping", link, "--interval", "0.1")
+    assert pinger.wait_for("pong")["rtt_ms"] > 0
+    assert pinger.terminate() == 0
+
+
+def test_a_wait_for_a_seeder_is_explained(reader, archivist, link):
+    archivist.close()
+    wait = reader.start("get", link, "--to", reader.folder).wait_for("waiting")
+    assert wait["stage"] in ("lookup", "meeting")
+    assert wait["cause"]
+    assert wait["retry_s"] > 0
+
+
+def test_a_relay_says_how_many_circuits_it_holds(reader, link, network_file):
+    relays = [reader.ask("status", "--home", home) for home in network_file.parent.glob("relay*/home")]
+    assert sum(relay["circuits"] for relay in relays) >= 3
+
+
+def test_the_doctor_finds_a_working_network(reader):
+    done = reader.run("doctor", "--json")
+    verdicts = {event["check"]: event["verdict"] for event in map(json.loads, done.stdout.splitlines())}
+    assert done.returncode == 0
+    assert {verdicts[check] for check in ("UDP", "clock", "relay list", "circuits")} == {"ok"}

@@ -1,0 +1,155 @@
+"""The daemon and the commands that use it, as real processes on a real network."""
+
+import json
+import os
+
+import pytest
+
+from lanternfish.daemon import Refused, ask
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def link(archivist):
+    return archivist.offer("talks", {"long.wav": os.urandom(4_000_000), "short.wav": os.urandom(300_000)})
+
+
+def call(person, method, **params):
+    return ask(person.home / "run" / "daemon.sock", method, params)
+
+
+def test_share_and_get_hand_over_to_daemons_and_both_carry_on_after_a_crash(reader, archivist):
+    (archivist.folder / "tape").write_bytes(content := os.urandom(4_000_000))
+    daemons = [archivist.daemon(), reader.daemon("--download-limit", "2Mbit")]
+    link = archivist.ask("share", "tape")["link"]
+    follower = reader.start("get", link, "--to", reader.folder)
+    before = follower.wait_for("progress", lambda event: event["verified_bytes"])["verified_bytes"]
+    for daemon in daemons:
+        daemon.kill()
+    follower.wait_for("waiting", lambda event: event["stage"] == "daemon")
+    archivist.daemon()
+    reader.daemon()
+    assert follower.process.wait() == 0
+    progress = [event["verified_bytes"] for event in follower.said("progress")]
+    assert before < len(content)
+    assert progress == sorted(progress)
+    assert (reader.folder / "tape").read_bytes() == content
+    assert reader.transfer(name="tape")["state"] == "saved"
+    assert archivist.transfer(name="tape")["state"] == "seeding"
+
+
+def test_a_pause_outlasts_a_restart(reader, archivist, link):
+    daemon = reader.daemon("--download-limit", "2Mbit")
+    id = reader.ask("get", link, "--detach")["id"]
+    reader.transfer(verified_bytes=bool)
+    paused = reader.ask("pause", "talks")
+    daemon.kill()
+    reader.daemon()
+    assert reader.transfer(id=id) == paused
+    assert paused["state"] == "paused"
+    assert "paused" in reader.run("list").stdout
+    reader.ask("resume", id)
+    reader.transfer(state="saved")
+    assert reader.has("talks") == archivist.has("talks")
+    reader.ask("remove", id, "--discard")
+    assert reader.ask("list")["transfers"] == []
+    assert reader.has("talks") == archivist.has("talks")
+
+
+def test_pausing_and_resuming_in_a_hurry_does_no_harm(reader, archivist, link):
+    reader.daemon()
+    id = reader.ask("get", link, "--detach")["id"]
+    for _ in range(30):
+        call(reader, "pause", id=id)
+        call(reader, "show", id=id)
+        call(reader, "resume", id=id)
+    assert reader.transfer(state=lambda state: state in ("saved", "failed"))["error"] is None
+    assert reader.has("talks") == archivist.has("talks")
+
+
+def test_unfinished_data_is_deleted_only_on_request(reader, link):
+    daemon = reader.daemon("--download-limit", "2Mbit")
+    for options in (), ("--discard",):
+        assert bool(reader.has("out")) == bool(options)
+        reader.ask("get", link, "--to", "out", "--detach")
+        reader.transfer(verified_bytes=bool)
+        reader.ask("remove", "talks", *options)
+    assert daemon.terminate() == 0
+    assert reader.has("out") == {}
+
+
+def test_asking_again_widens_the_choice(reader, archivist, link):
+    reader.daemon()
+    reader.ask("get", link, "--only", "short.wav")
+    assert list(reader.has("talks")) == ["short.wav"]
+    reader.ask("get", link, "--only", "long.wav")
+    assert reader.has("talks") == archivist.has("talks")
+    assert len(reader.ask("list")["transfers"]) == 1
+
+
+def test_the_monthly_limit_holds_across_a_restart_until_it_is_raised(reader, archivist, link):
+    limits = "--download-limit", "4Mbit", "--monthly-limit", "1MB"
+    daemon = reader.daemon(*limits)
+    reader.ask("get", link, "--detach")
+    held_back = reader.transfer(state="waiting")
+    assert held_back["waiting"]["stage"] == "monthly limit"
+    assert held_back["verified_bytes"] < 4_000_000
+    assert daemon.terminate() == 0
+    daemon = reader.daemon(*limits)
+    assert reader.transfer()["state"] == "waiting"
+    assert daemon.terminate() == 0
+    reader.daemon("--monthly-limit", "1GB")
+    reader.transfer(state="saved")
+    assert reader.has("talks") == archivist.has("talks")
+
+
+def test_circuits_are_ready_before_anything_is_asked_for(reader):
+    reader.daemon()
+    assert reader.run("doctor").returncode == 0  # gives it time, and shows that the two get on
+    assert reader.wait_for(lambda: reader.ask("status")["circuits_ready"])
+
+
+def test_a_download_whose_disk_has_gone_is_not_begun_again(reader, link):
+    daemon = reader.daemon("--download-limit", "2Mbit")
+    reader.ask("get", link, "--to", "disk", "--detach")
+    reader.transfer(verified_bytes=bool)
+    daemon.terminate()
+    (reader.folder / "disk").rename(reader.folder / "away")
+    reader.daemon()
+    assert "reconnect its disk" in reader.transfer(state="failed")["error"]
+    (reader.folder / "away").rename(reader.folder / "disk")
+    reader.ask("resume", "talks")
+    reader.transfer(state="saved")
+
+
+def test_bad_requests_are_refused_and_change_nothing(reader, archivist, link):
+    reader.daemon()
+    id = call(reader, "get", link=link, to=str(reader.folder), files=[])["id"]
+    reader.transfer(state="choosing")
+    (reader.folder / "file").touch()
+    before = json.loads((reader.home / "library.json").read_text())
+    for method, params in [
+        ("explode", {}),
+        ("list", {"colour": "red"}),
+        ("get", {"link": "lanternfish:abc", "to": "/tmp"}),
+        ("get", {"link": link, "to": "relative"}),
+        ("get", {"link": link, "to": "/\0"}),
+        ("get", {"link": link, "to": "/\ud800"}),
+        ("get", {"link": link, "to": str(reader.folder / "elsewhere")}),
+        ("get", {"link": link, "to": str(reader.folder), "circuits": 65}),
+        ("share", {"path": str(reader.folder / "missing")}),
+        ("share", {"path": str(reader.folder)}),  # it holds the home
+        ("share", {"path": str(reader.home / "library.json")}),
+        ("choose", {"id": id, "files": [2]}),
+        ("choose", {"id": id, "files": [-1]}),
+        ("choose", {"id": id, "files": []}),
+        ("pause", {"id": "nothing"}),
+        ("remove", {"id": 7}),
+    ]:
+        with pytest.raises(Refused):
+            call(reader, method, **params)
+    assert json.loads((reader.home / "library.json").read_text()) == before
+    assert "already running" in reader.refusal("daemon")
+    assert "to the daemon" in reader.refusal("get", link, "--download-limit", "1Mbit")
+    assert reader.transfer(id=id)["state"] == "choosing"
