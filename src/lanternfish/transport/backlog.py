@@ -20,35 +20,42 @@ from lanternfish.transport.signals import Baseline, LossWatch
 # The backlog to keep at a relay, where it delays nobody else: this long, and this many cells more.
 TARGET = 0.2
 TARGET_CELLS = 2
-# The most that the cells may grow to, doubling whenever a spurt leaves no trace. It frees a very slow
-# channel.
-SPURT_CELLS = 16
+
+# Jitter that keeps the order adds up like a queue, so a smaller one than this proves nothing.
+QUEUED = TARGET / 2
+OVERFULL = TARGET * 2
 
 # The downloader's own downlink is first come, first served, and the household shares it.
 DOWNLINK_TARGET = 0.05
 DOWNLINK_FULL = 0.035
 DOWNLINK_MEMORY = 4  # round trips
 
+# The pace below and above the target, as multiples of the rate.
 FAST = 2.0
-FAST_AT_START = 4.0  # but no faster than the relays' hint
 SLOW = 0.5
+
+# Spurts that leave no trace grow longer and faster, which frees a channel that a crowd had made very slow.
+BOLD_AFTER = 2
+BOLD = 3.0
+MOST_DOUBLINGS = 3  # of TARGET_CELLS
 
 # Eight channels that start together at this rate just fill a downlink of 9 Mbit/s.
 FASTEST_START = 100.0
+FAST_AT_START = 4.0  # but no faster than the relays' hint
 SLOWEST = 0.05
 
-# A rate is measured over at least this much: a spurt's, and a standing queue's.
+# The least that a rate is measured over. A relay lets a quiet circuit's first eight cells jump the queue,
+# so a spurt must be several times that. An error in a standing queue's rate lasts a round trip, hence the
+# half.
 SPURT_SPAN = 0.05
-SPURT_SPAN_CELLS = 24
+SPURT_SPAN_CELLS = (16, 48)
 QUEUE_SPAN = 0.2
 QUEUE_SPAN_CELLS = 16
 QUEUE_SPAN_RTTS = 0.5
-BUSY = 0.5
-START_T = 1.0
-DL_FAST = 2.0
 
 # Relays drop what has waited longer, so a longer predicted backlog does not exist.
 LONGEST_BACKLOG = 1.5
+SPARE_CELLS = 16
 
 HISTORY = 256  # samples, and pauses; the oldest are forgotten
 
@@ -68,10 +75,10 @@ class BacklogController:
 
         self._history: deque[Sample] = deque(maxlen=HISTORY)
         self._queued_run = 0  # how many of the latest samples met a queue
-        self._target_cells = TARGET_CELLS
+        self._clean_spurts = 0
         self._spurt_ends = 0
         self._downlink_full_until = -math.inf
-        self._plan(TARGET + TARGET_CELLS / self.rate)
+        self._plan(math.inf)
 
     def sent(self, now: float) -> float:
         backlog = self._clear_at - now
@@ -95,18 +102,20 @@ class BacklogController:
             self._observe(sample, queue, downlink_full)
         if self._queued_run:
             self._follow_queue(queue)
-        self._losses.observe(sample, queue > 2 * TARGET, rtt, self._sent)
+        self._losses.observe(sample, queue > OVERFULL, rtt, self._sent)
         self.rate = max(SLOWEST, min(self.rate, self._losses.ceiling))
         self._predict(sample, queue, now)
 
         if self._queued_run:
-            self._target_cells, self._spurt_ends = TARGET_CELLS, self._sent
+            self._clean_spurts, self._spurt_ends = 0, self._sent
         elif sample.ordinal > self._spurt_ends:
-            self._target_cells, self._spurt_ends = min(SPURT_CELLS, 2 * self._target_cells), self._sent
-        target = TARGET + self._target_cells / self.rate
-        if downlink_full:
-            target = min(target, queue - downlink_delay + DOWNLINK_TARGET + 1 / self.rate)
-        self._plan(0.0 if self._baseline.wants_drain else target)
+            self._clean_spurts, self._spurt_ends = self._clean_spurts + 1, self._sent
+        if self._baseline.wants_drain:
+            self._plan(0.0)
+        elif downlink_full:
+            self._plan(queue - downlink_delay + DOWNLINK_TARGET + 1 / self.rate)
+        else:
+            self._plan(math.inf)
 
     def _observe(self, sample: Sample, queue: float, downlink_full: bool) -> None:
         self._history.append(sample)
@@ -114,12 +123,11 @@ class BacklogController:
             self._pauses.popleft()
             if queue < 2 * self._target:
                 self._queued_run = 0  # the time without supply must not count as a slow path
-        # Jitter that keeps the order adds up like a queue, so a small one proves nothing.
-        if downlink_full or queue > TARGET * BUSY:
+        if downlink_full or queue > QUEUED:
             self._queued_run += 1
             return
         self._queued_run = 0
-        cells = min(SPURT_SPAN_CELLS, 8 + self.rate / 4)
+        cells = min(SPURT_SPAN_CELLS[1], SPURT_SPAN_CELLS[0] + self.rate / 4)
         start = self._span(SPURT_SPAN, cells, len(self._history))
         if start is not None:
             # Arrivals bunch up after a stall, so only a rate that we also sent at is believed.
@@ -134,7 +142,7 @@ class BacklogController:
         seconds = end.arrived - start.arrived
         cells = end.ordinal - start.ordinal
         if seconds >= QUEUE_SPAN / 2 and cells >= min(QUEUE_SPAN_CELLS / 2, 2 + self.rate):
-            self.rate = self._losses.carried(start, end, queue > 2 * TARGET) / seconds
+            self.rate = self._losses.carried(start, end, queue > OVERFULL) / seconds
             self._hint = 0.0
 
     def _span(self, seconds: float, cells: float, within: int) -> Sample | None:
@@ -152,14 +160,15 @@ class BacklogController:
         sent, empty_at = self._last_empty
         if sent >= last.ordinal:
             clear_at = max(clear_at, empty_at + (self._sent - sent) / self.rate)
-        self._clear_at = min(clear_at, now + LONGEST_BACKLOG + SPURT_CELLS / self.rate)
+        self._clear_at = min(clear_at, now + LONGEST_BACKLOG + SPARE_CELLS / self.rate)
 
-    def _plan(self, target: float) -> None:
-        fast = max(FAST * self.rate, min(FAST_AT_START * self.rate, self._hint))
-        if fast > FAST * self.rate:
-            target *= START_T
-        self._target = target
-        self._service = 1 / self.rate
-        self._fast = 1 / max(self.rate, min(fast, self._losses.ceiling))
+    def _plan(self, longest_target: float) -> None:
+        rate = self.rate
+        gain = max(BOLD if self._clean_spurts >= BOLD_AFTER else FAST, min(FAST_AT_START, self._hint / rate))
+        cells = TARGET_CELLS << min(self._clean_spurts, MOST_DOUBLINGS)
+        # A faster spurt is over sooner, and must still be long enough to measure.
+        self._target = min(longest_target, (TARGET if gain == FAST else 2 * TARGET) + cells / rate)
+        self._service = 1 / rate
+        self._fast = 1 / max(rate, min(gain * rate, self._losses.ceiling))
         self._slow = self._service / SLOW
-        self.window = 2 * self.rate * (self._rtt + TARGET) + SPURT_CELLS
+        self.window = 2 * rate * (self._rtt + TARGET) + SPARE_CELLS

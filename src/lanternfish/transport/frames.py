@@ -23,15 +23,16 @@ KEEPALIVE: Final = 1  # an acknowledgement that wants an answer
 PING: Final = 2
 
 # Each acknowledgement repeats what the last several said, so that losing a few costs nothing.
-BITMAP_BITS = 1536
+# The bitmap gives way to messages, down to the shorter length.
+BITMAP_BITS = 4096
+_SHORTEST_BITMAP = 192  # bytes
 MARKS = 16
-LARGEST_SPACING = 6  # an acknowledgement at least every 2**6 cells
 
 LARGEST_UPSTREAM = 900
 
-_ACK = struct.Struct(f">BQIB{BITMAP_BITS // 8}sBIB")
+_ACK = struct.Struct(">BQIBBIB")
 _MARK = struct.Struct(">II")
-MESSAGE_ROOM = PLAINTEXT - _ACK.size - MARKS * _MARK.size
+MESSAGE_ROOM = PLAINTEXT - _ACK.size - MARKS * _MARK.size - 2 - _SHORTEST_BITMAP
 
 _LONGEST_AGE = 2**32 - 1
 _DOWNLINK_UNIT = 0.004
@@ -40,13 +41,19 @@ _DOWNLINK_UNIT = 0.004
 DURATIONS = tuple(0.001 * 2 ** (code / 16) for code in range(256))
 
 
+# The cells for each acknowledgement, in half a byte.
+SPACINGS = (1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 32, 40, 48, 56, 64, 80)
+
+
 def _duration_code(seconds: float) -> int:
     return min(255, round(16 * math.log2(max(1.0, seconds * 1000))))
 
 
 def header(kind: int, spacing: int, hold: float, rtt: float, confirmed: int) -> bytes:
-    """Asks for an acknowledgement within 2**spacing cells or `hold` seconds, whichever comes first."""
-    return bytes((kind << 4 | spacing, _duration_code(hold), _duration_code(rtt), confirmed & 255))
+    """Asks for an acknowledgement within `spacing` cells or `hold` seconds, whichever comes first."""
+    return bytes(
+        (kind << 4 | SPACINGS.index(spacing), _duration_code(hold), _duration_code(rtt), confirmed & 255)
+    )
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,7 +63,7 @@ class Ack:
     wants_answer: bool
     time: float
     end: int  # one above the highest data cell that has arrived
-    bitmap: int  # bit i: data cell `end - 1 - i` has arrived
+    bitmap: bytes  # bit i, from the right: data cell `end - 1 - i` has arrived
     marks: tuple[tuple[int, float], ...]  # (number, arrival) of some recent cells, oldest first
     downlink_delay: float
     first_message: int
@@ -68,28 +75,29 @@ class Ack:
             round(self.time * 1e6),
             self.end,
             min(255, round(self.downlink_delay / _DOWNLINK_UNIT)),
-            self.bitmap.to_bytes(BITMAP_BITS // 8),
             len(self.marks),
             self.first_message,
             len(self.messages),
         )
         marks = [_MARK.pack(n, min(_LONGEST_AGE, round((self.time - at) * 1e6))) for n, at in self.marks]
-        return b"".join([fixed, *marks, *map(sized, self.messages)]).ljust(PLAINTEXT, b"\0")
+        front = b"".join([fixed, *marks, *map(sized, self.messages)])
+        return (front + sized(self.bitmap[len(front) + 2 - PLAINTEXT :])).ljust(PLAINTEXT, b"\0")
 
     @classmethod
     def parse(cls, plaintext: bytes) -> "Ack":
         reader = Reader(plaintext)
-        kind, micros, end, downlink, bitmap, mark_count, first, count = _ACK.unpack(reader.take(_ACK.size))
+        kind, micros, end, downlink, mark_count, first, count = _ACK.unpack(reader.take(_ACK.size))
         if kind not in (ACK, KEEPALIVE) or mark_count > MARKS:
             raise Malformed("not an acknowledgement")
         marks = _MARK.iter_unpack(reader.take(mark_count * _MARK.size))
+        messages = tuple([reader.sized() for _ in range(count)])
         return cls(
             kind == KEEPALIVE,
             micros / 1e6,
             end,
-            int.from_bytes(bitmap),
+            reader.sized(),
             tuple([(number, (micros - age) / 1e6) for number, age in marks]),
             downlink * _DOWNLINK_UNIT,
             first,
-            tuple([reader.sized() for _ in range(count)]),
+            messages,
         )

@@ -15,11 +15,11 @@ from lanternfish.transport.frames import (
     DATA,
     DURATIONS,
     HEADER,
-    LARGEST_SPACING,
     MARKS,
     PING,
     PLAINTEXT,
     PONG,
+    SPACINGS,
     Ack,
 )
 from lanternfish.transport.upstream import Outbox, Run
@@ -142,8 +142,8 @@ class Receiver:
 
     def _obey(self, header: bytes, now: float) -> None:
         self._header = header
-        self._every = 1 << min(header[0] & 15, LARGEST_SPACING)
-        self._mark_every = max(1, self._every // 8)
+        self._every = SPACINGS[header[0] & 15]
+        self._mark_every = min(8, 1 + self._every // 8)
         self._hold = DURATIONS[header[1]]
         self.rtt = DURATIONS[header[2]]
         if self._outbox.confirm(header[3]):
@@ -194,7 +194,7 @@ class Receiver:
             self._unanswered(now),
             self._clock(now),
             self._end,
-            self._bitmap & _BITMAP_MASK,
+            (self._bitmap & _BITMAP_MASK).to_bytes(BITMAP_BITS // 8),
             tuple(self._marks),
             self._downlink_delay(now),
             *self._runs.popleft(),

@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Callable
 
 from lanternfish.transport.congestion import Sample
-from lanternfish.transport.frames import BITMAP_BITS, Ack
+from lanternfish.transport.frames import Ack
 from lanternfish.wire import Malformed
 
 # A cell is lost once it is this much later than one sent after it, or a quarter of a round trip if less.
@@ -88,13 +88,16 @@ class Flight:
     def settle(self, ack: Ack, rtt: float) -> list[Sample]:
         """Applies an acknowledgement, and returns what it newly tells about the path."""
         top = ack.end - 1
-        bits = f"{ack.bitmap:0{BITMAP_BITS}b}"[::-1]  # indexing a string is much cheaper than shifting
+        depth = 8 * len(ack.bitmap)
+        bits = f"{int.from_bytes(ack.bitmap):0{depth}b}"[
+            ::-1
+        ]  # indexing a string is much cheaper than shifting
         self._check_skipped(top, bits)
         cells, marks = self._cells, dict(ack.marks)
         samples, missing = [], []
         while cells and cells[0][0] <= top:
             number, ordinal, sent, message = cell = cells.popleft()
-            if top - number >= BITMAP_BITS or bits[top - number] == "0":
+            if top - number >= depth or bits[top - number] == "0":
                 missing.append(cell)
                 continue
             self._arrived += 1
@@ -115,7 +118,7 @@ class Flight:
     def _check_skipped(self, top: int, bits: str) -> None:
         while self._skipped and self._skipped[0] <= top:
             age = top - self._skipped.popleft()
-            if age < BITMAP_BITS and bits[age] == "1":
+            if age < len(bits) and bits[age] == "1":
                 raise Malformed("acknowledged a cell that was never sent")
 
     def _judge(self, missing: list[tuple[int, int, float, Message]], overdue: float) -> None:

@@ -5,6 +5,7 @@ is the flight's. This module joins the two, and sees to it that a silent path is
 """
 
 import math
+from bisect import bisect
 from collections import deque
 from collections.abc import Callable
 
@@ -12,7 +13,7 @@ from lanternfish.crypto import Keys, Opener, Sealer
 from lanternfish.host import Host
 from lanternfish.transport.backlog import BacklogController
 from lanternfish.transport.congestion import Controller
-from lanternfish.transport.frames import ANSWER, DATA, LARGEST_SPACING, PING, PLAINTEXT, PONG, Ack, header
+from lanternfish.transport.frames import ANSWER, DATA, PING, PLAINTEXT, PONG, SPACINGS, Ack, header
 from lanternfish.transport.recovery import Flight, Message
 from lanternfish.transport.upstream import Inbox
 from lanternfish.wire import Malformed
@@ -32,9 +33,12 @@ TICK = 0.004
 PROMPT_HOLD = 0.025
 LONGEST_HOLD = 10.0
 
-ACKS_A_ROUND_TRIP = 4
-ACK_SECONDS = 0.5
-SLOW_SPACING = 16
+# An acknowledgement costs relays as much as a data cell. So one comes for every 32 cells, or more if that
+# still leaves several a round trip, or fewer if the channel is so slow that 32 would take too long.
+USUAL_SPACING = 32
+ACKS_A_ROUND_TRIP = 2.5
+SLOW_ACK_INTERVAL = 1.5
+SLOW_SPACING = 20
 
 # One number in about this many is skipped, to catch a receiver that acknowledges what it never got.
 SKIP_ONE_IN = 256
@@ -212,12 +216,12 @@ class Sender:
             self._controller.acknowledged(samples, rtt, ack.downlink_delay, now)
 
     def _plan_feedback(self) -> None:
-        """Acknowledgements cost relays as much as data, so they are as rare as the controller can bear."""
         rate = self._controller.rate
-        wanted = max(rate * self.rtt / ACKS_A_ROUND_TRIP, min(32, rate * ACK_SECONDS), SLOW_SPACING)
+        wanted = max(
+            rate * self.rtt / ACKS_A_ROUND_TRIP, min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), SLOW_SPACING
+        )
         wanted = min(wanted, 4 + self._flight.reported / 2)  # a new channel has everything to learn
-        self._spacing = min(LARGEST_SPACING, int(math.log2(wanted)))
-        every = 1 << self._spacing
+        self._spacing = every = SPACINGS[bisect(SPACINGS, wanted) - 1]
         self._hold = min(LONGEST_HOLD, max(PROMPT_HOLD, 2 * every / rate))
         self._header = header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)
         self._window = min(MAX_IN_FLIGHT, self._controller.window + 4 * every)

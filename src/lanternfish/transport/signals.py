@@ -16,6 +16,10 @@ ROUND_CELLS = 200
 USUAL_LOSS = 0.25  # assumed until measured
 WORST_LOSS = 0.4  # more than this is congestion, whatever the path seems to say
 
+# A cap rises each round, by a share that grows until the cap is gone.
+FIRST_GROWTH = 0.01
+GROWTH_FACTOR = 1.7
+
 
 class Baseline:
     """The one-way delay of an empty path, offset between the two clocks included.
@@ -72,7 +76,7 @@ class LossWatch:
     def __init__(self) -> None:
         self.ceiling = math.inf
         self._normal = USUAL_LOSS
-        self._weight = 20.0  # how many cells `_normal` rests on
+        self._weight = 100.0  # how many cells `_normal` rests on
         self._start: Sample | None = None
         self._valid_from = 0
         self._overflowed = False
@@ -87,12 +91,14 @@ class LossWatch:
 
     def _margin(self, cells: int) -> float:
         # About three standard deviations if losses come in runs of three, the doubt in `_normal` included.
-        return 0.03 + 5 * math.sqrt(max(self._normal, 0.02) * (1 / cells + 0.2 / self._weight))
+        return 0.03 + 5 * math.sqrt(max(self._normal, 0.02) * (1 / cells + 0.5 / self._weight))
 
     def observe(self, sample: Sample, overflowing: bool, rtt: float, sent: int) -> None:
+        if overflowing:
+            self._valid_from = sent  # a long queue explains any loss, and the delay already answers for it
         start = self._start
-        if start is None or overflowing or start.ordinal < self._valid_from:
-            self._start = sample  # a long queue explains any loss, and the delay already answers for it
+        if start is None or start.ordinal < self._valid_from:
+            self._start = sample
             return
         cells, seconds = sample.ordinal - start.ordinal, sample.arrived - start.arrived
         if cells < ROUND_CELLS or seconds < max(rtt, 0.1):
@@ -101,16 +107,16 @@ class LossWatch:
         received = sample.received - start.received
         loss = 1 - received / cells
         suspect, self._suspect = self._suspect, 0.0
-        limit = min(self._normal + self._margin(cells), WORST_LOSS + 1 / math.sqrt(cells))
+        margin = self._margin(cells)
         if suspect and (suspect + self._normal) / 2 < loss <= WORST_LOSS:
             self._normal, self._weight, self.ceiling = loss, cells, math.inf
-        elif loss > limit:
-            self._suspect, self._valid_from, self._growth = loss, sent, 0.01
+        elif loss > min(self._normal + margin, WORST_LOSS + 3 / math.sqrt(cells)):
+            self._suspect, self._valid_from, self._growth = loss, sent, FIRST_GROWTH
             self.ceiling = 0.9 * received / (1 - self._normal) / seconds
             self._weight = min(self._weight, ROUND_CELLS)
         else:
-            if self.ceiling == math.inf or suspect or loss < self._normal:
+            if self.ceiling == math.inf or suspect or loss < self._normal + margin / 4:
                 self._weight = min(self._weight + cells, 10 * cells)
                 self._normal += (min(loss, WORST_LOSS) - self._normal) * cells / self._weight
-            self._growth *= 1.5
+            self._growth *= GROWTH_FACTOR
             self.ceiling = self.ceiling * (1 + self._growth) if self._growth < 1 else math.inf
