@@ -1,0 +1,130 @@
+"""Follows docs/guides/archivist.md on a network of real processes, typing exactly what is written there."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import bagit
+import pytest
+
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(600)]
+
+GUIDE = (Path(__file__).parents[2] / "docs/guides/archivist.md").read_text()
+COMMANDS = [line for block in re.findall(r"```sh\n(.*?)```", GUIDE, re.DOTALL) for line in block.splitlines()]
+
+
+class Desks:
+    """Each person has a home of their own, and they share a working folder."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.untyped = list(COMMANDS)
+        self.links: dict[str, str] = {}
+        self.children: list[subprocess.Popen] = []
+
+    def start(self, person: str, line: str) -> subprocess.Popen:
+        line = re.sub("CATALOGUE|LINK", lambda word: self.links[word[0]], line)
+        script = line.replace("lanternfish", f"exec {sys.executable} -m lanternfish", 1)
+        environment = {"LANTERNFISH_HOME": str(self.folder / person), "PYTHONPATH": os.pathsep.join(sys.path)}
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+        self.children.append(
+            subprocess.Popen(["sh", "-c", script], cwd=self.folder, env=os.environ | environment, **pipes)
+        )
+        print(f"\n{person}$ {line}")
+        return self.children[-1]
+
+    def next(self, person: str) -> subprocess.Popen:
+        return self.start(person, self.untyped.pop(0))
+
+
+def until(process: subprocess.Popen, pattern: str) -> str:
+    for line in process.stdout:
+        print(line, end="")
+        if found := re.search(pattern, line):
+            return found[0]
+    raise AssertionError(f"it ended with status {process.wait()} before saying {pattern}")
+
+
+def output(process: subprocess.Popen, status: int = 0) -> str:
+    text = process.stdout.read()
+    print(text, end="")
+    assert process.wait() == status
+    assert "Traceback" not in text
+    return text
+
+
+def interrupt(process: subprocess.Popen) -> None:
+    process.send_signal(signal.SIGINT)
+    output(process)
+
+
+@pytest.fixture
+def desks(tmp_path):
+    desks = Desks(tmp_path)
+    command = [sys.executable, "-m", "lanternfish.lab", "playground", tmp_path / "playground"]
+    network = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    try:
+        until(network, "LANTERNFISH_NETWORK")
+        (tmp_path / "network.toml").write_bytes((tmp_path / "playground/network.toml").read_bytes())
+        yield desks
+    finally:
+        for child in desks.children:
+            child.kill()
+            child.communicate()
+        network.send_signal(signal.SIGINT)
+        network.communicate()
+
+
+def test_the_archivists_guide(desks, tmp_path):
+    voices, maps = tmp_path / "holdings/harbour-voices", tmp_path / "holdings/street-maps"
+    for folder, name in (voices, "Inês.wav"), (maps, "1890.tif"):
+        folder.mkdir(parents=True)
+        (folder / name).write_bytes(os.urandom(2_000_000))
+    bagit.make_bag(str(voices), {"External-Description": "Dockers remember the strike"})
+
+    sharing = desks.next("archivist")
+    until(sharing, r"lanternfish:\w+")
+    interrupt(sharing)
+    publishing = desks.next("archivist")
+    fingerprint = until(publishing, r"(\w{4}-){5}\w{4}")
+    desks.links["CATALOGUE"] = until(publishing, r"lanternfish-catalogue:\w+")
+    interrupt(publishing)
+    (maps / "1920.tif").write_bytes(b"a new accession")
+    publishing = desks.next("archivist")
+    until(publishing, desks.links["CATALOGUE"])
+
+    assert f"Signed by {fingerprint}, who gives the name The Harbour" in output(desks.next("reader"))
+    assert "Dockers remember the strike" in output(desks.next("reader"))
+    found = output(desks.next("reader"))
+    assert "street-maps (2 files" in found
+    [desks.links["LINK"]] = re.findall(r"lanternfish:\w+", found)
+    output(desks.next("reader"))
+    output(desks.next("reader"))
+    output(desks.next("reader"))
+    bagit.Bag(str(tmp_path / "reading-room/street-maps.bag")).validate()
+    until(desks.next("reader"), "Everything in this edition is saved")
+
+    assert output(desks.next("archivist")).count(": intact") == 2
+    sound = (voices / "data/Inês.wav").read_bytes()
+    (voices / "data/Inês.wav").write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
+    assert "NOT INTACT" in output(desks.start("archivist", "lanternfish verify holdings/* --no-repair"), 1)
+    assert "repaired" in output(desks.start("archivist", "lanternfish verify holdings/*"))
+    assert (voices / "data/Inês.wav").read_bytes() == sound
+
+    (maps / "1920.tif").write_bytes(b"a better scan")
+    assert ": intact" in output(desks.next("archivist"))
+    log = (tmp_path / "archivist/fixity.log").read_text()
+    assert [entry["files"] for entry in map(json.loads, log.splitlines()) if entry["event"] == "repaired"] == [
+        ["data/Inês.wav"]
+    ]
+    until(desks.next("archivist"), "The next check is of .* in 30 days")
+    assert not desks.untyped
+
+    watching = desks.start("archivist", "lanternfish verify holdings/street-maps --every 1s")
+    until(watching, ": intact")
+    (maps / "1920.tif").unlink()
+    until(watching, "missing 1920.tif")
