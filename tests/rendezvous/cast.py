@@ -77,6 +77,7 @@ class Downloader(Actor):
         self.link = link
         self.peers: dict[bytes, Peer] = {}
         self.failures: list[str] = []
+        self.invited = 0
         self.circuits = self.node.circuits(Side.DOWNLOAD)
 
     def search(self) -> "Downloader":
@@ -90,6 +91,7 @@ class Downloader(Actor):
         self, peer: Peer, hello: bytes = b"hello", via: Callable[[bytes, float], None] | None = None
     ) -> None:
         def ready(meeting: Meeting, now: float) -> None:
+            self.invited += 1
             meeting.invite(
                 peer,
                 self.link,

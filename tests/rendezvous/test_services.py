@@ -135,11 +135,11 @@ def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
 
 
 def test_many_lookups_make_a_topic_hot_for_a_while(relay):
-    for _ in range(200):
-        relay.read_all()
-    relay.announce(1)
-    for _ in range(200):
-        relay.read_all()
+    assert not relay.announce(1).hot
+    for _ in range(150):
+        end = End()
+        relay.ask(Request.LOOK_UP, HERE, end)
+        end.on_close(relay.now)
     assert relay.announce(1).hot
     assert not relay.announce(1, position=THERE).hot
     relay.wait(60)

@@ -1,0 +1,108 @@
+"""How long each step of finding a seeder takes, in virtual time, on the target's links.
+
+    python -m benchmarks.rendezvous steps | faults | crowd | budget
+"""
+
+import statistics
+import sys
+from collections import Counter, defaultdict
+
+from lanternfish.lab import MBIT
+from lanternfish.lab.world import World
+from tests.rendezvous.cast import ROUGH, Downloader, Seeder, link_for, machine_of, ring_of
+
+
+def show(times: dict[str, list[float]]) -> None:
+    for name, each in times.items():
+        each.sort()
+        p95 = each[int(0.95 * len(each))]
+        print(f"{name:44} n={len(each):4} p50={statistics.median(each):5.2f} p95={p95:5.2f} max={each[-1]:5.2f}")
+
+
+def steps() -> None:
+    times = defaultdict(list)
+    for seed in range(10):
+        world = World(seed, ROUGH, relays=30)
+        sim = world.sim
+        for n in range(12):
+            kind = "public" if n % 2 else "hidden"
+            link = link_for(n)
+            seeder, early = Seeder(world, kind == "public"), Downloader(world, link).search()
+            sim.run(6)
+            offered_at, offer = sim.now, seeder.offer(link)
+            sim.run_until(lambda: early.peers or seeder.findable)  # noqa: B023
+            times[f"{kind}: offer to findable, or found"].append(sim.now - offered_at)
+            sim.run_until(lambda: early.peers)  # noqa: B023
+            times[f"{kind}: offer to found by a running search"].append(sim.now - offered_at)
+            late = Downloader(world, link).search()
+            times["cold start to relay list"].append(sim.run_until(lambda: late.node.follower.current))  # noqa: B023
+            times["relay list to first peer"].append(sim.run_until(lambda: late.peers))  # noqa: B023
+            late.meet(late.peers[offer.key])
+            times["meeting circuit"].append(sim.run_until(lambda: late.invited or late.failures))  # noqa: B023
+            times[f"{kind}: invitation to channel"].append(sim.run_until(lambda: late.channels or late.failures))  # noqa: B023
+            times["failed"].append(len(late.failures))
+            for actor in seeder, early, late:
+                actor.machine.kill()
+    show(times)
+
+
+def faults() -> None:
+    times = defaultdict(list)
+    for seed in range(20):
+        for fault in "one point", "all points", "one ring relay", "all ring relays", "ring restart", "seeder restart":
+            world = World(seed, ROUGH, relays=30)
+            seeder = Seeder(world)
+            offer = seeder.offer()
+            world.sim.run(10 + seed)
+            points = [machine_of(world, mailbox.relay_id) for mailbox in offer.peer.mailboxes]
+            ring = ring_of(world)
+            doomed = {"one point": points[:1], "all points": points, "one ring relay": ring[:1], "all ring relays": ring}
+            for machine in doomed.get(fault, []):
+                machine.kill()
+            if fault == "ring restart":
+                for machine in ring:
+                    machine.restart()
+            if fault == "seeder restart":
+                seeder.restart()
+                seeder.offer()
+            times[f"{fault}, then cold start to channel"].append(Downloader(world).search().reach(offer.key, 120))
+    show(times)
+
+
+def crowd() -> None:
+    """Forty downloaders open fifty channels each in 30 s, all through the mailboxes, on three relays."""
+    world = World(1, ROUGH, relays=0)
+    for _ in range(3):
+        world.relay(up=50 * MBIT, down=200 * MBIT)
+    world.settle()
+    seeder = Seeder(world, public=True)
+    seeder.machine.up.rate = 200 * MBIT
+    offer = seeder.offer()
+    users = [Downloader(world).search() for _ in range(40)]
+    world.sim.run_until(lambda: all(user.peers for user in users))
+    for step in range(2000):
+        users[step % 40].meet(offer.peer)
+        world.sim.run(30 / 2000)
+    wait = world.sim.run_until(lambda: sum(len(user.channels + user.failures) for user in users) == 2000)
+    failures = Counter(cause for user in users for cause in user.failures)
+    print(f"{sum(len(user.channels) for user in users)} open {wait:.1f} s after the last began; {failures}")
+
+
+def budget() -> None:
+    """Traffic at rest, up and down together."""
+    for collections in 1, 1000:
+        world = World(1, ROUGH, relays=30)
+        seeder = Seeder(world)
+        for n in range(collections):
+            seeder.offer(link_for(n))
+        took = world.sim.run_until(lambda: len(seeder.findable) == collections, 900, 1)  # noqa: B023
+        world.sim.run(60)
+        machine, span = seeder.machine, 600 if collections == 1 else 5400
+        before = machine.up.bytes, machine.down.bytes
+        world.sim.run(span)
+        up, down = ((n - was) * 8 / span / 1000 for n, was in zip((machine.up.bytes, machine.down.bytes), before, strict=True))
+        print(f"{collections} collections: findable in {took:.0f} s; at rest {up:.1f} up, {down:.1f} down, kbit/s")
+
+
+if __name__ == "__main__":
+    {"steps": steps, "faults": faults, "crowd": crowd, "budget": budget}[sys.argv[1]]()
