@@ -1,6 +1,6 @@
 """How long each step of finding a seeder takes, in virtual time, on the target's links.
 
-    python -m benchmarks.rendezvous steps | faults | crowd | budget
+python -m benchmarks.rendezvous steps | faults | crowd | budget
 """
 
 import statistics
@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 
 from lanternfish.lab import MBIT
 from lanternfish.lab.world import World
+from lanternfish.manifest import ShareLink
 from tests.rendezvous.cast import ROUGH, Downloader, Seeder, link_for, machine_of, ring_of
 
 
@@ -16,47 +17,63 @@ def show(times: dict[str, list[float]]) -> None:
     for name, each in times.items():
         each.sort()
         p95 = each[int(0.95 * len(each))]
-        print(f"{name:44} n={len(each):4} p50={statistics.median(each):5.2f} p95={p95:5.2f} max={each[-1]:5.2f}")
+        print(
+            f"{name:44} n={len(each):4} p50={statistics.median(each):5.2f} p95={p95:5.2f} max={each[-1]:5.2f}"
+        )
 
 
 def steps() -> None:
     times = defaultdict(list)
     for seed in range(10):
         world = World(seed, ROUGH, relays=30)
-        sim = world.sim
         for n in range(12):
-            kind = "public" if n % 2 else "hidden"
-            link = link_for(n)
-            seeder, early = Seeder(world, kind == "public"), Downloader(world, link).search()
-            sim.run(6)
-            offered_at, offer = sim.now, seeder.offer(link)
-            sim.run_until(lambda: early.peers or seeder.findable)  # noqa: B023
-            times[f"{kind}: offer to findable, or found"].append(sim.now - offered_at)
-            sim.run_until(lambda: early.peers)  # noqa: B023
-            times[f"{kind}: offer to found by a running search"].append(sim.now - offered_at)
-            late = Downloader(world, link).search()
-            times["cold start to relay list"].append(sim.run_until(lambda: late.node.follower.current))  # noqa: B023
-            times["relay list to first peer"].append(sim.run_until(lambda: late.peers))  # noqa: B023
-            late.meet(late.peers[offer.key])
-            times["meeting circuit"].append(sim.run_until(lambda: late.invited or late.failures))  # noqa: B023
-            times[f"{kind}: invitation to channel"].append(sim.run_until(lambda: late.channels or late.failures))  # noqa: B023
-            times["failed"].append(len(late.failures))
-            for actor in seeder, early, late:
-                actor.machine.kill()
+            one_meeting(world, link_for(n), "public" if n % 2 else "hidden", times)
     show(times)
+
+
+def one_meeting(world: World, link: ShareLink, kind: str, times: dict[str, list[float]]) -> None:
+    sim = world.sim
+    seeder, early = Seeder(world, kind == "public"), Downloader(world, link).search()
+    sim.run(6)
+    offered_at, offer = sim.now, seeder.offer(link)
+    sim.run_until(lambda: early.peers or seeder.findable)
+    times[f"{kind}: offer to findable, or found"].append(sim.now - offered_at)
+    sim.run_until(lambda: early.peers)
+    times[f"{kind}: offer to found by a running search"].append(sim.now - offered_at)
+    late = Downloader(world, link).search()
+    times["cold start to relay list"].append(sim.run_until(lambda: late.node.follower.current))
+    times["relay list to first peer"].append(sim.run_until(lambda: late.peers))
+    late.meet(late.peers[offer.key])
+    times["meeting circuit"].append(sim.run_until(lambda: late.invited or late.failures))
+    times[f"{kind}: invitation to channel"].append(sim.run_until(lambda: late.channels or late.failures))
+    times["meetings that failed"].append(len(late.failures))
+    for actor in seeder, early, late:
+        actor.machine.kill()
 
 
 def faults() -> None:
     times = defaultdict(list)
-    for seed in range(20):
-        for fault in "one point", "all points", "one ring relay", "all ring relays", "ring restart", "seeder restart":
+    for seed in range(10):
+        for fault in (
+            "one point",
+            "all points",
+            "one ring relay",
+            "all ring relays",
+            "ring restart",
+            "seeder restart",
+        ):
             world = World(seed, ROUGH, relays=30)
             seeder = Seeder(world)
             offer = seeder.offer()
-            world.sim.run(10 + seed)
+            world.sim.run(10 + 3 * seed)
             points = [machine_of(world, mailbox.relay_id) for mailbox in offer.peer.mailboxes]
             ring = ring_of(world)
-            doomed = {"one point": points[:1], "all points": points, "one ring relay": ring[:1], "all ring relays": ring}
+            doomed = {
+                "one point": points[:1],
+                "all points": points,
+                "one ring relay": ring[:1],
+                "all ring relays": ring,
+            }
             for machine in doomed.get(fault, []):
                 machine.kill()
             if fault == "ring restart":
@@ -65,7 +82,9 @@ def faults() -> None:
             if fault == "seeder restart":
                 seeder.restart()
                 seeder.offer()
-            times[f"{fault}, then cold start to channel"].append(Downloader(world).search().reach(offer.key, 120))
+            times[f"{fault}, then cold start to channel"].append(
+                Downloader(world).search().reach(offer.key, 120)
+            )
     show(times)
 
 
@@ -100,8 +119,13 @@ def budget() -> None:
         machine, span = seeder.machine, 600 if collections == 1 else 5400
         before = machine.up.bytes, machine.down.bytes
         world.sim.run(span)
-        up, down = ((n - was) * 8 / span / 1000 for n, was in zip((machine.up.bytes, machine.down.bytes), before, strict=True))
-        print(f"{collections} collections: findable in {took:.0f} s; at rest {up:.1f} up, {down:.1f} down, kbit/s")
+        up, down = (
+            (n - was) * 8 / span / 1000
+            for n, was in zip((machine.up.bytes, machine.down.bytes), before, strict=True)
+        )
+        print(
+            f"{collections} collections: findable in {took:.0f} s; then {up:.1f} up, {down:.1f} down, kbit/s"
+        )
 
 
 if __name__ == "__main__":

@@ -12,7 +12,14 @@ from lanternfish.directory import Follower, Relay, Side
 from lanternfish.host import Host
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuit, Circuits, Closed
-from lanternfish.rendezvous.messages import ADMISSION_SCORE, CLAIM_SIZE, Announcement, Receipt, Request
+from lanternfish.rendezvous.messages import (
+    ADMISSION_SCORE,
+    CLAIM_SIZE,
+    Announcement,
+    Receipt,
+    Request,
+    last_hop_failed,
+)
 from lanternfish.rendezvous.peer import Record
 from lanternfish.rendezvous.topic import CLOCK_SLACK, HOT_REPLICAS, REPLICAS, RESERVES, Topic, day_of
 from lanternfish.rendezvous.work import NO_SALT, Price, Proof, Search
@@ -246,7 +253,7 @@ class _Placement:
 
     def _broke(self, why: Closed, now: float) -> None:
         assert self._circuit is not None
-        its_fault = why is Closed.REFUSED or self._circuit.failed_at == len(self._circuit.path) - 1
+        its_fault = last_hop_failed(self._circuit, why)
         self._land(now)
         self._fail(its_fault or (self._failures > 0 and why is not Closed.ENTRY_LOST), now)
 

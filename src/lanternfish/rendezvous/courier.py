@@ -6,7 +6,7 @@ from functools import partial
 from lanternfish.host import Host
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.introduction import weight
-from lanternfish.rendezvous.messages import Delivery, Request
+from lanternfish.rendezvous.messages import Delivery, Request, last_hop_failed
 from lanternfish.rendezvous.peer import Mailbox, Peer
 from lanternfish.rendezvous.work import Price, Proof, Search
 from lanternfish.wire import Malformed, Reader
@@ -105,7 +105,7 @@ class Courier:
 
     def _broke(self, mailbox: Mailbox, why: Closed, now: float) -> None:
         circuit = self._finish(mailbox, now)
-        if why is Closed.REFUSED or (why is not Closed.BUSY and circuit.failed_at == len(circuit.path) - 1):
+        if last_hop_failed(circuit, why):
             self._give_up_on(mailbox, now)
 
     def _finish(self, mailbox: Mailbox, now: float) -> Circuit:

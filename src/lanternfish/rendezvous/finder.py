@@ -7,19 +7,21 @@ from lanternfish.directory import Follower, Relay
 from lanternfish.host import Host
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuit, Circuits, Closed
-from lanternfish.rendezvous.messages import Command, Page, Request
+from lanternfish.rendezvous.messages import Command, Page, Request, last_hop_failed
 from lanternfish.rendezvous.peer import Peer, Record
 from lanternfish.rendezvous.topic import HOT_REPLICAS, REPLICAS, RESERVES, Topic, day_of
 from lanternfish.wire import Malformed, Reader
 
 READERS = 3
-EAGER_INTERVAL = 2.5  # for each reader, so news comes three times as often
+# Ring relays tell their readers of changes. Polls repair losses, and show that the circuit is alive.
+EAGER_INTERVAL = 4.0
 CALM_INTERVAL = 15.0
 POLLS_UNANSWERED = 4  # then the circuit is taken for dead
 UNANSWERED_AFTER = 1.5
-EMPTY_PATIENCE = 5.0  # a ring relay that has nothing may be new, or lying; then another gets a turn
+EMPTY_PATIENCE = 5.0  # a ring relay that has nothing may be new, or lying; so one reader tries the others
 SHUN_FOR = 20.0
 RETRY_PAUSE = 0.5
+NO_PATH_PAUSE = 2.0
 
 # A hot topic's first relays are left at once, and its further relays visited briefly and seldom.
 HOT_PAUSE = 20.0
@@ -59,7 +61,7 @@ class Lookup(Generic[R]):
         self._records: dict[bytes, None] = {}  # those whose signatures need no second look
         self._shunned_until: dict[bytes, float] = {}
         self._allowances: dict[bytes, tuple[float, float]] = {}  # by ring relay: how many, and as of when
-        self._readers = [_Reader(self, now) for _ in range(READERS)]
+        self._readers = [_Reader(self, now, roams=number == 0) for number in range(READERS)]
         follower.listeners.append(self._list_changed)
 
     @property
@@ -148,8 +150,9 @@ class Finder(Lookup[Peer]):
 class _Reader:
     """One circuit at a time, to one ring relay."""
 
-    def __init__(self, finder: Lookup[Any], now: float) -> None:
+    def __init__(self, finder: Lookup[Any], now: float, roams: bool) -> None:
         self.relay_id = b""
+        self._roams = roams
         self._finder = finder
         self._topic = finder._topic(now)
         self._circuit: Circuit | None = None
@@ -180,8 +183,8 @@ class _Reader:
             self._build(now)
         elif self._unanswered >= POLLS_UNANSWERED or self._is_misplaced(now):
             self._leave(0, now)
-        elif not self._found and now > self._built_at + EMPTY_PATIENCE * (1 if finder.eager else 12):
-            finder._shunned_until[self.relay_id] = now + EMPTY_PATIENCE
+        elif self._roams and finder.eager and not self._found and now > self._built_at + EMPTY_PATIENCE:
+            finder._shunned_until[self.relay_id] = now + SHUN_FOR
             self._leave(0, now)
         else:
             self._unanswered += 1
@@ -210,7 +213,7 @@ class _Reader:
                     path, request, now, on_open=self._read, on_cell=self._receive, on_close=self._broke
                 )
                 return
-        self._timer.set(now + EAGER_INTERVAL)
+        self._timer.set(now + NO_PATH_PAUSE)
 
     def _receive(self, command: int, payload: bytes, now: float) -> None:
         if command == Command.PAGE:
@@ -232,16 +235,17 @@ class _Reader:
         if whole and page.after <= self._cursor:
             self._cursor = max(self._cursor, page.through)
         behind = whole and self._cursor < page.latest
+        spread = finder._host.random.uniform(0.5, 1.5)
         if page.hot:
             self._hot_until = now + HOT_MEMORY
         if (page.hot and self._found and not self._visiting) or (
             self._visiting and not (behind and finder.eager)
         ):
-            self._leave(HOT_PAUSE * finder._host.random.uniform(0.5, 1.5) * (1 if finder.eager else 4), now)
+            self._leave(HOT_PAUSE * spread * (1 if finder.eager else 4), now)
         elif behind:
             self._timer.set(now + RETRY_PAUSE / 2)  # the rest of this poll's pages may be on their way
         else:
-            self._timer.set(now + (EAGER_INTERVAL if finder.eager else CALM_INTERVAL) - self._circuit.rtt / 2)
+            self._timer.set(now + (EAGER_INTERVAL if finder.eager else CALM_INTERVAL) * spread)
 
     def _take(self, page: Page, now: float) -> bool:
         for sealed in page.records:
@@ -255,7 +259,7 @@ class _Reader:
 
     def _broke(self, why: Closed, now: float) -> None:
         assert self._circuit is not None
-        if why is Closed.REFUSED or self._circuit.failed_at == len(self._circuit.path) - 1:
+        if why is Closed.BUSY or last_hop_failed(self._circuit, why):
             self._finder._shunned_until[self.relay_id] = now + SHUN_FOR
         self._leave(max(0, self._built_at + RETRY_PAUSE - now), now)
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.host import Host
 from lanternfish.onion import Circuit, Circuits, Closed
-from lanternfish.rendezvous.messages import CLAIM_SIZE, Command, Request
+from lanternfish.rendezvous.messages import CLAIM_SIZE, Command, Request, last_hop_failed
 from lanternfish.rendezvous.peer import MAILBOXES, Mailbox, mailbox_id
 from lanternfish.wire import Malformed, Reader
 
@@ -124,7 +124,7 @@ class _Point:
 
     def _broke(self, why: Closed, now: float) -> None:
         assert self.circuit is not None
-        if why is Closed.REFUSED or self.circuit.failed_at == len(self.circuit.path) - 1:
+        if last_hop_failed(self.circuit, why):
             self._failures = TRIES_PER_POINT
         elif why is not Closed.ENTRY_LOST:
             self._failures += 1

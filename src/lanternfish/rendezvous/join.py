@@ -8,10 +8,11 @@ from lanternfish.host import Host
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.channel import Channel
 from lanternfish.rendezvous.introduction import Invitation
-from lanternfish.rendezvous.messages import Command, Request
+from lanternfish.rendezvous.messages import Command, Request, last_hop_failed
 from lanternfish.wire.reader import sized
 
 BUILDS = 2
+BUSY_PAUSE = 1.0
 GREETING_REPEATS = 6  # at gaps that grow by half each time; then the swarm's own patience decides
 SHORTEST_GREETING_GAP = 0.5
 
@@ -59,11 +60,10 @@ class Join:
 
     def _broke(self, why: Closed, now: float) -> None:
         assert self._circuit is not None
-        hopeless = why is Closed.REFUSED or self._circuit.failed_at == len(self._circuit.path) - 1
-        if hopeless or self._builds == BUILDS:
+        if last_hop_failed(self._circuit, why) or self._builds == BUILDS:
             self._done(self, None, now)
         else:
-            self._builder.set(now)
+            self._builder.set(now + (BUSY_PAUSE if why is Closed.BUSY else 0))
 
     def _opened(self, _reply: bytes, now: float) -> None:
         assert self._circuit is not None

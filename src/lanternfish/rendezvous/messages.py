@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 
 from lanternfish.host import Host
-from lanternfish.onion import Service, Terminus
+from lanternfish.onion import Circuit, Closed, Service, Terminus
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
 from lanternfish.rendezvous.work import Price, Proof
 from lanternfish.wire import Malformed, Reader, sizes
@@ -55,6 +55,11 @@ def service(host: Host, handle: Callable[[Terminus, Reader, float], bytes | None
             return None
 
     return serve
+
+
+def last_hop_failed(circuit: Circuit, why: Closed) -> bool:
+    """Whether another path to the same relay would fare no better. Being busy passes."""
+    return why is Closed.REFUSED or (why is not Closed.BUSY and circuit.failed_at == len(circuit.path) - 1)
 
 
 @dataclass(frozen=True, slots=True)

@@ -33,6 +33,8 @@ SWEEP_INTERVAL = 10.0
 
 PAGES_PER_POLL = 4
 SHORTEST_POLL_INTERVAL = 0.2  # faster polls are dropped
+NEWS_INTERVAL = 0.5  # open readers are told of changes unasked, this often at most
+MOST_READERS_TOLD = 64  # beyond this they have to poll, or one announcement would cost us too many cells
 FOLLOW_UP_DELAY = 0.02  # lets the reply that opens the circuit get ahead
 
 # A topic is hot above either figure. Its readers are then sent on to a wider part of the ring.
@@ -61,7 +63,7 @@ class _Board:
     def __init__(self, now: float) -> None:
         self.slots: dict[bytes, _Slot] = {}  # by claim, the longest held first
         self.latest = 0
-        self.readers = 0
+        self.readers: dict[_Reading, None] = {}
         self._heat = 0.0
         self._heat_at = now
 
@@ -70,7 +72,7 @@ class _Board:
         self._heat_at = now
 
     def is_hot(self, now: float) -> bool:
-        return self.readers > HOT_READERS or self._lookups_per_second(now) > HOT_LOOKUPS_PER_SECOND
+        return len(self.readers) > HOT_READERS or self._lookups_per_second(now) > HOT_LOOKUPS_PER_SECOND
 
     def pages(self, after: int, size: int, count: int, now: float) -> list[Page]:
         """At least one, and at most `count`."""
@@ -110,7 +112,7 @@ class RingStore:
         price = median_low(slot.worth(now) for slot in rivals.slots.values()) if rivals else 0
         stored = claim in board.slots or rivals is None or self._displace(rivals, bid, now)
         if stored:
-            slot = self._write(board, claim, announcement.sealed)
+            slot = self._write(board, claim, announcement.sealed, now)
             slot.expires_at = now + min(announcement.lifetime, LONGEST_LIFETIME)
             slot.bid, slot.bid_lapses_at = bid, lapses_at
             self._sweeper.set_by(now + SWEEP_INTERVAL)
@@ -122,9 +124,9 @@ class RingStore:
     def look_up(self, terminus: Terminus, request: Reader, now: float) -> bytes:
         position = request.take(POSITION_SIZE)
         board = self._board(position, now)
-        board.readers += 1
         board.count_lookup(now)
         reader = _Reading(self._host, terminus, board)
+        board.readers[reader] = None
         terminus.on_cell = reader.on_cell
         terminus.on_close = partial(self._reader_left, position, reader)
         if board.is_hot(now):
@@ -133,8 +135,7 @@ class RingStore:
             sample = self._host.random.sample(records, min(len(records), RECORDS_PER_REPLY))
             return Page(0, 0, board.latest, True, tuple(sample)).encode()
         [page] = board.pages(0, RECORDS_PER_REPLY, 1, now)
-        if page.through < page.latest:
-            reader.follow_up(page.through, now)
+        reader.follow_up(page.through, now)
         return page.encode()
 
     def _board(self, position: bytes, now: float) -> _Board:
@@ -162,7 +163,7 @@ class RingStore:
         self.slot_count -= 1
         return True
 
-    def _write(self, board: _Board, claim: bytes, sealed: bytes) -> _Slot:
+    def _write(self, board: _Board, claim: bytes, sealed: bytes, now: float) -> _Slot:
         slot = board.slots.get(claim)
         if slot is None:
             slot = board.slots[claim] = _Slot(b"", 0)
@@ -170,11 +171,14 @@ class RingStore:
         if slot.sealed != sealed:
             board.latest += 1
             slot.sealed, slot.serial = sealed, board.latest
+            if len(board.readers) <= MOST_READERS_TOLD and not board.is_hot(now):
+                for reader in board.readers:
+                    reader.tell(now)
         return slot
 
     def _reader_left(self, position: bytes, reader: "_Reading", now: float) -> None:
         reader.close()
-        self._boards[position].readers -= 1
+        del self._boards[position].readers[reader]
         self._forget_if_unused(position)
 
     def _forget_if_unused(self, position: bytes) -> None:
@@ -195,19 +199,23 @@ class RingStore:
 class _Reading:
     """One lookup's circuit. The reader says how far it has got, so nothing here is ever resent unasked."""
 
-    __slots__ = ("_after", "_board", "_host", "_polled_at", "_terminus", "_timer")
+    __slots__ = ("_after", "_board", "_host", "_polled_at", "_sent_at", "_terminus", "_timer")
 
     def __init__(self, host: Host, terminus: Terminus, board: _Board) -> None:
         self._host = host
         self._terminus = terminus
         self._board = board
         self._after = 0
-        self._polled_at = -math.inf
+        self._polled_at = self._sent_at = -math.inf
         self._timer = host.timer(self._send_pages)
 
     def follow_up(self, after: int, now: float) -> None:
         self._after = after
-        self._timer.set(now + FOLLOW_UP_DELAY)
+        if after < self._board.latest:
+            self._timer.set(now + FOLLOW_UP_DELAY)
+
+    def tell(self, now: float) -> None:
+        self._timer.set_by(max(now, self._sent_at + NEWS_INTERVAL))
 
     def on_cell(self, command: int, payload: bytes, now: float) -> None:
         if command != Command.POLL or now < self._polled_at + SHORTEST_POLL_INTERVAL:
@@ -221,5 +229,8 @@ class _Reading:
         self._timer.cancel()
 
     def _send_pages(self, now: float) -> None:
+        self._timer.cancel()
+        self._sent_at = now
         for page in self._board.pages(self._after, RECORDS_PER_CELL, PAGES_PER_POLL, now):
             self._terminus.send(Command.PAGE, page.encode(), now)
+            self._after = page.through
