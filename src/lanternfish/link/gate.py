@@ -37,8 +37,10 @@ MOST_HALF_OPEN = 2048
 MOST_ORIGINS = 4096
 
 
-def origin(address: Address) -> str:
-    """What one party can be assumed to hold: an IPv4 address, or an IPv6 /64."""
+def origin(address: Address, testing: bool = False) -> str:
+    """What one party can be assumed to hold: an IPv4 address, an IPv6 /64, or under test just a port."""
+    if testing:
+        return f"{address[0]} {address[1]}"
     if ":" not in address[0]:
         return address[0]
     ip = ipaddress.IPv6Address(address[0])
@@ -62,6 +64,7 @@ class Gate:
         uplink: Uplink,
         new_index: Callable[[], bytes],
         is_relay: Callable[[Address], bool],
+        testing: bool,
     ) -> None:
         self.identity = identity
         self.half_open: dict[bytes, HalfOpen] = {}  # by our index
@@ -69,6 +72,7 @@ class Gate:
         self._uplink = uplink
         self._new_index = new_index
         self._is_relay = is_relay
+        self._testing = testing
         # With the address in the key, a HELLO replayed from elsewhere cannot collect this one's reply.
         self._by_hello: dict[tuple[bytes, Address], HalfOpen] = {}
         self._reset_key = derive(identity.secret, b"lanternfish reset")  # must outlive a restart
@@ -140,7 +144,7 @@ class Gate:
 
     def _admits_proven(self, source: Address, now: float) -> bool:
         if not self._is_relay(source):
-            party = origin(source)
+            party = origin(source, self._testing)
             if party not in self._origins:
                 if len(self._origins) >= MOST_ORIGINS:
                     del self._origins[next(iter(self._origins))]

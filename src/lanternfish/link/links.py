@@ -32,9 +32,15 @@ class Links:
     """Without an identity a node accepts no links. Without a ceiling it discovers its uplink's rate."""
 
     def __init__(
-        self, host: Host, *, identity: PrivateKey | None = None, ceiling: float | None = None
+        self,
+        host: Host,
+        *,
+        identity: PrivateKey | None = None,
+        ceiling: float | None = None,
+        testing: bool = False,
     ) -> None:
         self.host = host
+        self.testing = testing  # many nodes may share an address
         self.uplink = Uplink(host, Governor(ceiling, self._ask_others))
         self.on_stray: Callable[[Link, Kind, int, bytes, float], None] = self._drop_stray
         self.topics: dict[int, Callable[[Link, bytes, float], None]] = {}
@@ -48,7 +54,7 @@ class Links:
         self._by_origin: dict[str, dict[SealedLink, None]] = {}
         self._loop: Loop | None = None
         self._gate = identity and Gate(
-            host, identity, self.uplink, self.new_index, lambda address: self.is_relay(address)
+            host, identity, self.uplink, self.new_index, lambda address: self.is_relay(address), testing
         )
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
@@ -115,7 +121,7 @@ class Links:
             self.host.drops["forged or repeated cell"] += 1
             return
         gate.forget(opened.session.index)
-        siblings = self._by_origin.get(origin(opened.address), {})
+        siblings = self._by_origin.get(origin(opened.address, self.testing), {})
         fits = self.is_relay(opened.address) or _make_room(siblings, MOST_INCOMING_BY_ORIGIN, now)
         if not fits or not _make_room(self._incoming, MOST_INCOMING, now):
             self.host.drops["too many links"] += 1

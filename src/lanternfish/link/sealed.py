@@ -55,7 +55,7 @@ class SealedLink(Link):
 
     def __init__(self, table: Table, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)
-        self.origin = origin(address)
+        self.origin = origin(address, links.testing)
         self._table = table
         self._sessions: dict[bytes, Session] = {}  # by our index: the current one, and one beside it at most
         self._control = self.lane(0)

@@ -18,7 +18,9 @@ class DirectoryNode:
         """`bandwidth` is that of this machine's link, in the slower direction."""
         self.host = host
         keys = DirectorySecret(secret)
-        self.links = Links(host, identity=PrivateKey(keys.link_secret), ceiling=bandwidth)
+        self.links = Links(
+            host, identity=PrivateKey(keys.link_secret), ceiling=bandwidth, testing=network.testing
+        )
         self.links.is_relay = self._is_listed
         self.office = Office(host, self.links, network, keys, bandwidth, now)
         host.report("ready")

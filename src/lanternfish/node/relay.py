@@ -25,7 +25,7 @@ class RelayNode:
     ) -> None:
         self.host = host
         self.upload = upload
-        self.links = Links(host, identity=identity, ceiling=upload)
+        self.links = Links(host, identity=identity, ceiling=upload, testing=network.testing)
         self.links.is_relay = self._is_listed
         self.receive = self.links.receive
         self.follower = Follower(host, self.links, network, now, mirrors=None)

@@ -19,7 +19,7 @@ SECRET = "seeder secret"
 class UserNode:
     def __init__(self, host: Host, network: Network, now: float) -> None:
         self.host = host
-        self.links = Links(host)
+        self.links = Links(host, testing=network.testing)
         self._circuits: dict[Side, Circuits] = {}
         self.follower = Follower(host, self.links, network, now, mirrors=self._entries)
         self._listeners: dict[bool, Listener] = {}  # by whether it is public
