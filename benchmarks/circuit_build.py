@@ -1,6 +1,6 @@
 """How long a circuit takes to build, how often that fails, and what it costs. Production code, virtual time.
 
-    python -m benchmarks.circuit_build
+python -m benchmarks.circuit_build
 """
 
 import json

@@ -7,6 +7,8 @@ There is one socket for each address family. A single dual-stack socket would sp
 import contextlib
 import errno
 import socket
+import struct
+import sys
 from collections import Counter
 
 from lanternfish.daemon.errors import Refused, explain
@@ -20,6 +22,10 @@ BATCH = 64
 
 # One byte more than a cell, so that a longer datagram is not mistaken for one.
 _READ_BYTES = sizes.CELL + 1
+
+# Linux cuts a buffer of up to 64 KB into datagrams of one size (UDP_SEGMENT, which Python does not name).
+_SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if sys.platform == "linux" else []
+MOST_SEGMENTS = 44
 
 _ADVICE = {
     errno.EADDRINUSE: "Stop the program that uses it, or choose another port.",
@@ -56,17 +62,35 @@ class Udp:
 
     def send(self, outbox: list[tuple[bytes, Address]], drops: Counter[str]) -> None:
         """A datagram that the system refuses is lost like any other: networks come and go."""
-        v4, v6 = self._v4, self._v6
+        runs: dict[Address, list[bytes]] = {}
         for datagram, address in outbox:
-            sock = v6 if ":" in address[0] else v4
+            if address in runs:
+                runs[address].append(datagram)
+            else:
+                runs[address] = [datagram]
+        for address, datagrams in runs.items():
+            sock = self._v6 if ":" in address[0] else self._v4
             if sock is None:
-                drops["send: no such address family"] += 1
+                drops["send: no such address family"] += len(datagrams)
                 continue
-            try:
-                sock.sendto(datagram, address)
-                self.sent += 1
-            except OSError as error:
-                drops[f"send: {error.strerror}"] += 1
+            done = self._send_segmented(sock, datagrams, address) if len(datagrams) > 1 else 0
+            for datagram in datagrams[done:]:
+                try:
+                    sock.sendto(datagram, address)
+                    self.sent += 1
+                except OSError as error:
+                    drops[f"send: {error.strerror}"] += 1
+
+    def _send_segmented(self, sock: socket.socket, datagrams: list[bytes], address: Address) -> int:
+        """Hands the system many cells in one call, where it can take them. Returns how many it took."""
+        done = 0
+        if _SEGMENTING and set(map(len, datagrams)) == {sizes.CELL}:
+            with contextlib.suppress(OSError):  # an old kernel, or a device that cannot: one by one will do
+                while run := datagrams[done : done + MOST_SEGMENTS]:
+                    sock.sendmsg(run, _SEGMENTING, 0, address)
+                    done += len(run)
+        self.sent += done
+        return done
 
     def close(self) -> None:
         for sock in self.sockets.values():

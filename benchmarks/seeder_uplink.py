@@ -1,0 +1,66 @@
+"""How much of its uplink the seeder uses during a workload, and what that does to its modem. Needs root.
+
+python benchmarks/seeder_uplink.py yardstick/workloads/single-hidden.json --seed 1
+"""
+
+import argparse
+import json
+import sys
+import tempfile
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parent.parent / "yardstick"))
+
+import judge
+from wan import Wan
+
+SPANS = ((0, 2), (2, 5), (5, 10), (10, 30), (30, 1000))  # seconds from the first bulk traffic
+BULK_PACKETS = 40  # in a tenth of a second
+TAIL_S = 8  # the download's end, when there is little left to send
+
+
+class Watched(judge.Network):
+    def begin(self):
+        super().begin()
+        self.record = []
+        self.watch()
+
+    def watch(self):
+        self.record.append({"t": self.now(), **self.of("seeder")[0].host.stats()["up"]})
+        self.agenda.append((self.now(), self.watch))
+
+
+def describe(record, mbit):
+    first, last = record[0], record[-1]
+    change = {key: last[key] - first[key] for key in first}
+    return {
+        "busy": round(change["bytes"] * 8e-6 / change["t"] / mbit, 3),
+        "mean_queue_ms": round(change["waited_ms"] / max(1, change["packets"])),
+        "dropped": change["dropped"],
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workload", type=Path)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", action="store_true", help="a line for every second")
+    options = parser.parse_args()
+    workload = json.loads(options.workload.read_text())
+    with tempfile.TemporaryDirectory() as root, Wan(options.seed, **workload["links"]) as wan:
+        net = Watched(wan, [sys.executable, "-m", "lanternfish"], Path(root), options.seed)
+        print(json.dumps(judge.run_workload(net, workload) | net.finish()))
+    record, mbit = net.record, net.of("seeder")[0].shape[0]
+    start = next(
+        a["t"] for a, b in zip(record, record[1:], strict=False) if b["packets"] - a["packets"] > BULK_PACKETS
+    )
+    end = record[-1]["t"] - (0 if options.seconds else TAIL_S)
+    print(f"bulk traffic from {start:.1f} s")
+    for since, until in [(s, s + 1) for s in range(int(end))] if options.seconds else SPANS:
+        span = [each for each in record if start + since - 0.1 < each["t"] <= min(start + until, end)]
+        if len(span) > 1:
+            print(f"{since}-{span[-1]['t'] - start:.0f} s", describe(span, mbit))
+
+
+if __name__ == "__main__":
+    main()
