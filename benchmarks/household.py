@@ -111,9 +111,8 @@ def run(net, role):
             said = home.run([sys.executable, __file__, "use", what, server.address]).stdout.strip()
             net.wait(0.1)
             said = said or f"{log.read_text().split()[-1]} Mbit/s"
-            print(
-                f"{when:7}{what:9}{said:30} Lanternfish {(downloader.verified - before) * 8e-6 / SECONDS:.1f} Mbit/s"
-            )
+            ours = (downloader.verified - before) * 8e-6 / SECONDS
+            print(f"{when:7}{what:9}{said:30} Lanternfish {ours:.1f} Mbit/s")
 
     agenda, net.agenda = net.agenda, []
     measure("alone")

@@ -7,6 +7,7 @@ import argparse
 import json
 import sys
 import tempfile
+from itertools import pairwise
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "yardstick"))
@@ -51,9 +52,7 @@ def main():
         net = Watched(wan, [sys.executable, "-m", "lanternfish"], Path(root), options.seed)
         print(json.dumps(judge.run_workload(net, workload) | net.finish()))
     record, mbit = net.record, net.of("seeder")[0].shape[0]
-    start = next(
-        a["t"] for a, b in zip(record, record[1:], strict=False) if b["packets"] - a["packets"] > BULK_PACKETS
-    )
+    start = next(a["t"] for a, b in pairwise(record) if b["packets"] - a["packets"] > BULK_PACKETS)
     end = record[-1]["t"] - (0 if options.seconds else TAIL_S)
     print(f"bulk traffic from {start:.1f} s")
     for since, until in [(s, s + 1) for s in range(int(end))] if options.seconds else SPANS:
