@@ -4,6 +4,8 @@ import json
 import os
 import random
 import signal
+import subprocess
+import sys
 
 import pytest
 
@@ -102,3 +104,31 @@ def test_the_doctor_finds_a_working_network(reader):
     verdicts = {event["check"]: event["verdict"] for event in map(json.loads, done.stdout.splitlines())}
     assert done.returncode == 0
     assert {verdicts[check] for check in ("UDP", "clock", "relay list", "circuits")} == {"ok"}
+
+
+def test_the_doctor_says_when_nobody_answers(newcomer):
+    member = f"{newcomer.ask('directory', 'keygen')['key']}@127.0.0.1:9"
+    network = newcomer.run("network", "create", "--testing", "--directory", member).stdout
+    (newcomer.folder / "net").write_text(network)
+    done = newcomer.run("doctor", "--network", "net", "--patience", "0.5")
+    assert done.returncode == 1
+    assert "firewall" in done.stdout
+
+
+def test_the_shell_completes_commands_and_flags(newcomer):
+    assert "complete -o nosort" in newcomer.run("completion", "bash").stdout
+    asking = {
+        "_LANTERNFISH_COMPLETE": "bash_complete",
+        "COMP_WORDS": "lanternfish get --mon",
+        "COMP_CWORD": "2",
+    }
+    assert newcomer.run(**asking).stdout == "plain,--monthly-limit\n"
+
+
+def test_a_download_and_a_relay_load_nothing_that_only_people_or_the_page_need(newcomer):
+    modules = (
+        "lanternfish.cli, lanternfish.daemon.library, lanternfish.daemon.volunteer, lanternfish.node.relay"
+    )
+    program = f"import sys, {modules}; print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", program], env=newcomer.environment, text=True)
+    assert not {"aiohttp", "asyncio", "bagit", "rich", "lanternfish.daemon.page"} & set(loaded.split())

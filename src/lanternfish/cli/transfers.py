@@ -94,8 +94,6 @@ def share(common: Common, paths: tuple[str, ...], public: bool, limits: "Limits"
     daemon, show = Remote(common), emit_event if common.json else Narrator()
     records = [Record("share", os.path.abspath(path), public=public) for path in paths]
     if not daemon.takes_over():
-        if not common.json:
-            remark("Reading the files, and joining the network. Press Ctrl-C to stop sharing.")
         _alone(common, "share", records, limits, show)
         return
     for added in [daemon.call("share", path=record.path, public=public) for record in records]:

@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
-from lanternfish.daemon.errors import explain
+from lanternfish.daemon.errors import Refused, explain
 from lanternfish.daemon.home import Home
 from lanternfish.directory import Side
 from lanternfish.host import Event
@@ -98,7 +98,7 @@ class Transfer(ABC):
         attempt = self._attempt
 
         def failed(error: Exception, now: float) -> None:
-            if not isinstance(error, StoreError | OSError):
+            if not isinstance(error, StoreError | OSError | Refused):
                 raise error
             if attempt is self._attempt:
                 self._fail(explain(error) if isinstance(error, OSError) else str(error), now)
@@ -122,6 +122,7 @@ class Share(Transfer):
     def start(self, now: float) -> None:
         super().start(now)
         self._owner.user.circuits(Side.SEED)  # its entry relays keep the list fresh while we read
+        self._host.report("reading", message=f"Reading {self.record.path}")
         self._run("hashing", self._open, self._on_open)  # one queue, since disks dislike being hurried
 
     def stop(self, now: float) -> None:
@@ -142,7 +143,9 @@ class Share(Transfer):
         return ("playback", self._shelf.read) if self._shelf else None
 
     def _open(self) -> Shelf:
-        return Shelf.open(Path(self.record.path), self._owner.home.path / "hashes")
+        from lanternfish.archive.bags import open_shelf  # not above, where every download would wait for it
+
+        return open_shelf(Path(self.record.path), self._owner.home.folder("hashes"))
 
     def _on_open(self, shelf: Shelf, now: float) -> None:
         record, manifest = self.record, shelf.manifest

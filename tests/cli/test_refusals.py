@@ -1,0 +1,114 @@
+"""Bad input gets one line that says what to do, a failing status, and changes nothing."""
+
+import os
+import socket
+
+import pytest
+
+from lanternfish.cli import main
+from lanternfish.cli.doctor import check_clock, check_folder
+from lanternfish.cli.output import printable
+from lanternfish.directory import Network, public_word
+from lanternfish.manifest import ShareLink
+
+LINK = str(ShareLink.of(b"a manifest"))
+NETWORK = Network.create([f"{public_word(bytes(32))}@127.0.0.1:9"], testing=True).to_toml()
+RELAY = "relay --listen 127.0.0.1:9 --upload"
+
+
+@pytest.fixture
+def refusal(tmp_path, monkeypatch, capsys):
+    """Runs a command in this process, in a folder with a network file, and returns its complaint."""
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("gc.disable", lambda: None)
+    for name in [name for name in os.environ if name.startswith("LANTERNFISH")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("LANTERNFISH_HOME", "home")
+    (tmp_path / "net").write_text(NETWORK)
+    (tmp_path / "junk").write_bytes(b"\xff = [")
+
+    def run(command):
+        before = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+        monkeypatch.setattr("sys.argv", ["lanternfish", *command.split()])
+        with pytest.raises(SystemExit) as ending:
+            main()
+        assert ending.value.code in (1, 2)
+        assert before == {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+        output = capsys.readouterr()
+        [line] = output.err.splitlines()
+        assert not output.out
+        return line
+
+    return run
+
+
+@pytest.mark.parametrize(
+    ("command", "advice"),
+    [
+        ("fetch", "--help"),
+        (f"get {LINK} --fast", "get --help"),
+        ("get magnet:?xt=urn", "starts with 'lanternfish:'"),
+        (f"get {LINK[:-1]}", "copy the whole of it"),
+        (f"get {LINK}", "--network FILE"),
+        (f"get {LINK} --network missing", "Name it with --network"),
+        (f"get {LINK} --network junk", "network create"),
+        (f"get {LINK} --network .", "Name it with --network"),
+        (f"get {LINK} --network net --to junk", "is a file"),
+        (f"get {LINK} --network net --home junk", "is a file"),
+        (f"get {LINK} --network net --home junk/home", "Name another with --home"),
+        (f"get {LINK} --circuits 65", "1<=x<=64"),
+        (f"get {LINK} --download-limit 5", "such as 20Mbit"),
+        (f"get {LINK} --monthly-limit lots", "such as 500MB"),
+        (f"get {LINK} --detach", "lanternfish daemon"),
+        (f"ping {LINK} --interval nan", "number of seconds"),
+        ("share missing --network net", "does not exist"),
+        ("share . --network net", "Share only folders that do not"),
+        ("list", "lanternfish daemon"),
+        (f"{RELAY} 20", "such as 20Mbit"),
+        (f"{RELAY} 20Mbit --side left", "'download', 'seed'"),
+        ("relay --listen example.org:1 --upload 1Mbit", "write 192.0.2.1:7400"),
+        ("directory run --listen 127.0.0.1:9 --network net", "directory keygen"),
+        ("network create --directory abc@192.0.2.1:1", "directory keygen"),
+        (f"network create --directory {public_word(bytes(32))}@10.0.0.1:1", "--testing"),
+    ],
+)
+def test_bad_input(refusal, command, advice):
+    assert advice in refusal(command)
+
+
+def test_a_port_in_use(refusal):
+    with socket.socket(type=socket.SOCK_DGRAM) as holder:
+        holder.bind(("127.0.0.1", 0))
+        port = holder.getsockname()[1]
+        assert "another port" in refusal(f"relay --listen 127.0.0.1:{port} --upload 1Mbit --network net")
+
+
+def test_a_flag_beats_the_environment_which_beats_the_file(refusal, tmp_path, monkeypatch):
+    (tmp_path / "home").mkdir()
+    (tmp_path / "home" / "settings.toml").write_text('upload-limit = "file"')
+    assert "'upload-limit' in settings.toml: 'file'" in refusal("daemon")
+    monkeypatch.setenv("LANTERNFISH_UPLOAD_LIMIT", "environment")
+    assert "LANTERNFISH_UPLOAD_LIMIT: 'environment'" in refusal("daemon")
+    assert "'--upload-limit': 'flag'" in refusal("daemon --upload-limit flag")
+
+
+@pytest.mark.parametrize(
+    ("text", "advice"),
+    [("uplaod = 1", "The settings are"), ("upload = ", "not valid TOML"), ("upload = [1]", "as one value")],
+)
+def test_a_bad_settings_file(refusal, tmp_path, text, advice):
+    (tmp_path / "home").mkdir()
+    (tmp_path / "home" / "settings.toml").write_text(text)
+    assert advice in refusal("status")
+
+
+def test_a_name_cannot_command_the_terminal():
+    assert printable("pièce\x1b]0;x\x07\u202e\n") == "pièce\ufffd]0;x\ufffd\ufffd\ufffd"
+
+
+def test_the_doctor_on_clocks_and_folders(tmp_path):
+    assert [check_clock(age).verdict for age in (-7200, -5, 600, 86400)] == ["problem", "ok", "ok", "problem"]
+    (tmp_path / "file").touch()
+    assert check_folder("downloads", tmp_path / "file" / "under").verdict == "problem"
+    tmp_path.chmod(0o755)
+    assert "chmod 700" in check_folder("home", tmp_path, private=True).advice
