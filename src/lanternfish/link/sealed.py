@@ -46,6 +46,7 @@ class Table(Switchboard, Protocol):
 
     uplink: Uplink
     by_index: dict[bytes, "SealedLink"]
+    testing: bool
 
     def remove(self, link: "SealedLink") -> None: ...
 
@@ -55,7 +56,7 @@ class SealedLink(Link):
 
     def __init__(self, table: Table, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)
-        self.origin = origin(address, links.testing)
+        self.origin = origin(address, table.testing)
         self._table = table
         self._sessions: dict[bytes, Session] = {}  # by our index: the current one, and one beside it at most
         self._control = self.lane(0)
