@@ -118,9 +118,9 @@ def test_the_archivists_guide(desks, tmp_path):
     (maps / "1920.tif").write_bytes(b"a better scan")
     assert ": intact" in output(desks.next("archivist"))
     log = (tmp_path / "archivist/fixity.log").read_text()
-    assert [entry["files"] for entry in map(json.loads, log.splitlines()) if entry["event"] == "repaired"] == [
-        ["data/Inês.wav"]
-    ]
+    assert [
+        entry["files"] for entry in map(json.loads, log.splitlines()) if entry["event"] == "repaired"
+    ] == [["data/Inês.wav"]]
     until(desks.next("archivist"), "The next check is of .* in 30 days")
     assert not desks.untyped
 

@@ -31,7 +31,7 @@ class Mirror:
         self._disk = subscriptions.disk
         self._folder = folder
         self._herald: Herald | None = None
-        self._version = 0
+        self._version: int | None = None
         self._told = False
         self._waiting: deque[tuple[ShareLink, float]] = deque()  # each with when it may next be tried
         self._fetching: dict[ShareLink, Order] = {}
@@ -49,7 +49,13 @@ class Mirror:
         if self._herald:
             self._herald.close(now)
         self._herald = Herald(self._user, pointer, now, lambda now: None)
-        self._version, self._told = pointer.version, False
+        self._follow(pointer.version, catalogue, now)
+        self._review(now)
+
+    def _follow(self, version: int, catalogue: Catalogue, now: float) -> None:
+        if version == self._version:
+            return
+        self._version, self._told = version, False
         listed = dict.fromkeys(ShareLink.parse(entry.link) for entry in catalogue.collections)
         for orders in self._fetching, self._seeding:
             for link in [link for link in orders if link not in listed]:
@@ -57,11 +63,14 @@ class Mirror:
         started = self._fetching | self._seeding
         self._waiting = deque((link, now) for link in listed if link not in started)
         self._report("edition", f"Following {catalogue.title}, which lists {len(listed)} in all.")
-        self._review(now)
 
     def _review(self, now: float) -> None:
         self._timer.set(now + REVIEW_INTERVAL)
-        if not self._herald:
+        known = self._subscriber.subscription
+        if self._version is None and known and known.catalogue and known.version is not None:
+            # After a restart, a newer edition that nobody seeds must not keep us from serving what we have.
+            self._follow(known.version, known.catalogue, now)
+        if self._version is None:
             cause = self._subscriber.refusal or self._subscriber.waiting
             self._user.host.report("waiting", stage="catalogue", cause=cause, retry_s=REVIEW_INTERVAL)
             return

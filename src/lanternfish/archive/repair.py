@@ -7,7 +7,7 @@ Every call blocks.
 
 import contextlib
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from lanternfish.manifest import shown
@@ -57,11 +57,13 @@ class Repair:
         replaced = Holding(kept / manifest.name, manifest, self._files)
         for file in self._files:
             path, new = self._holding.path_of(file), mended.path_of(file)
+            self._make_way(path)
             if entry := LOCAL.stat(path):
                 if entry.kind is Kind.FILE:
                     shutil.copymode(path, new)
-                self._move(path, replaced.path_of(file))
-            self._move(new, path)
+                self._make_way(replaced.path_of(file))
+                _move(path, replaced.path_of(file))
+            _move(new, path)
         shutil.rmtree(self._bench)
         return kept
 
@@ -76,18 +78,18 @@ class Repair:
             source = Shelf.open(holding.path, self._cache)
         return source if source and source.manifest.link == self._link else None
 
-    def _move(self, old: Path, new: Path) -> None:
-        for folder in self._folders_to(new):
+    def _make_way(self, path: Path) -> None:
+        for folder in reversed(path.parents[: len(path.parts) - len(self._workshop.parts)]):
             if not (entry := LOCAL.stat(folder)):
                 LOCAL.make_folder(folder)
                 LOCAL.sync(folder.parent)
             elif entry.kind is not Kind.FOLDER:
                 raise StoreError(f"{shown(folder)} is in the way of a folder; move it, and verify again")
-        LOCAL.rename(old, new)
-        LOCAL.sync(new.parent)
 
-    def _folders_to(self, path: Path) -> Iterator[Path]:
-        return reversed(path.parents[: len(path.parts) - len(self._workshop.parts)])
+
+def _move(old: Path, new: Path) -> None:
+    LOCAL.rename(old, new)
+    LOCAL.sync(new.parent)
 
 
 def _salvage(source: Source, store: PieceStore) -> None:

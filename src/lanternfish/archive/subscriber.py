@@ -43,7 +43,8 @@ class Subscriber:
         self._on_edition = on_edition
         self._heard_at = now
         self._ordered: Pointer | None = None
-        self._order: Order | None = None
+        self._orders: dict[ShareLink, Order] = {}  # the edition that is held is seeded until the next is
+        self._held: ShareLink | None = None
         self._retry = user.host.timer(self._place_order)
         self._errand = DiskErrand(user.host, "catalogues", self._on_refused)
         self._errand.run(partial(subscriptions.get, link), self._on_record)
@@ -69,8 +70,11 @@ class Subscriber:
         self._lookup.close(now)
         self._retry.cancel()
         self._errand.close(lambda: None)
-        if self._order:
-            self._order.close(now)
+        self._close_orders(None, now)
+
+    def _close_orders(self, spared: ShareLink | None, now: float) -> None:
+        for link in [link for link in self._orders if link != spared]:
+            self._orders.pop(link).close(now)
 
     def _on_pointer(self, pointer: Pointer, now: float) -> None:
         def see() -> Subscription | None:
@@ -93,10 +97,9 @@ class Subscriber:
     def _place_order(self, now: float) -> None:
         assert self._ordered
         self._retry.cancel()
-        if self._order:
-            self._order.close(now)
         link = self._ordered.edition
-        self._order = Order(
+        self._close_orders(self._held if self._held != link else None, now)
+        self._orders[link] = Order(
             self._user,
             link,
             partial(Destination, link, place_for(link, self._folder), disk=self._subscriptions.disk),
@@ -127,6 +130,8 @@ class Subscriber:
     def _on_kept(self, pointer: Pointer, kept: tuple[Catalogue, Subscription | None], now: float) -> None:
         self._on_record(kept[1], now)
         if self._on_edition and pointer == self._ordered:
+            self._held = pointer.edition
+            self._close_orders(self._held, now)
             self._on_edition(pointer, kept[0], now)
 
     def _on_refused(self, message: str, now: float) -> None:

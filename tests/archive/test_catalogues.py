@@ -1,0 +1,224 @@
+"""Publishers, readers and mirrors, on a simulated network with the target's loss and delay."""
+
+from pathlib import Path
+
+import pytest
+
+from lanternfish.archive import catalogue as documents
+from lanternfish.archive import subscriber as subscribers
+from lanternfish.archive.catalogue import Catalogue, Entry
+from lanternfish.archive.herald import Herald, issue
+from lanternfish.archive.mirror import AT_ONCE, Mirror
+from lanternfish.archive.pointer import LATEST_VERSION, CatalogueLink, Pointer
+from lanternfish.archive.subscriber import Subscriber, place_for
+from lanternfish.archive.subscriptions import Subscriptions
+from lanternfish.lab import MBIT, Weather
+from lanternfish.lab.world import Original, World
+from lanternfish.manifest import ShareLink
+from lanternfish.node.user import UserNode
+from lanternfish.store import MemoryDisk, Shelf
+from lanternfish.wire import Malformed
+
+SECRET = bytes(range(32))
+LINK = CatalogueLink.of(SECRET)
+HOME = Path("/")
+MAPS, REVISED_MAPS = Original.make("maps", [40_000, 5]), Original.make("maps", [40_000, 6])
+TALK = Original.make("talk", [30_000])
+LOST = [Original.make(f"lost {n}", [1]) for n in range(AT_ONCE)]
+
+
+def listing(*originals: Original) -> Catalogue:
+    return Catalogue("Harbour", "The Trust", tuple(Entry(o.name, str(o.link), 1, 1) for o in originals))
+
+
+def signed(version: int, catalogue: Catalogue, secret: bytes = SECRET) -> tuple[Pointer, Shelf]:
+    return issue(secret, catalogue, Subscriptions(HOME, MemoryDisk()), HOME, version)
+
+
+class Person:
+    def __init__(self, world: World) -> None:
+        self.world = world
+        self.disk = MemoryDisk()
+        self.subscriptions = Subscriptions(HOME, self.disk)
+        self.machine = world.sim.machine(f"person{len(world.sim.machines)}", up=20 * MBIT, down=50 * MBIT)
+
+    def start(self, begin):
+        """Cuts the power first, so that nothing is carried over but what is durable."""
+
+        def make(host, now):
+            user = UserNode(host, self.world.network, now)
+            self.role = begin(user, now)
+            return user
+
+        self.machine.kill()
+        self.disk.cut_power(self.world.sim.random)
+        self.machine.start(make)
+        return self
+
+    def announce(self, pointer: Pointer, *shared: Shelf):
+        def begin(user, now):
+            for shelf in shared:
+                user.share(shelf, now)
+            return Herald(user, pointer, now, findable.append)
+
+        findable = []
+        self.start(begin)
+        self.world.sim.run_until(lambda: findable, 60)
+        return self
+
+    def subscribe(self):
+        return self.start(lambda user, now: Subscriber(user, LINK, self.subscriptions, HOME, now))
+
+    def read(self):
+        self.subscribe()
+        self.world.sim.run_until(lambda: self.role.is_settled(self.world.sim.now), 90)
+        return self.subscriptions.get(LINK)
+
+    def mirror(self):
+        return self.start(lambda user, now: Mirror(user, LINK, self.subscriptions, HOME, now))
+
+    def has(self, original: Original) -> bool:
+        return self.disk.contents(place_for(original.link, HOME) / original.name) == original.files
+
+
+@pytest.fixture
+def world():
+    return World(1, Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05)), relays=10)
+
+
+def test_a_reader_takes_the_newest_edition_and_never_goes_back(world):
+    old, new = signed(100, listing(MAPS)), signed(200, listing(MAPS, TALK))
+    Person(world).announce(*old)  # somebody who would like the talk to be forgotten
+    reader = Person(world)
+    assert reader.read().catalogue == listing(MAPS)
+
+    publisher = Person(world).announce(*new)
+    assert reader.read().catalogue == Person(world).read().catalogue == listing(MAPS, TALK)
+
+    publisher.machine.kill()
+    world.sim.run(120)
+    assert reader.read().catalogue == listing(MAPS, TALK)
+    assert reader.role.heard.version == 100
+
+
+def test_a_pointer_alone_is_enough_to_rule_out_older_editions(world):
+    old, (new, _) = signed(100, listing(MAPS)), signed(200, listing(TALK))
+    publisher, reader = Person(world).announce(new), Person(world).subscribe()
+    world.sim.run_until(lambda: reader.role.subscription, 60)
+    publisher.machine.kill()
+    Person(world).announce(*old)
+    world.sim.run(120)
+    reader.subscribe()
+    world.sim.run(30)
+    assert reader.role.heard.version == 100
+    assert reader.subscriptions.get(LINK).catalogue is None
+    assert not reader.role.is_settled(world.sim.now)
+
+
+def test_an_edition_signed_by_another_key_is_ignored(world):
+    forged, shelf = signed(900, listing(TALK), bytes(32))
+    Person(world).announce(Pointer(LINK.key, 900, forged.edition, forged.encode()), shelf)
+    Person(world).announce(*signed(100, listing(MAPS)))
+    reader = Person(world)
+    assert reader.read().catalogue == listing(MAPS)
+    assert reader.machine.host.drops["malformed announcement"]
+
+
+def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
+    seeder = world.seeder(MAPS, TALK)
+    publisher = Person(world).announce(*signed(100, listing(*LOST, MAPS)))
+    mirror = Person(world).mirror()
+    world.sim.run_until(lambda: mirror.has(MAPS), 150)  # though the first three can never be had
+    assert not mirror.machine.reported("mirrored")
+
+    reviser = world.seeder(REVISED_MAPS)
+    publisher.announce(*signed(200, listing(REVISED_MAPS, TALK)))
+    world.sim.run_until(lambda: mirror.machine.reported("mirrored"), 150)
+    assert all(map(mirror.has, (MAPS, REVISED_MAPS, TALK)))
+
+    for gone in seeder, reviser, publisher:
+        gone.machine.kill()
+    mirror.mirror()
+    world.sim.run(120)
+    assert Person(world).read().catalogue == listing(REVISED_MAPS, TALK)
+    reader = world.downloader(TALK)
+    world.sim.run_until(lambda: reader.saved_at, 60)
+
+    # A newer edition is announced but never arrives, and the mirror restarts meanwhile.
+    publisher.announce(signed(300, listing())[0])
+    world.sim.run_until(lambda: not mirror.subscriptions.get(LINK).up_to_date, 60)
+    mirror.mirror()
+    reader = world.downloader(REVISED_MAPS)
+    world.sim.run_until(lambda: reader.saved_at, 90)
+
+
+@pytest.mark.parametrize("content", [b"not JSON", b" " * 100_000 + listing(MAPS).encode()], ids=len)
+def test_a_publisher_cannot_pass_off_junk_or_bulk_as_an_edition(world, monkeypatch, content):
+    monkeypatch.setattr(subscribers, "LARGEST_CATALOGUE", 50_000)
+    disk = MemoryDisk()
+    disk.put(HOME, {documents.FILE_NAME: content})
+    shelf = Shelf.open(HOME / documents.FILE_NAME, disk=disk)
+    Person(world).announce(Pointer.sign(SECRET, 100, shelf.manifest.link), shelf)
+    reader = Person(world).subscribe()
+    world.sim.run_until(lambda: reader.machine.reported("failed"), 60)
+    assert reader.subscriptions.get(LINK).catalogue is None
+
+
+def test_a_new_edition_is_made_only_by_a_change_and_outranks_the_last_whatever_the_clock_says():
+    subscriptions = Subscriptions(HOME, MemoryDisk())
+    editions = [(listing(MAPS), 100), (listing(MAPS), 200), (listing(TALK), 50), (listing(MAPS), 300)]
+    versions = [issue(SECRET, each, subscriptions, HOME, time)[0].version for each, time in editions]
+    assert versions == [100, 100, 101, 300]
+
+
+def test_a_slower_command_cannot_undo_a_faster_one():
+    subscriptions = Subscriptions(HOME, MemoryDisk())
+    for version, catalogue in (200, listing(TALK)), (100, listing(MAPS)):
+        pointer, _ = signed(version, catalogue)
+        subscriptions.see(pointer)
+        subscriptions.hold(pointer, catalogue)
+    assert subscriptions.get(LINK).newest.version == 200
+    assert subscriptions.get(LINK).catalogue == listing(TALK)
+
+
+def test_every_byte_of_a_pointer_is_signed_and_its_fields_are_bounded():
+    record = Pointer.sign(SECRET, 100, MAPS.link).encode()
+    assert Pointer.decode(LINK, record).edition == MAPS.link
+    flipped = [record[:at] + bytes([record[at] ^ 1]) + record[at + 1 :] for at in range(108)]
+    wild = (
+        Pointer.sign(SECRET, LATEST_VERSION + 1, MAPS.link),
+        Pointer.sign(SECRET, 1, ShareLink(bytes(32), 0)),
+    )
+    for bad in *flipped, record[:107], *(pointer.encode() for pointer in wild):
+        with pytest.raises(Malformed):
+            Pointer.decode(LINK, bad)
+
+
+@pytest.mark.parametrize(
+    "document",
+    [
+        b"\xff",
+        b'{"title": "\xff", "publisher": "", "collections": []}',
+        b'{"more": ' + b"[" * 100_000,
+        listing(MAPS).encode().replace(b"lanternfish:", b"https://"),
+        listing(MAPS).encode().replace(b'"bytes": 1', b'"bytes": -1'),
+    ],
+    ids=len,
+)
+def test_a_malformed_document_is_refused(document):
+    with pytest.raises(Malformed):
+        Catalogue.decode(document)
+
+
+def test_search_wants_every_word_and_ignores_case_and_accents():
+    entry = Entry("Canções", str(MAPS.link), 1, 1, "Songs of the Straße")
+    catalogue = Catalogue("", "", (entry, *listing(TALK).collections))
+    assert catalogue.search("CANCOES strasse") == [entry]
+    assert catalogue.search("songs talk") == []
+
+
+def test_the_vectors_in_the_protocol_document():
+    document = "".join((Path(__file__).parents[2] / "docs/protocol.md").read_text().split())
+    pointer = Pointer.sign(SECRET, 1_800_000_000, ShareLink(bytes(32), 100))
+    for vector in str(LINK), LINK.fingerprint, LINK.topic.info_hash.hex(), pointer.encode()[:108].hex():
+        assert vector in document

@@ -1,0 +1,216 @@
+"""Fixity, repair and bags on a real disk. A shelf of originals stands in for the swarm."""
+
+import contextlib
+import json
+import os
+import shutil
+from pathlib import Path
+from random import Random
+
+import bagit
+import pytest
+
+from lanternfish.archive import bags
+from lanternfish.archive.fixity import Findings, Log, check, expected_at
+from lanternfish.archive.repair import Repair
+from lanternfish.manifest import PIECE
+from lanternfish.store import Destination, Shelf, StoreError
+
+FILES = {"a 100%": b"0123456789", "data/empty": b"", "data/é.tif": Random(0).randbytes(4 * PIECE), "z": b"z"}
+
+
+def contents(root: Path) -> dict[str, bytes]:
+    if root.is_file():
+        return {"": root.read_bytes()}
+    return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+
+
+def rot(path: Path, offset: int = 0) -> None:
+    before, content = path.stat(), bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+class Archive:
+    def __init__(self, root: Path, files: dict[str, bytes] = FILES) -> None:
+        self.root, self.home, self.original = root, root / "home", root / "origin/maps"
+        self.home.mkdir()
+        for name, content in files.items():
+            (self.original / name).parent.mkdir(parents=True, exist_ok=True)
+            (self.original / name).write_bytes(content)
+        self.shelf = Shelf.open(self.original)
+
+    def fetch(self, destination: Destination, files=None) -> set[int]:
+        with contextlib.closing(destination):
+            store = destination.open(self.shelf.manifest, files)
+            lacking = store.wanted() - store.pieces()
+            store.commit({piece: self.shelf.read(piece) for piece in lacking})
+            store.publish()
+        return lacking
+
+    def download(self, files=None) -> Path:
+        self.fetch(Destination(self.shelf.manifest.link, self.root / "out"), files)
+        return self.root / "out/maps"
+
+    def own_copy(self) -> Path:
+        path = shutil.copytree(self.original, self.root / "own/maps")
+        Shelf.open(path, self.home / "hashes")  # as sharing it does
+        return path
+
+    def expected(self, path: Path, **options):
+        return expected_at(path, self.home, self.home / "hashes", **options)
+
+    def mend(self, path: Path) -> tuple[set[int], Path]:
+        holding = self.expected(path)
+        files = check(holding).unsound
+        repair = Repair(holding, files, self.home / "hashes")
+        repair.prepare()
+        return self.fetch(repair.claim(), files), repair.finish("today")
+
+
+@pytest.fixture
+def archive(tmp_path):
+    return Archive(tmp_path)
+
+
+@pytest.mark.parametrize("kind", [Archive.download, Archive.own_copy])
+def test_rot_is_found_at_the_first_check_and_costs_one_piece(archive, kind):
+    path = kind(archive)
+    rot(path / "data/é.tif", 2 * PIECE)
+    (path / "data/é.tif").chmod(0o440)
+    rotten = (path / "data/é.tif").read_bytes()
+    assert check(archive.expected(path)) == Findings([2], [], [])
+    fetched, kept = archive.mend(path)
+    assert fetched == {3}
+    assert contents(path) == FILES
+    assert (path / "data/é.tif").stat().st_mode & 0o777 == 0o440
+    assert contents(kept) == {"maps/data/é.tif": rotten}
+
+
+@pytest.mark.parametrize("kind", [Archive.download, Archive.own_copy])
+def test_edits_and_losses_are_mended_and_additions_left(archive, kind):
+    path = kind(archive)
+    assert check(archive.expected(path)) == Findings([], [], [])
+    shutil.rmtree(path / "data")
+    (path / "z").write_bytes(b"my notes")
+    (path / "new").write_bytes(b"new")
+    assert check(archive.expected(path)) == Findings([3], [1, 2], ["new"])
+    _, kept = archive.mend(path)
+    assert contents(path) == FILES | {"new": b"new"}
+    assert contents(kept) == {"maps/z": b"my notes"}
+
+
+def test_a_download_is_mended_while_another_process_has_it(archive):
+    path = archive.download()
+    rot(path / "z")
+    with contextlib.closing(Destination(archive.shelf.manifest.link, path.parent)):
+        archive.mend(path)
+    assert contents(path) == FILES
+
+
+def test_a_lone_file_that_has_gone_is_fetched_again(tmp_path):
+    archive = Archive(tmp_path, {"": b"one file"})
+    archive.download().unlink()
+    archive.mend(tmp_path / "out/maps")
+    assert (tmp_path / "out/maps").read_bytes() == b"one file"
+
+
+def test_files_that_were_never_chosen_are_not_missing(archive):
+    path = archive.download([0])
+    assert check(archive.expected(path)) == Findings([], [], [])
+    shutil.rmtree(archive.download([3]))
+    assert check(archive.expected(path)).missing == [0, 3]
+
+
+def test_accepting_takes_edits_but_not_rot(archive):
+    path = archive.own_copy()
+    archive.expected(path)
+    (path / "z").write_bytes(b"revised")
+    rot(path / "a 100%")
+    archive.expected(path, accept=True)
+    assert check(archive.expected(path)).damaged == [0]
+
+
+def test_an_unplugged_disk_is_not_taken_for_lost_files(archive):
+    path = archive.own_copy()
+    archive.expected(path)
+    shutil.rmtree(path)
+    with pytest.raises(StoreError, match="disk is connected"):
+        archive.expected(path)
+
+
+def test_a_repair_does_not_follow_a_link_out_of_the_collection(archive, tmp_path):
+    path = archive.download()
+    (path / "data").rename(tmp_path / "elsewhere")
+    (path / "data").symlink_to(tmp_path / "elsewhere")
+    before = contents(tmp_path / "elsewhere")
+    with pytest.raises(StoreError, match="in the way"):
+        archive.mend(path)
+    assert contents(tmp_path / "elsewhere") == before
+
+
+def test_the_log_survives_a_torn_line(tmp_path):
+    log = Log(tmp_path / "log")
+    log.path.write_text('{"event": "checked", "path": "a", "ti')
+    log.add({"event": "checked", "path": "a", "time": "then"})
+    log.add({"event": "failed", "path": "a", "time": "now"})
+    assert log.last_checks() == {"a": "then"}
+    assert json.loads(log.path.read_text().splitlines()[-1])["event"] == "failed"
+
+
+@pytest.mark.parametrize(
+    "files",
+    [FILES, {"": b"one file"}, {"": b""}, {"bagit.txt": b"not really"}],
+    ids=["folder", "lone", "empty", "false"],
+)
+def test_any_download_becomes_a_valid_bag(tmp_path, files):
+    archive = Archive(tmp_path, files)
+    bags.save(archive.expected(archive.download()), tmp_path / "bag")
+    bag = bagit.Bag(str(tmp_path / "bag"))
+    bag.validate()
+    assert (bag.version_info, sorted(bag.algorithms)) == ((1, 0), ["sha256", "sha512"])
+    assert contents(tmp_path / "bag/data") == {name or "maps": content for name, content in files.items()}
+
+
+def test_a_bag_comes_out_as_it_went_in(archive, tmp_path):
+    bagit.make_bag(str(archive.original))
+    archive.shelf = bags.open_shelf(archive.original, archive.home)
+    bags.save(archive.expected(archive.download()), tmp_path / "bag")
+    assert contents(tmp_path / "bag") == contents(archive.original)
+
+
+def test_no_bag_is_made_of_damage_or_over_something_else(archive, tmp_path):
+    holding = archive.expected(archive.download())
+    before = sorted(tmp_path.rglob("*"))
+    for target in tmp_path / "home", holding.path / "inside":
+        with pytest.raises(StoreError, match="another place"):
+            bags.save(holding, target)
+    rot(holding.path / "z")
+    with pytest.raises(StoreError, match="damaged"):
+        bags.save(holding, tmp_path / "bag")
+    assert sorted(tmp_path.rglob("*")) == before
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        lambda bag: rot(bag / "data/z"),
+        lambda bag: (bag / "data/z").unlink(),
+        lambda bag: (bag / "data/extra").write_bytes(b""),
+        lambda bag: (bag / "bagit.txt").write_bytes(b"\xff"),
+        lambda bag: (bag / "manifest-sha256.txt").write_text("00  ../../etc/passwd\n"),
+    ],
+)
+def test_an_invalid_bag_is_not_shared(archive, spoil):
+    bagit.make_bag(str(archive.original))
+    spoil(archive.original)
+    with pytest.raises(StoreError, match="not a valid bag"):
+        bags.open_shelf(archive.original, archive.home)
+
+
+def test_a_bag_that_rots_after_it_was_validated_is_still_served(archive):
+    bagit.make_bag(str(archive.original))
+    link = bags.open_shelf(archive.original, archive.home).manifest.link
+    rot(archive.original / "data/z")
+    assert bags.open_shelf(archive.original, archive.home).manifest.link == link
