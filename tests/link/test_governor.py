@@ -84,6 +84,20 @@ def test_one_neighbour_cannot_slow_the_uplink(trouble, others_busy):
     assert relay.node.links.uplink.governor.cuts == 0
 
 
+def test_delay_that_a_lightly_loaded_relay_did_not_cause_leaves_it_room():
+    rig = Rig(**LOSSY)
+    relay = rig.relay(40, up=40 * MBIT)
+    others = neighbours(rig, relay, 4)
+    for other in others:
+        rig.steady(relay, other, cells_per_second(0.5))
+    rig.run(2)
+    for other in others:
+        rig.route(relay, other).delay += 0.3
+    for _ in range(30):
+        rig.run(1)
+        assert relay.node.links.uplink.rate > 4 * MBIT
+
+
 def test_one_liar_among_several_cannot_hide_a_queue():
     rig = Rig(**LOSSY)
     relay = rig.relay(8, up=4 * MBIT)

@@ -22,6 +22,15 @@ CEILING_SHARE = 0.98
 FIRST_RATE = 500_000.0  # without a ceiling
 LOWEST_RATE = 32_000.0
 
+# Delay on every link may also be a new route, or a starved machine. So the rate falls only this far below
+# the best known, and less far unless we are using all of it: sending little measures nothing.
+DEEPEST_FALL = 32
+UNPRESSED_FALL = 4
+
+# How much lateness of the loop the shaper makes up for. As much may then queue in the modem, at every hop.
+BURST_CELLS = 20
+SHORTEST_BURST_S, LONGEST_BURST_S = 0.005, 0.012
+
 QUEUE_S = 0.035  # less than this may be jitter
 CONFIRM_S = 0.1  # a queue must last this long, or it may be a stalled process
 LONE_CONFIRM_S = 1.0  # time for other neighbours to contradict a lone witness
@@ -30,9 +39,11 @@ EVIDENCE_S = 0.8
 SAMPLES_PER_S = 200  # asked for. Twice as many are accepted
 MOST_SAMPLES = 512  # beyond it the oldest is forgotten
 STEP_S = 0.05
+PRESSURE_S = 0.3
 
 SETTLE_SHARE = 0.975  # of the capacity, after a cut
 SEARCH_ABOVE = 3  # times the capacity with no queue yet: the estimate is obsolete
+HURRY_AFTER_S = 5  # of climbing: the usual cycle is shorter, so the line has got faster
 LONGEST_DRAIN_S = 1.0
 TELLING_DRAIN_S = 0.3  # long enough to measure the modem by
 
@@ -54,9 +65,10 @@ class Governor:
         self._drain_samples: deque[Sample] = deque(maxlen=MOST_SAMPLES)  # and during it
         self._intake = Allowance(32)
         self._stamp_at = self._step_at = self._reported_at = -math.inf
-        self._cut_at = self._drained_at = self._queue_seen_at = self._held_back_at = -math.inf
+        self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
         self._asking_since = -math.inf  # for others to confirm a lone witness
         self._held_back_s = 0.0  # since the last step
+        self._pressure = 0.0  # the share of recent time in which cells waited for the shaper
         self._lag = 0.25  # from sending a cell to reading its report
         self._capacity: float | None = None  # None while searching
         self._best = ceiling or FIRST_RATE  # the rate may return to this without being needed
@@ -65,6 +77,7 @@ class Governor:
 
     def set_ceiling(self, ceiling: float | None) -> None:
         self.ceiling = ceiling
+        self._best = ceiling or self._best
         self._set(self.rate)
 
     def wants_stamp(self, now: float) -> bool:
@@ -75,7 +88,6 @@ class Governor:
 
     def held_back(self, seconds: float, now: float) -> None:
         """A cell must wait that long for the shaper, so a higher rate would be used."""
-        self._held_back_at = now
         self._held_back_s += seconds
         self._step(now)
 
@@ -95,6 +107,7 @@ class Governor:
     def _set(self, rate: float) -> None:
         self.rate = min(max(rate, LOWEST_RATE / 2), CEILING_SHARE * (self.ceiling or math.inf))
         self.spacing = WIRE_BYTES / self.rate  # seconds a cell
+        self.burst_s = min(max(BURST_CELLS * self.spacing, SHORTEST_BURST_S), LONGEST_BURST_S)
 
     def _step(self, now: float) -> None:
         elapsed = now - self._step_at
@@ -103,6 +116,7 @@ class Governor:
         suspect = self._queue_seen_at > self._step_at
         self._step_at = now
         needed_s, self._held_back_s = self._held_back_s, 0.0
+        self._pressure += (min(1, needed_s / elapsed) - self._pressure) * min(1, elapsed / PRESSURE_S)
         if suspect and (evidence := self._own_queue(now)):
             self._cut(evidence, now)
         else:
@@ -113,7 +127,7 @@ class Governor:
             if now - self._reported_at < 2 * self._lag + STEP_S:  # never search blind
                 self._set(self.rate * 2 ** (seconds / max(0.15, 2 * self._lag)))
             return
-        self._calm_s += seconds
+        self._calm_s += seconds * (2 if self._calm_s > HURRY_AFTER_S else 1)
         share = SETTLE_SHARE + 0.005 * self._calm_s + 0.0003 * self._calm_s**4
         self._set(self._capacity * share)
         if share > SEARCH_ABOVE:
@@ -157,9 +171,11 @@ class Governor:
         queued = [sample for sample in draining if sample.queued_s > QUEUE_S]
         if outlived and queued and queued[-1].sent_at - queued[0].sent_at > TELLING_DRAIN_S / 2:
             capacity = min(capacity, _delivery_rate(queued))
-        if now - self._held_back_at > 1:
-            capacity = max(capacity, self.rate / 2)  # we may have sent too little to measure anything
-        capacity = max(capacity, LOWEST_RATE)
+        if self._pressure < 0.5:
+            capacity = max(
+                capacity, self.rate / 2, min(self._capacity or math.inf, self._best / UNPRESSED_FALL)
+            )
+        capacity = max(capacity, self._best / DEEPEST_FALL, LOWEST_RATE)
 
         # The queue has gone on growing since those cells left. At half rate it drains in twice its length.
         growth = min(2 * queued_s, (now - evidence[-1].sent_at) * (self.rate / capacity - 1))
@@ -167,7 +183,7 @@ class Governor:
         self._cut_at, self._drained_at = now, now + min(drain_s, LONGEST_DRAIN_S)
         self._step_at = self._queue_seen_at = self._drained_at - STEP_S
         self._capacity = capacity
-        self._best = max(self._best, capacity)
+        self._best = self.ceiling or max(0.95 * self._best, capacity)
         self._calm_s = 0.0
         self._samples.clear()
         self._drain_samples.clear()

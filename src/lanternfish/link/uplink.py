@@ -27,7 +27,6 @@ SPARED_CELLS = 8
 MOST_QUEUED_CELLS = 16384  # about 25 MB. Beyond it the longest lanes are halved
 MOST_QUEUED_HANDSHAKES = 256  # beyond it new ones are dropped
 
-BURST_S = 0.01  # how much lateness of the loop is made up for. It may reappear as a queue in the modem
 WAKE_S = 0.002  # a backlog is served in batches this long, to save wake-ups
 CELLS_PER_TURN = 128  # then the loop gets to read its socket
 
@@ -213,7 +212,7 @@ class Uplink:
                 return
             if self._handshakes:
                 self._host.outbox.append(self._handshakes.popleft())
-                self._free_at = max(self._free_at, now - BURST_S) + self.governor.spacing
+                self._free_at = max(self._free_at, now - self.governor.burst_s) + self.governor.spacing
                 self.sent_cells += 1
             else:
                 self._serve_lane(heapq.heappop(heap)[2], now)
@@ -243,8 +242,9 @@ class Uplink:
             lane._scheduled = False
 
     def _send(self, lane: Lane, head: int, body: bytes, now: float) -> None:
-        start = now - BURST_S
-        self._free_at = (self._free_at if self._free_at > start else start) + self.governor.spacing
+        governor = self.governor
+        start = now - governor.burst_s
+        self._free_at = (self._free_at if self._free_at > start else start) + governor.spacing
         self.sent_cells += 1
         if not lane._recent:
             self._active.append(lane)
