@@ -24,8 +24,10 @@ from lanternfish.host import Event, Host, Node
 
 T = TypeVar("T")
 
-# Waking up costs more than handling a cell does, so a busy node lets cells gather for this long.
+# Waking up costs as much as handling several cells, so a node with steady traffic lets some gather.
+CELLS_PER_TURN = 8
 SHORTEST_TURN_S = 0.001
+LONGEST_TURN_S = 0.005
 
 LOAD_PERIOD_S = 0.25
 SAVE_RETRY_S = 30
@@ -107,7 +109,8 @@ class Driver:
         for descriptor in bell, *udp.sockets:
             poller.register(descriptor, select.POLLIN)
         period_began = began = monotonic()
-        busy_s = rest_until = 0.0
+        busy_s = rest_until = turn_s = 0.0
+        moved = 0  # datagrams, by the start of this period
         self._empty_host(began)
         while not self._halted:
             now = monotonic()
@@ -116,13 +119,14 @@ class Driver:
                 sleep(rest_until - now)
                 now = monotonic()
             ready = poller.poll(math.ceil(1000 * max(0, min(timers.deadline() - now, 1))))
-            previous, began = began, monotonic()
-            rest_until = began + SHORTEST_TURN_S if began - previous < 2 * SHORTEST_TURN_S else 0
+            began = monotonic()
+            rest_until = began + turn_s
 
             if began - period_began >= LOAD_PERIOD_S:
                 host.load += (min(1, busy_s / (began - period_began)) - host.load) / 2
                 host.unix_offset = time() - monotonic()  # the clock may be set, or the machine may have slept
-                period_began, busy_s = began, 0
+                turn_s = _turn_length((udp.sent + udp.received - moved) / 2 / (began - period_began))
+                period_began, busy_s, moved = began, 0, udp.sent + udp.received
 
             for descriptor, _ in ready:
                 if descriptor == bell:
@@ -174,3 +178,9 @@ class Driver:
 
     def _halt(self, now: float) -> None:
         self._halted = True
+
+
+def _turn_length(cells_per_s: float) -> float:
+    if cells_per_s * LONGEST_TURN_S < 0.5:
+        return 0  # waiting would gather nothing
+    return min(max(CELLS_PER_TURN / cells_per_s, SHORTEST_TURN_S), LONGEST_TURN_S)
