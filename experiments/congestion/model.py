@@ -197,11 +197,9 @@ class Channel:
             now,
             wake=self.down.wake,
             supply=self._supply,
-            on_message=lambda message, now: None,
-            on_dead=lambda now: None,
             share=share or min(station.share(now) for station in stations[1:-1]),
             rtt=rtt,
-            **options,
+            **{"on_message": lambda message, now: None, "on_dead": lambda now: None} | options,
         )
         downlink = stations[-1].downlink
         self.receiver = Receiver(

@@ -57,6 +57,8 @@ QUEUE_SPAN_RTTS = 0.5
 LONGEST_BACKLOG = 1.5
 SPARE_CELLS = 16
 
+DRAIN_MARGIN = 0.08  # for the error in the rate
+
 HISTORY = 256  # samples, and pauses; the oldest are forgotten
 
 
@@ -77,7 +79,7 @@ class BacklogController:
         self._queued_run = 0  # how many of the latest samples met a queue
         self._clean_spurts = 0
         self._spurt_ends = 0
-        self._downlink_full_until = -math.inf
+        self._downlink_full_until = self._drain_until = -math.inf
         self._plan(math.inf)
 
     def sent(self, now: float) -> float:
@@ -87,7 +89,7 @@ class BacklogController:
             self._clear_at = now
         self._clear_at += self._service
         self._sent += 1
-        return self._fast if backlog < self._target else self._slow
+        return self._fast if backlog < self._target and now > self._drain_until else self._slow
 
     def paused(self) -> None:
         self._pauses.append(self._sent)
@@ -102,7 +104,9 @@ class BacklogController:
             self._observe(sample, queue, downlink_full)
         if self._queued_run:
             self._follow_queue(queue)
-        self._losses.observe(sample, queue > OVERFULL, rtt, self._sent)
+        if queue > OVERFULL:
+            self._losses.excuse(self._sent)  # the delay already answers for it
+        self._losses.observe(sample, self.rate, rtt, self._sent)
         self.rate = max(SLOWEST, min(self.rate, self._losses.ceiling))
         self._predict(sample, queue, now)
 
@@ -111,13 +115,17 @@ class BacklogController:
         elif sample.ordinal > self._spurt_ends:
             self._clean_spurts, self._spurt_ends = self._clean_spurts + 1, self._sent
         if self._baseline.wants_drain:
-            self._plan(0.0)
-        elif downlink_full:
+            self._baseline.wants_drain = False
+            self._drain_until = now + (min(queue, OVERFULL) + DRAIN_MARGIN + 4 / self.rate) / (1 - SLOW)
+        if downlink_full:
             self._plan(queue - downlink_delay + DOWNLINK_TARGET + 1 / self.rate)
         else:
             self._plan(math.inf)
 
     def _observe(self, sample: Sample, queue: float, downlink_full: bool) -> None:
+        if self._history and sample.sent - self._history[-1].sent > 2 * self._rtt + SPARE_CELLS / self.rate:
+            self._queued_run = 0  # an outage, or a long pause, tells nothing of the rate
+            self._losses.excuse(sample.ordinal)
         self._history.append(sample)
         while self._pauses and self._pauses[0] < sample.ordinal:
             self._pauses.popleft()
@@ -139,7 +147,8 @@ class BacklogController:
         span = max(QUEUE_SPAN, QUEUE_SPAN_RTTS * (self._rtt - queue))
         start = self._span(span, QUEUE_SPAN_CELLS, run) or self._history[-run]
         end = self._history[-1]
-        seconds = end.arrived - start.arrived
+        # The receiver's clock may lie, so it can claim only a few times the rate that we sent at.
+        seconds = max(end.arrived - start.arrived, (end.sent - start.sent) / BOLD)
         cells = end.ordinal - start.ordinal
         if seconds >= QUEUE_SPAN / 2 and cells >= min(QUEUE_SPAN_CELLS / 2, 2 + self.rate):
             self.rate = self._losses.carried(start, end, queue > OVERFULL) / seconds

@@ -127,11 +127,11 @@ class Receiver:
             self._drops["channel cell forged or repeated"] += 1
             return
         self.heard_at = now
+        kind = plaintext[0] >> 4
         if number > self._newest:
             self._newest = number
-            if plaintext[:HEADER] != self._header:
+            if plaintext[:HEADER] != self._header or kind == ANSWER:
                 self._obey(plaintext[:HEADER], now)
-        kind = plaintext[0] >> 4
         if kind == DATA:
             self._record(number, now)
             self._on_message(plaintext[HEADER:], now)
@@ -157,12 +157,11 @@ class Receiver:
         self._unreported = unreported = self._unreported + 1
         ahead = number + 1 - self._end
         if ahead > 0:
-            self._bitmap = self._bitmap << ahead | 1 if ahead < BITMAP_BITS else 1
+            self._bitmap = (self._bitmap << ahead | 1) & _BITMAP_MASK if ahead < BITMAP_BITS else 1
             self._end = number + 1
             self._end_at = now
             if not unreported % self._mark_every:
                 self._marks.append((number, self._clock(now)))
-                self._bitmap &= _BITMAP_MASK
         elif -ahead < BITMAP_BITS:
             self._bitmap |= 1 << -ahead
         if unreported >= self._every:
@@ -194,7 +193,7 @@ class Receiver:
             self._unanswered(now),
             self._clock(now),
             self._end,
-            (self._bitmap & _BITMAP_MASK).to_bytes(BITMAP_BITS // 8),
+            self._bitmap.to_bytes(BITMAP_BITS // 8),
             tuple(self._marks),
             self._downlink_delay(now),
             *self._runs.popleft(),

@@ -9,7 +9,6 @@ from lanternfish.transport.congestion import Sample
 EPOCH = 30.0
 EPOCHS = 3
 NEAR_BASELINE = 0.03
-LONGEST_DRAIN = 0.5
 
 # Loss is judged over at least this many cells, and a round trip.
 ROUND_CELLS = 200
@@ -28,14 +27,13 @@ class Baseline:
     drains its backlog once. Epochs count from the channel's start, and tell nothing of any clock.
     """
 
-    __slots__ = ("_drain_until", "_epoch_ends", "_lowest", "_lows", "wants_drain")
+    __slots__ = ("_epoch_ends", "_lowest", "_lows", "wants_drain")
 
     def __init__(self) -> None:
-        self.wants_drain = False
+        self.wants_drain = False  # for the controller to clear
         self._lows: deque[float] = deque([math.inf], maxlen=EPOCHS)
         self._lowest = math.inf
         self._epoch_ends = math.inf
-        self._drain_until = -math.inf
 
     def queue(self, sample: Sample, now: float) -> float:
         """The seconds that the cell spent in queues."""
@@ -43,12 +41,10 @@ class Baseline:
         if self._epoch_ends == math.inf:
             self._epoch_ends = now + EPOCH
         elif now > self._epoch_ends:
-            if self._lows[-1] > self._lowest + NEAR_BASELINE:
-                self._drain_until = now + LONGEST_DRAIN
+            self.wants_drain = self._lows[-1] > self._lowest + NEAR_BASELINE
             self._epoch_ends = now + EPOCH
             self._lows.append(math.inf)
             self._lowest = min(self._lows)
-        self.wants_drain = now < self._drain_until
         if delay < self._lows[-1]:
             self._lows[-1] = delay
             self._lowest = min(self._lowest, delay)
@@ -93,14 +89,16 @@ class LossWatch:
         # About three standard deviations if losses come in runs of three, the doubt in `_normal` included.
         return 0.03 + 5 * math.sqrt(max(self._normal, 0.02) * (1 / cells + 0.5 / self._weight))
 
-    def observe(self, sample: Sample, overflowing: bool, rtt: float, sent: int) -> None:
-        if overflowing:
-            self._valid_from = sent  # a long queue explains any loss, and the delay already answers for it
+    def excuse(self, cells: int) -> None:
+        """Whatever was lost of the channel's first so many cells has another explanation."""
+        self._valid_from = max(self._valid_from, cells)
+
+    def observe(self, sample: Sample, rate: float, rtt: float, sent: int) -> None:
         start = self._start
         if start is None or start.ordinal < self._valid_from:
             self._start = sample
             return
-        cells, seconds = sample.ordinal - start.ordinal, sample.arrived - start.arrived
+        cells, seconds = sample.ordinal - start.ordinal, sample.sent - start.sent
         if cells < ROUND_CELLS or seconds < max(rtt, 0.1):
             return
         self._start = sample
@@ -112,7 +110,8 @@ class LossWatch:
             self._normal, self._weight, self.ceiling = loss, cells, math.inf
         elif loss > min(self._normal + margin, WORST_LOSS + 3 / math.sqrt(cells)):
             self._suspect, self._valid_from, self._growth = loss, sent, FIRST_GROWTH
-            self.ceiling = 0.9 * received / (1 - self._normal) / seconds
+            # The round may have had time without supply in it, so no one cut is deeper than this.
+            self.ceiling = max(rate / 3, 0.9 * received / (1 - self._normal) / seconds)
             self._weight = min(self._weight, ROUND_CELLS)
         else:
             if self.ceiling == math.inf or suspect or loss < self._normal + margin / 4:

@@ -1,0 +1,61 @@
+"""How much of its path one circuit fills: real processes on the yardstick's emulator. Needs root.
+
+    python benchmarks/one_circuit.py single-hidden --seed 1
+
+The path's limit is what its narrowest uplink carries as content, less the loss on the links. The download is
+timed from its first verified piece, and also from a cold start.
+"""
+
+import argparse
+import json
+import statistics
+import sys
+import tempfile
+from pathlib import Path
+
+from lanternfish.link import WIRE_BYTES
+from lanternfish.wire.sizes import CHUNK
+
+YARDSTICK = Path(__file__).parents[1] / "yardstick"
+sys.path.insert(0, str(YARDSTICK))
+
+from judge import Network  # noqa: E402
+from wan import Wan  # noqa: E402
+
+
+def measure(net: Network, workload: dict) -> dict:
+    (collection,), (seeder,), (downloader,) = (workload[k] for k in ("collections", "seeders", "downloaders"))
+    net.make_collection(collection["name"], collection["files"])
+    net.start_relays(workload["relays"])
+    net.start_seeders([seeder])
+    node = net.add_downloader(downloader, collection["name"], "--circuits", 1)
+    net.begin()
+    net.wait(workload["deadline_s"], lambda: node.saved_s)
+    end = node.saved_s or net.now()
+    first = next(event for event in node.said("progress") if event["verified_bytes"])
+    survives = (1 - statistics.mean(workload["links"]["loss_pct"]) / 100) ** (4 if seeder["public"] else 6)
+    limit = min(n.shape[0] for n in net.of("relay") + net.of("seeder")) * CHUNK / WIRE_BYTES * survives
+    mbit = (node.verified - first["verified_bytes"]) * 8e-6 / (end - first["t"])
+    figures = net.finish()
+    return {
+        "limit_mbit": round(limit, 2),
+        "share_of_limit": round(mbit / limit, 3),
+        "share_from_cold": round(node.verified * 8e-6 / end / limit, 3),
+        "lateness": figures["lateness"],
+        "violations": figures["violations"],
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workload", choices=["single-public", "single-hidden", "worst-links"])
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    workload = json.loads((YARDSTICK / "workloads" / f"{options.workload}.json").read_text())
+    with tempfile.TemporaryDirectory() as root, Wan(options.seed, **workload["links"]) as wan:
+        net = Network(wan, [sys.executable, "-m", "lanternfish"], Path(root), options.seed)
+        print(json.dumps(vars(options) | measure(net, workload)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,54 @@
+"""The CPU time that one data cell costs each end of a channel, encryption and acknowledgements included."""
+
+import time
+from collections import deque
+from random import Random
+
+from lanternfish.crypto import Keys
+from lanternfish.host import Host
+from lanternfish.transport import Receiver, Sender
+from lanternfish.wire.sizes import MESSAGE
+
+RATE = 20_000  # cells a second, in virtual time
+BATCH = 100
+DELAY_BATCHES = 10
+LOSS = 0.1
+
+
+def ignore(*_: object) -> None:
+    pass
+
+
+def main() -> None:
+    random = Random(1)
+    host, down, up, message = Host(random), random.randbytes(32), random.randbytes(32), bytes(MESSAGE)
+    common = {"wake": ignore, "on_message": ignore, "rtt": 0.05}
+    sender = Sender(host, Keys(down, up), 0, supply=lambda _: message, on_dead=ignore, share=RATE, **common)
+    receiver = Receiver(host, Keys(up, down), 0, **common)
+    acks: deque[list[bytes]] = deque([] for _ in range(DELAY_BATCHES))
+    sending = receiving = 0.0
+    sent = arrived = 0
+    for batch in range(5000):
+        now = batch * BATCH / RATE
+        host.timers.expire(now)
+        start = time.process_time()
+        for ack in acks.popleft():
+            sender.receive(ack, now)
+        cells = [cell for _ in range(BATCH) if (cell := sender.poll(now))]
+        sending += time.process_time() - start
+        sent += len(cells)
+        cells = [cell for cell in cells if random.random() > LOSS]
+        start = time.process_time()
+        acks.append([])
+        for half in cells[: BATCH // 2], cells[BATCH // 2 :]:
+            for cell in half:
+                receiver.receive(cell, now)
+            if ack := receiver.poll(now):
+                acks[-1].append(ack)
+        receiving += time.process_time() - start
+        arrived += len(cells)
+    print(f"{sent} cells: sender {sending / sent * 1e6:.1f} us, receiver {receiving / arrived * 1e6:.1f} us")
+
+
+if __name__ == "__main__":
+    main()
