@@ -79,7 +79,10 @@ class Crowd:
     def bulk(self, nodes: list[Node], window: Window) -> dict[str, float]:
         gaps = [gap for node in nodes for gap in self._gaps(node, window)]
         verified = [
-            sum(max((e["verified_bytes"] for e in node.said("progress", until=t)), default=0) for node in nodes)
+            sum(
+                max((e["verified_bytes"] for e in node.said("progress", until=t)), default=0)
+                for node in nodes
+            )
             for t in window
         ]
         return {

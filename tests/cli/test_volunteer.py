@@ -1,0 +1,66 @@
+"""What docs/guides/volunteer.md promises, with real processes."""
+
+import io
+import socket
+import urllib.request
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+from rich.console import Console
+
+from lanternfish.cli.monitor import view
+from lanternfish.daemon.metrics import COUNTERS, GAUGES
+from tests.cli.conftest import free_addresses
+
+pytestmark = pytest.mark.slow
+
+
+def start_relay(person, *options):
+    return person.start("relay", "--listen", *free_addresses(1), "--upload", "20Mbit", *options)
+
+
+def test_a_relay_shows_aggregates_and_ends_gently(reader):
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    relay = start_relay(reader, "--metrics-port", port, "--monthly-quota", "500GB")
+    relay.wait_for("ready")
+
+    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as answer:
+        text = answer.read().decode()
+    families = {family.name: family for family in text_string_to_metric_families(text)}
+    assert {f"lanternfish_{name}" for name in GAUGES | COUNTERS} <= set(families)
+    assert families["lanternfish_listed"].samples[0].value == 1
+    assert {label for family in families.values() for s in family.samples for label in s.labels} <= {"reason"}
+    assert "127." not in "".join(line.rpartition(" ")[0] for line in text.splitlines())
+
+    console = Console(record=True, width=100, file=io.StringIO())
+    console.print(view(reader.ask("status"), [0, 2_500_000]))
+    shown = console.export_text()
+    assert all(words in shown for words in ("listed on the", "of 20.0 Mbit/s", "of 500 GB", "▁█"))
+    assert relay.terminate() == 0
+
+
+def test_a_relay_rests_when_its_quota_is_used_also_after_a_restart(reader):
+    for _ in range(2):
+        relay = start_relay(reader, "--monthly-quota", "10kB")
+        assert relay.wait_for("resting")["resumes_in_s"] > 0
+        status = reader.wait_for(lambda: reader.ask("status").get("month") and reader.ask("status"))
+        assert (status["month"]["spent"], status["draining"]) == (True, True)
+        assert relay.terminate() == 0
+
+
+def test_a_relay_that_cannot_be_reached_is_told_why(reader):
+    listen, elsewhere = free_addresses(2)
+    relay = reader.start("relay", "--listen", listen, "--announce", elsewhere, "--upload", "20Mbit")
+    relay.wait_for("waiting", lambda event: "cannot reach this relay" in event["cause"])
+    assert not relay.said("ready")
+
+
+def test_bad_settings_are_refused(reader):
+    relay = "relay", "--upload", "20Mbit", "--listen"
+    assert "--announce" in reader.refusal(*relay, "0.0.0.0:7400")
+    assert "Leave out" in reader.refusal(*relay, "0.0.0.0:7400", "--upnp", "--announce", "192.0.2.1:7400")
+    assert "No relay is running" in reader.refusal("monitor")
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        port = taken.getsockname()[1]
+        assert "Choose another" in reader.refusal(*relay, *free_addresses(1), "--metrics-port", port)

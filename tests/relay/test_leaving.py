@@ -1,0 +1,36 @@
+"""A relay that leaves, rests or moves, in a whole simulated network."""
+
+from lanternfish.lab import MBIT, Weather
+from lanternfish.lab.world import Original, World
+from lanternfish.relay import DRAIN_SECONDS
+
+
+def listed(world, machine):
+    return world.relays[0].node.follower.current.has_address(machine.address)
+
+
+def test_a_download_carries_on_while_its_busiest_relay_leaves():
+    world = World(1, Weather(rtt=0.1, loss=0.02), relays=8)
+    original = Original.make("talk", [5_000_000])
+    world.seeder(original, up=1.5 * MBIT)
+    reader = world.downloader(original)
+    world.sim.run_until(lambda: reader.verified)
+    leaver = max(world.relays[1:], key=lambda machine: machine.node.forwarder.circuit_count)
+    leaver.node.leave(world.sim.now)
+    world.sim.run(DRAIN_SECONDS + 0.5)
+    assert (leaver.node.forwarder.circuit_count, listed(world, leaver), reader.saved_at) == (0, False, None)
+    leaver.kill()
+    world.sim.run_until(lambda: reader.saved_at, timeout=20)
+
+
+def test_a_relay_is_listed_again_after_a_rest_and_after_a_move():
+    world = World(1, relays=4)
+    machine = world.relays[1]
+    machine.node.leave(world.sim.now)
+    world.sim.run_until(lambda: not listed(world, machine))
+    machine.node.rejoin(world.sim.now)
+    world.sim.run_until(lambda: listed(world, machine))
+    assert not machine.node.status(world.sim.now)["draining"]
+    machine.change_address()
+    machine.node.registrar.move(machine.address, world.sim.now)
+    world.sim.run_until(lambda: listed(world, machine))
