@@ -1,9 +1,9 @@
 import statistics
 
 import pytest
-from lanternfish.link import Kind
 
 from lanternfish.directory import RelayList
+from lanternfish.link import Kind
 from lanternfish.onion import LARGEST_REQUEST, Closed
 from lanternfish.onion.handshake import Progress
 from lanternfish.relay.hop import IDLE_LIMIT

@@ -4,12 +4,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from types import SimpleNamespace
 
-from lanternfish.link import Links
-
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.host import Host
 from lanternfish.lab import MBIT, Simulator, Weather
+from lanternfish.link import Links
 from lanternfish.onion import Circuit, Circuits, Closed, Terminus
 from lanternfish.relay import Forwarder
 

@@ -1,6 +1,6 @@
 import pytest
-from lanternfish.link import Kind
 
+from lanternfish.link import Kind
 from lanternfish.onion import Closed
 from lanternfish.onion.layers import core
 from lanternfish.relay import admission, replays
