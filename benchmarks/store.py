@@ -61,9 +61,7 @@ def main(root, files, size):
         store.publish()
     destination.close()
     proofs = sum(manifest.parcel_size(piece) for piece in range(manifest.piece_count)) - manifest.total_bytes
-    print(
-        f"manifest {len(manifest.encoded):,} bytes, {manifest.piece_count:,} pieces, {proofs:,} bytes of hashes"
-    )
+    print(f"manifest {len(manifest.encoded):,} bytes, {manifest.piece_count:,} pieces, hashes {proofs:,}")
 
 
 if __name__ == "__main__":
