@@ -62,7 +62,7 @@ def test_a_link_to_nobody_fails_in_seconds():
     relay.kill()
     end = rig.circuit(user, relay)
     assert rig.run_until(lambda: end.lost_at) < 5.1
-    assert not user.node.links.by_index
+    assert not user.node.links.dialling
 
 
 @pytest.mark.parametrize("victim", ["user", "relay"])

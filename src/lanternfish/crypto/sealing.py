@@ -17,6 +17,7 @@ REPLAY_WINDOW = 1024
 # With cells of our size, AES-GCM's distinguishing advantage is about 2**-51 here (RFC 9001, appendix B).
 CELLS_PER_KEY = 2**32
 
+_read_integer = int.from_bytes  # looked up once, not for every cell
 _WINDOW_MASK = (1 << REPLAY_WINDOW) - 1
 _COUNTER_MASK = (1 << 8 * COUNTER) - 1
 _HALF_RANGE = 1 << 8 * COUNTER - 1
@@ -62,7 +63,7 @@ class Opener:
 
     def open(self, sealed: bytes) -> bytes | None:
         """The plaintext, or None if the cell is forged, repeated or older than the window."""
-        ahead = int.from_bytes(sealed[:COUNTER]) - self._offset - self._next & _COUNTER_MASK
+        ahead = _read_integer(sealed[:COUNTER]) - self._offset - self._next & _COUNTER_MASK
         if ahead >= _HALF_RANGE:
             return self._open_late(sealed, _COUNTER_MASK - ahead)
         number = self._next + ahead

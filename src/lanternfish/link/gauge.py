@@ -56,7 +56,7 @@ class Gauge:
     )
 
     def __init__(self, random: Random) -> None:
-        self.report = bytes(4)  # for the cells that we send
+        self.report = 0  # for the cells that we send
         self.inward_s = 0.0  # how long the last stamped cell queued on its way here
         self._zero = random.randrange(WRAP)
         self._stamp = self._echo = self._their_echo = 0
@@ -66,21 +66,21 @@ class Gauge:
     def stamp(self, sent_cells: int, now: float) -> None:
         """Puts the time in `report`, for a cell that leaves now."""
         self._stamp = self._clock(now)
-        self.report = (self._stamp << ECHO_BITS | self._echo).to_bytes(4)
+        self.report = self._stamp << ECHO_BITS | self._echo
         tag = self._stamp // TAG_TICKS
         self._marks.pop(tag, None)
         self._marks[tag] = now, sent_cells
         if len(self._marks) > MOST_MARKS:
             del self._marks[next(iter(self._marks))]
 
-    def read(self, report: bytes, stamped: bool, now: float) -> tuple[float, int, float | None] | None:
+    def read(self, report: int, stamped: bool, now: float) -> tuple[float, int, float | None] | None:
         """For a new echo: when that cell left, the uplink's count then, and how long it queued."""
-        stamp, echo = divmod(int.from_bytes(report), 1 << ECHO_BITS)
+        stamp, echo = divmod(report, 1 << ECHO_BITS)
         if stamped:
             delay = (self._clock(now) - stamp) % WRAP
             self.inward_s = self._inward.queued_s(delay, now) or 0.0
             self._echo = stamp // TAG_TICKS * WRAP + delay
-            self.report = (self._stamp << ECHO_BITS | self._echo).to_bytes(4)
+            self.report = self._stamp << ECHO_BITS | self._echo
         if echo == self._their_echo:
             return None
         self._their_echo = echo

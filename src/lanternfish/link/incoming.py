@@ -8,7 +8,7 @@ from lanternfish.link.cell import KIND_SHIFT, Kind
 from lanternfish.link.gate import Gate, HalfOpen
 from lanternfish.link.sealed import SealedLink, Table
 from lanternfish.link.session import Session
-from lanternfish.link.uplink import Lane
+from lanternfish.link.uplink import Held, Lane
 from lanternfish.wire import Address, Malformed
 
 IDLE_S = 360  # longer than the other end waits, so that it is the one to close
@@ -28,7 +28,7 @@ class IncomingLink(SealedLink):
         self._use(opened.session, now)
         self._expiry = self._host.timer(self._expire, now + IDLE_S)
 
-    def hold(self, lane: Lane, cell: tuple[int, bytes] | None) -> None:
+    def hold(self, lane: Lane, cell: Held | None) -> None:
         """An incoming link that is not open never will be."""
 
     def _came_differently(self, session: Session, source: Address, now: float) -> None:

@@ -6,7 +6,7 @@ from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.link.cell import CIRCUIT_KINDS, CIRCUIT_MASK, KIND_SHIFT, Kind
-from lanternfish.link.uplink import Lane, Uplink
+from lanternfish.link.uplink import Held, Lane, Uplink
 from lanternfish.wire import Address, Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
 
@@ -49,7 +49,7 @@ class Link(ABC):
     def send(self, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
         """For refusals and the like. They share one lane, so provoking many of them gains no priority."""
         self._common_lane = self._common_lane or self.lane(0)
-        self._common_lane.push_cell(kind << KIND_SHIFT | circuit_id, body, now)
+        self._common_lane.push(kind, body, now, circuit_id)
 
     def send_message(self, topic: int, body: bytes, now: float) -> None:
         self.send(Kind.MESSAGE, 0, bytes([topic]) + sized(body), now)
@@ -63,7 +63,7 @@ class Link(ABC):
         """The uplink has given this cell its turn."""
 
     @abstractmethod
-    def hold(self, lane: Lane, cell: tuple[int, bytes] | None) -> None:
+    def hold(self, lane: Lane, cell: Held | None) -> None:
         """A lane was given a cell, or woken, while the link was not open."""
 
     def _deliver(self, head: int, body: bytes, now: float) -> None:
@@ -120,7 +120,7 @@ class Loop(Link):
         self._other._arrived.append((head, body.ljust(sizes.BODY, b"\0")))
         self._other._timer.set_by(now)
 
-    def hold(self, lane: Lane, cell: tuple[int, bytes] | None) -> None:
+    def hold(self, lane: Lane, cell: Held | None) -> None:
         """A loop that is not open never will be."""
 
     def _deliver_arrived(self, now: float) -> None:

@@ -14,6 +14,7 @@ from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, Loop
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.link.sealed import SealedLink
+from lanternfish.link.session import Session
 from lanternfish.link.uplink import Uplink
 from lanternfish.wire import Address, sizes
 
@@ -46,7 +47,8 @@ class Links:
         self.topics: dict[int, Callable[[Link, bytes, float], None]] = {}
         self.is_relay: Callable[[Address], bool] = lambda address: False
         self.behind_nat = identity is None
-        self.by_index: dict[bytes, SealedLink] = {}
+        self.by_index: dict[bytes, tuple[SealedLink, Session]] = {}
+        self.dialling: dict[bytes, OutgoingLink] = {}  # by the index of the session to come
         self.by_token: dict[bytes, OutgoingLink] = {}
         self.held = 0  # cells waiting for links to open
         self._outgoing: dict[tuple[Address, bytes], OutgoingLink] = {}
@@ -60,8 +62,14 @@ class Links:
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
         if len(datagram) != sizes.CELL:
             self.host.drops["wrong size"] += 1
-        elif link := self.by_index.get(datagram[:INDEX]):
-            link.receive(datagram, source, now)
+        elif known := self.by_index.get(datagram[:INDEX]):
+            link, session = known
+            if cell := session.opener.open(datagram[INDEX:]):
+                link.receive(session, cell, source, now)
+            else:
+                self.host.drops["forged or repeated cell"] += 1
+        elif dialling := self.dialling.get(datagram[:INDEX]):
+            dialling.answered(datagram, now)
         elif self._gate and datagram[:INDEX] in self._gate.half_open:
             self._admit(self._gate, datagram, source, now)
         elif token := handshake.read_reset(datagram):
@@ -101,9 +109,10 @@ class Links:
         }
 
     def new_index(self) -> bytes:
+        tables = self.by_index, self.dialling, self._gate.half_open if self._gate else {}
         while True:
             index = self.host.random.randbytes(INDEX)
-            if index not in self.by_index and not (self._gate and index in self._gate.half_open):
+            if not any(index in table for table in tables):
                 return index
 
     def remove(self, link: SealedLink) -> None:
@@ -128,7 +137,7 @@ class Links:
             return
         link = IncomingLink(self, gate, opened, now)
         self._incoming[link] = self._by_origin.setdefault(link.origin, {})[link] = None
-        link.accept(opened.session, cell, source, now)
+        link.receive(opened.session, cell, source, now)
 
     def _ask_others(self, witness: str, now: float) -> bool:
         links = itertools.chain(self._outgoing.values(), reversed(self._incoming))

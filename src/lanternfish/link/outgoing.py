@@ -9,7 +9,7 @@ from lanternfish.link import handshake
 from lanternfish.link.cell import CIRCUIT_MASK, INDEX, KIND_SHIFT, Kind
 from lanternfish.link.sealed import SealedLink, Table
 from lanternfish.link.session import Session
-from lanternfish.link.uplink import Lane
+from lanternfish.link.uplink import Held, Lane
 from lanternfish.wire import Address, Malformed
 
 # Copies of the HELLO in each round, and the wait after it.
@@ -27,6 +27,7 @@ REKEY_RETRY_S = 2
 
 class Dialler(Table, Protocol):
     by_token: dict[bytes, "OutgoingLink"]
+    dialling: dict[bytes, "OutgoingLink"]
     held: int
     behind_nat: bool
 
@@ -41,18 +42,18 @@ class OutgoingLink(SealedLink):
         self._dialler = table
         self._initiator: Initiator | None = None
         self._index = self._token = self._cookie = b""  # `_index` is for the session to come
-        self._held: list[tuple[Lane, tuple[int, bytes] | None]] = []
+        self._held: list[tuple[Lane, Held | None]] = []
         self._unanswered_creates: set[int] = set()
         self._creating_since = now
         self._hello_round = 0
         self._keyed_at = now
         self._timer = self._host.timer(self._tend, now)
 
-    def receive(self, datagram: bytes, source: Address, now: float) -> None:
-        if self.is_open:
-            super().receive(datagram, source, now)
-            return
+    def answered(self, datagram: bytes, now: float) -> None:
+        """Takes what may be a REPLY or a COOKIE."""
         assert self._initiator
+        if self.is_open:
+            return  # the index is for new keys, whose handshake travels inside the link
         if cookie := handshake.read_cookie(self._initiator.message, datagram):
             if cookie != self._cookie:
                 first, self._cookie = not self._cookie, cookie
@@ -60,7 +61,7 @@ class OutgoingLink(SealedLink):
         elif self._finish(datagram[INDEX : INDEX + handshake.REPLY], now):
             self._opened(now)
 
-    def hold(self, lane: Lane, cell: tuple[int, bytes] | None) -> None:
+    def hold(self, lane: Lane, cell: Held | None) -> None:
         if self.closed or (cell is None and (lane, None) in self._held):
             return
         if len(self._held) >= MOST_HELD_BY_LINK or self._dialler.held >= MOST_HELD:
@@ -120,7 +121,6 @@ class OutgoingLink(SealedLink):
             except Malformed:
                 self._end(now)
                 return
-            self._dialler.by_index[self._index] = self
             self._keyed_at = now
         copies, wait = HELLO_ROUNDS[self._hello_round]
         self._hello_round += 1
@@ -129,7 +129,9 @@ class OutgoingLink(SealedLink):
 
     def _initiate(self, prologue: bytes) -> Initiator:
         self._index = self._dialler.new_index()
-        return Initiator(self.key, prologue, self._index, self._host.random)
+        initiator = Initiator(self.key, prologue, self._index, self._host.random)
+        self._dialler.dialling[self._index] = self
+        return initiator
 
     def _say_hello(self, copies: int, now: float) -> None:
         assert self._initiator
@@ -144,9 +146,7 @@ class OutgoingLink(SealedLink):
         except Malformed:
             self._host.drops["bad handshake"] += 1
             return False
-        if self._dialler.by_index.get(self._index, self) is not self:
-            self._end(now)  # another link drew the same index meanwhile
-            return False
+        del self._dialler.dialling[self._index]
         if not self.is_open:
             self.rtt = min(now - self._keyed_at, 1.0)
         self._forget_token()
@@ -163,14 +163,15 @@ class OutgoingLink(SealedLink):
         self._timer.set(now + KEEPALIVE_S)
         for lane, cell in self._release():
             if cell:
-                lane.push_cell(*cell, now)
+                kind, body, circuit_id = cell
+                lane.push(kind, body, now, circuit_id)
             else:
                 lane.wake(now)
         self.ping(
             now
         )  # the other end has no link until a cell comes, and our gauge no base until one returns
 
-    def _release(self) -> list[tuple[Lane, tuple[int, bytes] | None]]:
+    def _release(self) -> list[tuple[Lane, Held | None]]:
         held, self._held = self._held, []
         self._dialler.held -= len(held)
         return held
@@ -194,8 +195,8 @@ class OutgoingLink(SealedLink):
     def _suspend(self) -> None:
         super()._suspend()
         self._forget_token()
-        if self._dialler.by_index.get(self._index) is self:
-            del self._dialler.by_index[self._index]
+        if self._initiator:
+            del self._dialler.dialling[self._index]
         self._initiator = None
 
     def _end(self, now: float) -> None:

@@ -8,7 +8,7 @@ import math
 from abc import abstractmethod
 from typing import Protocol
 
-from lanternfish.link.cell import CIRCUIT_MASK, INDEX, KIND_SHIFT, STAMPED, Kind
+from lanternfish.link.cell import CIRCUIT_MASK, DATA, HEADER, KIND_SHIFT, STAMPED, Kind
 from lanternfish.link.gate import origin
 from lanternfish.link.gauge import Gauge
 from lanternfish.link.governor import Sample
@@ -36,7 +36,7 @@ ATTEND_EVERY_S = 0.02  # also the least time between stamps, which keeps their t
 STAMP_AT_LEAST_EVERY_S = 0.1  # oftener if the governor is short of reports
 OLD_SESSION_S = 10  # cells under the last keys may still be on their way
 
-_DATA = Kind.DATA
+_read_header, _write_header = HEADER.unpack_from, HEADER.pack
 _PONG = Kind.PONG << KIND_SHIFT
 _CREATED = Kind.CREATED << KIND_SHIFT
 
@@ -45,7 +45,7 @@ class Table(Switchboard, Protocol):
     """What a sealed link needs of the node's table of links."""
 
     uplink: Uplink
-    by_index: dict[bytes, "SealedLink"]
+    by_index: dict[bytes, tuple["SealedLink", Session]]
     testing: bool
 
     def remove(self, link: "SealedLink") -> None: ...
@@ -58,10 +58,10 @@ class SealedLink(Link):
         super().__init__(table, table.uplink, address, outgoing, now)
         self.origin = origin(address, table.testing)
         self._table = table
-        self._sessions: dict[bytes, Session] = {}  # by our index: the current one, and one beside it at most
+        self._sessions: list[Session] = []  # the current one, and one beside it at most
         self._control = self.lane(0)
         self.gauge = Gauge(self._host.random)
-        self._their_report = b""
+        self._their_report = 0
         self._attend_at = self._stamped_at = self._pinged_at = -math.inf
         self._sent_at = now  # give or take ATTEND_EVERY_S
         self._unanswered = 0  # cells sent since one was heard
@@ -73,29 +73,20 @@ class SealedLink(Link):
         self._watch = self._host.timer(self._check)
         self._retire = self._host.timer(self._retire_old_session)
 
-    def receive(self, datagram: bytes, source: Address, now: float) -> None:
-        session = self._sessions[datagram[:INDEX]]
-        cell = session.opener.open(datagram[INDEX:])
-        if cell is None:
-            self._host.drops["forged or repeated cell"] += 1
-        else:
-            self.accept(session, cell, source, now)
-
-    def accept(self, session: Session, cell: bytes, source: Address, now: float) -> None:
+    def receive(self, session: Session, cell: bytes, source: Address, now: float) -> None:
+        """Takes a cell that `session` has opened."""
         self.heard_at = now
         self._unanswered = 0
         self._heard += 1
         if source != self.address or session is not self._session:
             self._came_differently(session, source, now)
-        head = int.from_bytes(cell[:4])
-        if head >= STAMPED:
-            head -= STAMPED
-            self._read_report(cell[4:8], True, now)
-        elif cell[4:8] != self._their_report:
-            self._read_report(cell[4:8], False, now)
+        head, report = _read_header(cell)
+        if head >= STAMPED or report != self._their_report:
+            self._read_report(report, head >= STAMPED, now)
+            head &= ~STAMPED
         kind = head >> KIND_SHIFT
-        if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_MASK)):
-            carried.on_cell(_DATA, cell[8:], now)
+        if kind == DATA and (carried := self.circuits.get(head & CIRCUIT_MASK)):
+            carried.on_cell(DATA, cell[8:], now)
         elif kind <= Kind.MESSAGE:
             self._deliver(head, cell[8:], now)
         elif kind == Kind.PING:
@@ -135,7 +126,7 @@ class SealedLink(Link):
     def _seal(self, head: int, body: bytes) -> bytes:
         session = self._session
         return session.their_index + session.sealer.seal(
-            head.to_bytes(4) + self.gauge.report + body.ljust(BODY, b"\0")
+            _write_header(head, self.gauge.report) + body.ljust(BODY, b"\0")
         )
 
     def _attend(self, head: int, now: float) -> int:
@@ -157,7 +148,7 @@ class SealedLink(Link):
         self.gauge.stamp(self._uplink.sent_cells, now)
         return STAMPED
 
-    def _read_report(self, report: bytes, stamped: bool, now: float) -> None:
+    def _read_report(self, report: int, stamped: bool, now: float) -> None:
         self._their_report = report
         if reading := self.gauge.read(report, stamped, now):
             sent_at, sent_cells, queued_s = reading
@@ -196,8 +187,8 @@ class SealedLink(Link):
 
     def _add_session(self, session: Session) -> None:
         self._retire_old_session()
-        self._sessions[session.index] = session
-        self._table.by_index[session.index] = self
+        self._sessions.append(session)
+        self._table.by_index[session.index] = self, session
 
     def _use(self, session: Session, now: float) -> None:
         self._session = session
@@ -208,9 +199,10 @@ class SealedLink(Link):
     def _retire_old_session(self, now: float = 0) -> None:
         """Forgets every session but the one in use."""
         self._retire.cancel()
-        for index, session in list(self._sessions.items()):
+        for session in list(self._sessions):
             if not self.is_open or session is not self._session:
-                del self._sessions[index], self._table.by_index[index]
+                self._sessions.remove(session)
+                del self._table.by_index[session.index]
 
     def _suspend(self) -> None:
         self.is_open = False

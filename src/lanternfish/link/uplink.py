@@ -36,6 +36,8 @@ CROWDED_SHARE = 10_000 / 8 / WIRE_BYTES
 
 _DATA = Kind.DATA << KIND_SHIFT
 
+Held = tuple[Kind, bytes, int]  # what `Lane.push` was given
+
 
 class Outlet(Protocol):
     """What a lane needs of its link."""
@@ -44,7 +46,7 @@ class Outlet(Protocol):
 
     def transmit(self, head: int, body: bytes, now: float) -> None: ...
 
-    def hold(self, lane: "Lane", cell: tuple[int, bytes] | None) -> None: ...
+    def hold(self, lane: "Lane", cell: Held | None) -> None: ...
 
 
 class Lane:
@@ -76,13 +78,12 @@ class Lane:
         self._scheduled = False
         self._recent = 0.0  # cells sent, halved at each census
 
-    def push(self, kind: Kind, body: bytes, now: float) -> None:
-        self.push_cell(kind << KIND_SHIFT | self._circuit, body, now)
-
-    def push_cell(self, head: int, body: bytes, now: float) -> None:
+    def push(self, kind: Kind, body: bytes, now: float, circuit_id: int = 0) -> None:
+        """`circuit_id` is for a link's common lane, which has no circuit of its own."""
         uplink = self._uplink
+        head = kind << KIND_SHIFT | self._circuit | circuit_id
         if not self._link.is_open:
-            self._link.hold(self, (head, body))
+            self._link.hold(self, (kind, body, circuit_id))
         elif uplink._idle and uplink._free_at <= now:
             uplink._send(self, head, body, now)
         else:

@@ -7,7 +7,7 @@ from typing import Protocol
 from lanternfish.crypto import Opener, Sealer
 from lanternfish.directory import Relay
 from lanternfish.host import Host
-from lanternfish.link import Kind, Link
+from lanternfish.link import DATA, Kind, Link
 from lanternfish.onion.handshake import Progress, Proposal, Report, Verdict
 from lanternfish.onion.inlet import Inlet, ignore
 from lanternfish.onion.layers import CARRY, KEEPALIVE, PING, PONG, core, layer_size
@@ -108,7 +108,7 @@ class Circuit:
     def send(self, command: int, payload: bytes, now: float) -> None:
         """Unreliable, and does nothing unless the circuit is open."""
         if self.is_open:
-            self._lane.push(Kind.DATA, self._wrap(command, payload, now), now)
+            self._lane.push(DATA, self._wrap(command, payload, now), now)
 
     def wake(self, now: float) -> None:
         """`source` has something. It is asked whenever the uplink has room, until it returns None."""
@@ -138,7 +138,7 @@ class Circuit:
             self._timer.set(now + REPEAT_EVERY)
 
     def _receive(self, kind: Kind, body: bytes, now: float) -> None:
-        if kind is Kind.DATA and self.is_open:
+        if kind is DATA and self.is_open:
             self._unwrap(body, now)
         elif kind is Kind.DESTROY:
             self._end(Closed.DESTROYED, now)

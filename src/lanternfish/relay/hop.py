@@ -8,7 +8,7 @@ from typing import Protocol
 from lanternfish.crypto import Opener, Sealer
 from lanternfish.crypto.sealing import CELLS_PER_KEY
 from lanternfish.host import Host
-from lanternfish.link import Kind, Link, Links
+from lanternfish.link import DATA, Kind, Link, Links
 from lanternfish.onion.handshake import Request, Verdict
 from lanternfish.onion.layers import KEEPALIVE, layer_size
 
@@ -55,7 +55,7 @@ class Hop:
         link.circuits[circuit_id] = self
 
     def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
-        if kind is Kind.DATA:
+        if kind is DATA:
             inner = self._opener.open(body[: self._size]) if self._opener is not None else None
             if inner is None:
                 self._table.host.drops["layer forged or replayed"] += 1

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from lanternfish.link import Kind, Link
+from lanternfish.link import DATA, Link
 from lanternfish.onion import Service, Terminus
 from lanternfish.onion.handshake import Request, Verdict
 from lanternfish.onion.inlet import ignore
@@ -31,7 +31,7 @@ class LastHop(Hop):
 
     def send_back(self, inner: bytes, now: float) -> None:
         if self._sealer is not None:
-            self._lane.push(Kind.DATA, self._sealer.seal(inner), now)
+            self._lane.push(DATA, self._sealer.seal(inner), now)
 
     def hang_up(self, now: float) -> None:
         self.end = None

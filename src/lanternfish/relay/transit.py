@@ -1,6 +1,6 @@
 """An entry or a middle: extends the circuit to the next relay, then passes cells both ways."""
 
-from lanternfish.link import Kind, Lane, Link
+from lanternfish.link import DATA, Kind, Lane, Link
 from lanternfish.onion.handshake import Progress, Request, Verdict
 from lanternfish.onion.inlet import Inlet
 from lanternfish.relay.hop import Hop, Table
@@ -55,10 +55,10 @@ class Transit(Hop):
 
     def _forward(self, inner: bytes, now: float) -> None:
         assert self._next_lane is not None
-        self._next_lane.push(Kind.DATA, inner, now)
+        self._next_lane.push(DATA, inner, now)
 
     def _backward(self, kind: Kind, body: bytes, now: float) -> None:
-        if kind is Kind.DATA:
+        if kind is DATA:
             if self._sealer is not None:
                 self._lane.push(kind, self._sealer.seal(body[: self._size - sizes.LAYER]), now)
         elif kind is Kind.CREATED:
