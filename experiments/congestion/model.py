@@ -181,7 +181,9 @@ class Lane:
 class Channel:
     """Carries numbered messages from the first station to the last. `wires(a, b)` joins two of them."""
 
-    def __init__(self, world, stations, wires, *, stock=10**12, share=None, lane=Lane, **options):
+    def __init__(
+        self, world, stations, wires, *, stock=10**12, share=None, downlink=None, lane=Lane, **options
+    ):
         now = self.opened = world.now
         self.stock = stock
         self.supplied = self.duplicates = 0
@@ -201,7 +203,6 @@ class Channel:
             rtt=rtt,
             **{"on_message": lambda message, now: None, "on_dead": lambda now: None} | options,
         )
-        downlink = stations[-1].downlink
         self.receiver = Receiver(
             world.host,
             Keys(other, one),
@@ -209,7 +210,7 @@ class Channel:
             wake=self.up.wake,
             on_message=self._arrive,
             rtt=rtt,
-            downlink_delay=downlink.delay if downlink else lambda now: 0.0,
+            downlink=downlink,
         )
         self.down.source, self.up.source = self.sender.poll, self.receiver.poll
         self.sender.nudge(now)

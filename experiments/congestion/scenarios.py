@@ -5,6 +5,7 @@ import statistics
 from bisect import bisect
 
 from experiments.congestion.model import MBIT, Channel, Fifo, Station, Wire, World
+from lanternfish.transport import Downlink
 
 AMPLE = 1000 * MBIT
 
@@ -115,19 +116,18 @@ def shallow(seed, **options):
     }
 
 
-def downlink(seed, mbit=10, reported=True, **options):
+def downlink(seed, mbit=10, rationed=True, **options):
     """Eight channels into one FIFO with an 800 ms buffer. Every 5 s a new one replaces the oldest."""
     world = World(seed)
     fifo = Fifo(mbit * MBIT, 0.8)
+    rationing = Downlink(world.host, fifo.delay) if rationed else None
     channels, delays = [], []
 
     def add():
         rtt = world.random.uniform(0.1, 0.25)
         wires = functools.cache(lambda a, b: Wire(rtt / 2, 0.03))
         stations = [Station(world, 30 * MBIT) for _ in range(4)] + [Station(world, AMPLE, fifo)]
-        channels.append(Channel(world, stations, wires, **options))
-        if not reported:
-            channels[-1].receiver._downlink_delay = lambda now: 0.0
+        channels.append(Channel(world, stations, wires, downlink=rationing, **options))
 
     for _ in range(8):
         add()
@@ -281,7 +281,7 @@ SCENARIOS = {
     **{f"uplink-{path}": bind(uplink, path) for path in ("mid4", "worst6")},
     **{f"step-{path}": bind(step, path) for path in ("mid4", "worst6")},
     "downlink": downlink,
-    "downlink-unreported": bind(downlink, reported=False),
+    "downlink-unrationed": bind(downlink, rationed=False),
     "thaw": thaw,
     "shallow": shallow,
     "crowd-slow": bind(crowd, 200),

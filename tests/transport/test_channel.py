@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import math
 from random import Random
 
 import pytest
@@ -223,13 +224,15 @@ def test_acknowledging_what_never_came_ends_the_channel(lie, change):
     assert path.channel.down.sent < 200
 
 
-@pytest.mark.parametrize("downlink_delay", [0, 0.04])
-def test_a_lying_clock_cannot_run_away(lie, downlink_delay):
+@pytest.mark.parametrize("queue", [0, 0.2, 1])
+def test_a_lying_clock_cannot_run_away(lie, queue):
+    def warp(time):
+        return time / 10 + queue * (int(time) % 4)
+
     lie(
         lambda ack: {
-            "time": ack.time / 10,
-            "marks": tuple((number, at / 10) for number, at in ack.marks),
-            "downlink_delay": downlink_delay,
+            "time": ack.time + 10,
+            "marks": tuple((number, warp(at)) for number, at in ack.marks),
         }
     )
     path = Path(200)
@@ -244,7 +247,7 @@ def test_random_acknowledgements_break_nothing(lie):
             "time": (time := random.choice([0, 1, 1e9])),
             "bitmap": bytes(byte & random.randrange(256) for byte in ack.bitmap[-random.randrange(40) :]),
             "marks": tuple((number, time * random.random()) for number, _ in ack.marks),
-            "downlink_delay": random.choice([0, 1]),
+            "allowance": random.choice([0, 1, math.inf]),
         }
     )
     Path(300).run(200)

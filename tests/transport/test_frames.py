@@ -12,8 +12,8 @@ from lanternfish.wire import Malformed
 
 def test_the_vectors_of_the_specification():
     assert frames.header(frames.DATA, 32, 0.512, 1.024, 259).hex() == "0a90a003"
-    ack = Ack(False, 2.0, 10, b"\x03\xdf", ((9, 1.99),), 0.02, 3, (b"hi",))
-    vector = "00 00000000001e8480 0000000a 05 01 00000003 01 00000009 00002710 0002 6869 0002 03df"
+    ack = Ack(False, 2.0, 10, b"\x03\xdf", ((9, 1.99),), 500, 3, (b"hi",))
+    vector = "00 00000000001e8480 0000000a 01f4 01 00000003 01 00000009 00002710 0002 6869 0002 03df"
     assert ack.encode() == bytes.fromhex(vector).ljust(frames.PLAINTEXT, b"\0")
     assert Ack.parse(ack.encode()) == ack
 

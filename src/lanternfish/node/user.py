@@ -11,6 +11,7 @@ from lanternfish.onion import Circuits
 from lanternfish.rendezvous import Listener
 from lanternfish.store import Destination, Source
 from lanternfish.swarm import Allowance, Customer, Download, Fleet, Pinger, Reserve, Seeder, Seeding, bits
+from lanternfish.transport import Downlink
 from lanternfish.wire import Address
 
 SECRET = "seeder secret"
@@ -24,6 +25,7 @@ class UserNode:
         self.follower = Follower(host, self.links, network, now, mirrors=self._entries)
         self._listeners: dict[bool, Listener] = {}  # by whether it is public
         self._seeder = Seeder(host, self.links.uplink)
+        self._downlink = Downlink(host, self.links.downlink_delay)
         self._allowance = Allowance()
         self._reserve: Reserve | None = None
         self._downloads: list[Download] = []
@@ -55,7 +57,8 @@ class UserNode:
     ) -> Download:
         def new_fleet(customer: Customer, now: float) -> Fleet:
             spares = None if self._reserve is None else self._reserve.hand_over(now)
-            return Fleet(self.host, self.circuits(Side.DOWNLOAD), self.follower, link, customer, now, spares)
+            circuits = self.circuits(Side.DOWNLOAD)
+            return Fleet(self.host, circuits, self.follower, link, customer, now, spares, self._downlink)
 
         download = Download(
             self.host,

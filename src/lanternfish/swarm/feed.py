@@ -9,7 +9,7 @@ from lanternfish.host import Host
 from lanternfish.rendezvous import Channel, Peer
 from lanternfish.swarm import messages
 from lanternfish.swarm.messages import Up
-from lanternfish.transport import Receiver
+from lanternfish.transport import Downlink, Receiver
 from lanternfish.wire.sizes import CHUNK
 
 # The rate is averaged over this long, or over this many chunks if that takes longer.
@@ -51,7 +51,7 @@ class Feed:
         *,
         on_message: Callable[["Feed", bytes, float], None],
         on_close: Callable[["Feed", float], None],
-        downlink_delay: Callable[[float], float],
+        downlink: Downlink | None,
     ) -> None:
         self.supplier = supplier
         self.circuit = channel.circuit
@@ -76,7 +76,7 @@ class Feed:
             wake=self.circuit.wake,
             on_message=lambda message, now: on_message(self, message, now),
             rtt=self.circuit.rtt * (1.4 if supplier.peer.public else 2),
-            downlink_delay=downlink_delay,
+            downlink=downlink,
         )
         self.circuit.source = self.receiver.poll
         self.circuit.weight = ACKNOWLEDGEMENT_WEIGHT

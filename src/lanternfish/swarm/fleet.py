@@ -15,6 +15,7 @@ from lanternfish.swarm import messages
 from lanternfish.swarm.feed import Feed, Supplier
 from lanternfish.swarm.messages import Down, Hello, Up
 from lanternfish.swarm.spares import Spares
+from lanternfish.transport import Downlink
 from lanternfish.wire import Malformed, Reader
 
 # Peers remembered. At the limit, a new one takes the place of the unused one that failed most.
@@ -63,12 +64,13 @@ class Fleet:
         customer: Customer,
         now: float,
         spares: Spares | None = None,
+        downlink: Downlink | None = None,
     ) -> None:
         self.feeds: list[Feed] = []
         self.size = 1  # how many feeds should be at work
         self.fixed = True  # exactly that many, and replaced only when they break
         self._host = host
-        self._links = circuits.links
+        self._downlink = downlink
         self._follower = follower
         self._link = link
         self._customer = customer
@@ -262,7 +264,7 @@ class Fleet:
             now,
             on_message=self._on_message,
             on_close=self.drop,
-            downlink_delay=self._links.downlink_delay,
+            downlink=self._downlink,
         )
         if not feed.watching and not any(other.watching for other in supplier.feeds):
             feed.watching = True

@@ -25,11 +25,6 @@ TARGET_CELLS = 2
 QUEUED = TARGET / 2
 OVERFULL = TARGET * 2
 
-# The downloader's own downlink is first come, first served, and the household shares it.
-DOWNLINK_TARGET = 0.05
-DOWNLINK_FULL = 0.035
-DOWNLINK_MEMORY = 4  # round trips
-
 # The pace below and above the target, as multiples of the rate.
 FAST = 2.0
 SLOW = 0.5
@@ -67,6 +62,7 @@ class BacklogController:
         self.rate = min(FASTEST_START, max(1.0, share / 2))
         self._hint = share  # zero once the path has shown its limit
         self._rtt = rtt
+        self._allowance = math.inf
         self._baseline = Baseline()
         self._losses = LossWatch()
 
@@ -79,8 +75,8 @@ class BacklogController:
         self._queued_run = 0  # how many of the latest samples met a queue
         self._clean_spurts = 0
         self._spurt_ends = 0
-        self._downlink_full_until = self._drain_until = -math.inf
-        self._plan(math.inf)
+        self._drain_until = -math.inf
+        self._plan()
 
     def sent(self, now: float) -> float:
         backlog = self._clear_at - now
@@ -94,20 +90,21 @@ class BacklogController:
     def paused(self) -> None:
         self._pauses.append(self._sent)
 
-    def acknowledged(self, samples: Sequence[Sample], rtt: float, downlink_delay: float, now: float) -> None:
+    def allow(self, rate: float) -> None:
+        self._allowance = max(SLOWEST, rate)
+        self._plan()
+
+    def acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
         self._rtt = rtt
-        if downlink_delay > DOWNLINK_FULL:
-            self._downlink_full_until = now + max(1.0, DOWNLINK_MEMORY * rtt)
-        downlink_full = now < self._downlink_full_until
         for sample in samples:
             queue = self._baseline.queue(sample, now)
-            self._observe(sample, queue, downlink_full)
+            self._observe(sample, queue)
         if self._queued_run:
             self._follow_queue(queue)
         if queue > OVERFULL:
             self._losses.excuse(self._sent)  # the delay already answers for it
         self._losses.observe(sample, self.rate, rtt, self._sent)
-        self.rate = max(SLOWEST, min(self.rate, self._losses.ceiling))
+        self.rate = max(SLOWEST, min(self.rate, self._allowance, self._losses.ceiling))
         self._predict(sample, queue, now)
 
         if self._queued_run:
@@ -117,12 +114,9 @@ class BacklogController:
         if self._baseline.wants_drain:
             self._baseline.wants_drain = False
             self._drain_until = now + (min(queue, OVERFULL) + DRAIN_MARGIN + 4 / self.rate) / (1 - SLOW)
-        if downlink_full:
-            self._plan(queue - downlink_delay + DOWNLINK_TARGET + 1 / self.rate)
-        else:
-            self._plan(math.inf)
+        self._plan()
 
-    def _observe(self, sample: Sample, queue: float, downlink_full: bool) -> None:
+    def _observe(self, sample: Sample, queue: float) -> None:
         if self._history and sample.sent - self._history[-1].sent > 2 * self._rtt + SPARE_CELLS / self.rate:
             self._queued_run = 0  # an outage, or a long pause, tells nothing of the rate
             self._losses.excuse(sample.ordinal)
@@ -131,7 +125,7 @@ class BacklogController:
             self._pauses.popleft()
             if queue < 2 * self._target:
                 self._queued_run = 0  # the time without supply must not count as a slow path
-        if downlink_full or queue > QUEUED:
+        if queue > QUEUED:
             self._queued_run += 1
             return
         self._queued_run = 0
@@ -171,13 +165,14 @@ class BacklogController:
             clear_at = max(clear_at, empty_at + (self._sent - sent) / self.rate)
         self._clear_at = min(clear_at, now + LONGEST_BACKLOG + SPARE_CELLS / self.rate)
 
-    def _plan(self, longest_target: float) -> None:
-        rate = self.rate
+    def _plan(self) -> None:
+        ceiling = min(self._allowance, self._losses.ceiling)
+        self.rate = rate = max(SLOWEST, min(self.rate, ceiling))
         gain = max(BOLD if self._clean_spurts >= BOLD_AFTER else FAST, min(FAST_AT_START, self._hint / rate))
         cells = TARGET_CELLS << min(self._clean_spurts, MOST_DOUBLINGS)
         # A faster spurt is over sooner, and must still be long enough to measure.
-        self._target = min(longest_target, (TARGET if gain == FAST else 2 * TARGET) + cells / rate)
+        self._target = (TARGET if gain == FAST else 2 * TARGET) + cells / rate
         self._service = 1 / rate
-        self._fast = 1 / max(rate, min(gain * rate, self._losses.ceiling))
+        self._fast = 1 / max(rate, min(gain * rate, ceiling))
         self._slow = self._service / SLOW
         self.window = 2 * rate * (self._rtt + TARGET) + SPARE_CELLS

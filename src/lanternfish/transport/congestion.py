@@ -25,8 +25,8 @@ class Controller(Protocol):
     def paused(self) -> None:
         """The supply has run dry, so the gap before the next cell says nothing about the path."""
 
-    def acknowledged(self, samples: Sequence[Sample], rtt: float, downlink_delay: float, now: float) -> None:
-        """New samples, in the order sent. The round trip is the last one's.
+    def allow(self, rate: float) -> None:
+        """The receiver wants no more cells a second than this, which may be infinite."""
 
-        `downlink_delay` is the part of the queue that the receiver finds in its own downlink.
-        """
+    def acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
+        """New samples, in the order sent. The round trip is the last one's."""

@@ -30,12 +30,12 @@ MARKS = 16
 
 LARGEST_UPSTREAM = 900
 
-_ACK = struct.Struct(">BQIBBIB")
+_ACK = struct.Struct(">BQIHBIB")
 _MARK = struct.Struct(">II")
 MESSAGE_ROOM = PLAINTEXT - _ACK.size - MARKS * _MARK.size - 2 - _SHORTEST_BITMAP
 
 _LONGEST_AGE = 2**32 - 1
-_DOWNLINK_UNIT = 0.004
+_NO_ALLOWANCE = 2**16 - 1
 
 # A duration in one byte: from a millisecond to a minute, in steps of 4%.
 DURATIONS = tuple(0.001 * 2 ** (code / 16) for code in range(256))
@@ -65,7 +65,7 @@ class Ack:
     end: int  # one above the highest data cell that has arrived
     bitmap: bytes  # bit i, from the right: data cell `end - 1 - i` has arrived
     marks: tuple[tuple[int, float], ...]  # (number, arrival) of some recent cells, oldest first
-    downlink_delay: float
+    allowance: float  # the most cells a second that the receiver wants sent; may be infinite
     first_message: int
     messages: tuple[bytes, ...]
 
@@ -74,7 +74,7 @@ class Ack:
             KEEPALIVE if self.wants_answer else ACK,
             round(self.time * 1e6),
             self.end,
-            min(255, round(self.downlink_delay / _DOWNLINK_UNIT)),
+            round(min(_NO_ALLOWANCE, self.allowance)),
             len(self.marks),
             self.first_message,
             len(self.messages),
@@ -86,7 +86,7 @@ class Ack:
     @classmethod
     def parse(cls, plaintext: bytes) -> "Ack":
         reader = Reader(plaintext)
-        kind, micros, end, downlink, mark_count, first, count = _ACK.unpack(reader.take(_ACK.size))
+        kind, micros, end, allowance, mark_count, first, count = _ACK.unpack(reader.take(_ACK.size))
         if kind not in (ACK, KEEPALIVE) or mark_count > MARKS:
             raise Malformed("not an acknowledgement")
         marks = _MARK.iter_unpack(reader.take(mark_count * _MARK.size))
@@ -97,7 +97,7 @@ class Ack:
             end,
             reader.sized(),
             tuple([(number, (micros - age) / 1e6) for number, age in marks]),
-            downlink * _DOWNLINK_UNIT,
+            math.inf if allowance == _NO_ALLOWANCE else allowance,
             first,
             messages,
         )

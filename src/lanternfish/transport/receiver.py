@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from lanternfish.crypto import Keys, Opener, Sealer
 from lanternfish.host import Host
+from lanternfish.transport.downlink import Downlink
 from lanternfish.transport.frames import (
     ANSWER,
     BITMAP_BITS,
@@ -22,6 +23,7 @@ from lanternfish.transport.frames import (
     SPACINGS,
     Ack,
 )
+from lanternfish.transport.signals import WORST_LOSS
 from lanternfish.transport.upstream import Outbox, Run
 from lanternfish.wire.sizes import PAYLOAD
 
@@ -50,7 +52,7 @@ class Receiver:
         wake: Callable[[float], object],
         on_message: Callable[[bytes, float], object],
         rtt: float,
-        downlink_delay: Callable[[float], float] = lambda now: 0.0,
+        downlink: Downlink | None = None,
     ) -> None:
         self.rtt = rtt
         self.heard_at = now
@@ -60,7 +62,8 @@ class Receiver:
         self._opener = Opener(keys.receive)
         self._wake = wake
         self._on_message = on_message
-        self._downlink_delay = downlink_delay
+        self._downlink = downlink or Downlink(host, lambda now: 0.0)
+        self._downlink.join(self)
         self._closed = False
 
         self._started = now
@@ -116,6 +119,7 @@ class Receiver:
 
     def close(self) -> None:
         self._closed = True
+        self._downlink.leave(self)
         self._timer.cancel()
 
     def receive(self, payload: bytes, now: float) -> None:
@@ -154,6 +158,7 @@ class Receiver:
             self._timer.set(now + KEEPALIVE)
 
     def _record(self, number: int, now: float) -> None:
+        self._downlink.arrived += 1
         self._unreported = unreported = self._unreported + 1
         ahead = number + 1 - self._end
         if ahead > 0:
@@ -195,7 +200,7 @@ class Receiver:
             self._end,
             self._bitmap.to_bytes(BITMAP_BITS // 8),
             tuple(self._marks),
-            self._downlink_delay(now),
+            self._downlink.allowance(self, now) / (1 - min(self.loss, WORST_LOSS)),
             *self._runs.popleft(),
         )
         return self._sealer.seal(ack.encode())

@@ -205,6 +205,7 @@ class Sender:
     def _learn(self, ack: Ack, now: float) -> None:
         if ack.end > self._sealer.count:
             raise Malformed("acknowledged a cell that was never sent")
+        self._controller.allow(ack.allowance)
         flight = self._flight
         first = not flight.reported
         samples = flight.settle(ack, self.rtt)
@@ -213,7 +214,7 @@ class Sender:
             rtt = max(0.001, now - last.sent - max(0.0, ack.time - last.arrived))
             self.rtt = rtt if first else self.rtt + (rtt - self.rtt) / 8
             self._progress_at = now
-            self._controller.acknowledged(samples, rtt, ack.downlink_delay, now)
+            self._controller.acknowledged(samples, rtt, now)
 
     def _plan_feedback(self) -> None:
         rate = self._controller.rate

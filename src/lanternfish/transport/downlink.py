@@ -1,0 +1,120 @@
+"""Keeps the queue in a user's own downlink short, for the sake of everyone else in the household.
+
+That queue is first come, first served, so no channel can tell its own part in it, and each newcomer would add
+a backlog of its own. Only the user sees the whole. It learns what the line carries while a queue stands, and
+shares a little less than that among its channels. When the line is not the limit, nothing is rationed.
+"""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Callable
+from typing import Protocol
+
+from lanternfish.host import Host
+
+TICK = 0.1
+
+# A queue stands if it has been this long for this many ticks. One late turn of our own loop is not a queue.
+STANDING = 0.04
+STANDING_TICKS = 4
+RATE_TICKS = 8
+
+# Times below are in loops: how long an allowance takes to show in the arrivals.
+LOOP_RTTS = 1.3
+SHORTEST_LOOP = 0.5
+DRAIN_LOOPS = 2.0
+
+# A queue that outlasts our draining is someone else's download, to which we give way by this much a loop.
+GIVE_WAY = 0.15
+DEEPEST_CUT = 0.5
+
+# Afterwards the budget starts just under the line's rate, creeps past it, and then speeds up until it is gone.
+MARGIN = 0.97
+CREEP = 0.015
+DOUBLING_LOOPS = 12
+FORGET_LOOPS = 14
+
+# This part of the budget is shared equally, so that new channels grow. The rest goes by what each delivers.
+EQUAL_PART = 0.35
+LEAST_ALLOWANCE = 2.0
+ACTIVE_FOR = 3.0
+
+
+class Member(Protocol):
+    """What a downlink needs to know of a channel."""
+
+    rtt: float
+    heard_at: float
+
+    @property
+    def rate(self) -> float: ...
+
+
+class Downlink:
+    """One for each user. `delay` gives the seconds that an arriving cell has just queued in the line."""
+
+    def __init__(self, host: Host, delay: Callable[[float], float]) -> None:
+        self.arrived = 0  # cells, counted by the receivers
+        self.budget = math.inf  # cells a second
+        self._delay = delay
+        self._members: dict[Member, None] = {}
+        self._delays: deque[float] = deque(maxlen=STANDING_TICKS)
+        self._counts: deque[tuple[float, int]] = deque(maxlen=RATE_TICKS + 1)
+        self._line_rate = 0.0
+        self._standing_since = math.inf
+        self._stood_at = -math.inf
+        self._active = 1
+        self._active_rate = 0.0
+        self._timer = host.timer(self._tick)
+
+    def join(self, member: Member) -> None:
+        self._members[member] = None
+
+    def leave(self, member: Member) -> None:
+        self._members.pop(member, None)
+
+    def allowance(self, member: Member, now: float) -> float:
+        """The cells a second that may arrive on that channel."""
+        self._timer.set_by(now + TICK)
+        earned = min(1.0, member.rate / self._active_rate) if self._active_rate else 1 / self._active
+        return max(LEAST_ALLOWANCE, self.budget * (EQUAL_PART / self._active + (1 - EQUAL_PART) * earned))
+
+    def _tick(self, now: float) -> None:
+        active = [member for member in self._members if now < member.heard_at + ACTIVE_FOR]
+        if not active:
+            self._delays.clear()
+            self._counts.clear()
+            self._standing_since = math.inf
+            self._relax(now, ACTIVE_FOR)
+            return
+        self._timer.set(now + TICK)
+        self._delays.append(self._delay(now))
+        self._counts.append((now, self.arrived))
+        standing = len(self._delays) == STANDING_TICKS and min(self._delays) > STANDING
+        if not standing and self.budget == math.inf:
+            return
+        self._active, self._active_rate = len(active), sum(member.rate for member in active)
+        loop = max(SHORTEST_LOOP, LOOP_RTTS * statistics.median(member.rtt for member in active))
+        if standing:
+            self._drain(now, loop)
+        else:
+            self._standing_since = math.inf
+            self._relax(now, loop)
+
+    def _drain(self, now: float, loop: float) -> None:
+        self._standing_since = min(self._standing_since, now)
+        self._stood_at = now
+        stood = now - self._standing_since
+        # Only the time in which the queue stood shows the line's rate.
+        since, count = self._counts[-min(len(self._counts), STANDING_TICKS + int(stood / TICK))]
+        self._line_rate = (self.arrived - count) / (now - since)
+        cut = self._delays[-1] / (DRAIN_LOOPS * loop) + GIVE_WAY * max(0.0, stood / loop - DRAIN_LOOPS)
+        self.budget = self._line_rate * max(DEEPEST_CUT, MARGIN - cut)
+
+    def _relax(self, now: float, loop: float) -> None:
+        loops = (now - self._stood_at) / loop
+        if loops > FORGET_LOOPS:
+            self.budget, self._stood_at = math.inf, -math.inf
+        else:
+            self.budget = self._line_rate * (MARGIN + CREEP * loops + (loops / DOUBLING_LOOPS) ** 4)
