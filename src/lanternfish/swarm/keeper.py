@@ -16,6 +16,9 @@ T = TypeVar("T")
 # A sync costs the same for one piece as for fifty.
 COMMIT_INTERVAL = 0.25
 
+# When the disk is what is slow, one commit of the whole backlog would show no progress for seconds.
+LARGEST_COMMIT = 24
+
 # Pieces from an earlier run are checked between commits, this many at a time.
 AUDIT_BATCH = 64
 
@@ -101,9 +104,11 @@ class Keeper:
     def proceed(self, now: float) -> None:
         if self._errand.busy:
             return
-        commit_at = now if len(self._checked) >= len(self._lacking) else self._committed_at + COMMIT_INTERVAL
+        urgent = len(self._checked) >= min(len(self._lacking), LARGEST_COMMIT)
+        commit_at = now if urgent else self._committed_at + COMMIT_INTERVAL
         if self._checked and now >= commit_at:
-            parcels, self._checked, self._committed_at = self._checked, {}, now
+            parcels = {piece: self._checked.pop(piece) for piece in list(self._checked)[:LARGEST_COMMIT]}
+            self._committed_at = now
             self._errand.run(partial(self._store.commit, parcels), partial(self._on_committed, list(parcels)))
         elif self._suspected:
             pieces, self._suspected = self._suspected, []
