@@ -4,7 +4,7 @@
     python -m benchmarks.crowd --circuits 2000
     python -m benchmarks.crowd --flood --seconds 600    a tenth of the circuits ignore all feedback
 
-Without --flood, a last phase gives a quarter of the crowd 30% loss and a slow hop, as the judge does. Gaps are
+Without --flood, a last phase gives a quarter of the crowd 30% loss and a slow hop, as in the judge. Gaps are
 then those of the other three quarters.
 """
 

@@ -60,6 +60,7 @@ class Feed:
         self.hurried = False
         self.asked: dict[int, int] = {}  # chunks by parcel, oldest request first
         self.asked_at: dict[int, float] = {}
+        self.served_up_to = now  # seeders work in order, so whatever was asked before this was sent and lost
         self.outstanding = 0
         self.delivered = 0
         self.rate = max(LEAST_RATE, min(self.circuit.share / 2, HOPEFUL_RATE))  # chunks a second, when asked

@@ -31,6 +31,10 @@ YOUTH_DEPTH = 2.0
 OVERLOADED = 2.0
 OVERDUE = 4.0
 
+# A slow channel acknowledges only every ten seconds or so, and repairs a loss no sooner. That is too long to
+# wait for the last few chunks of a parcel.
+STRAGGLERS = 6
+
 # When what is missing would take all feeds together this long, everyone is asked for all of it.
 LAST_GASP_SECONDS = 0.15
 
@@ -50,6 +54,8 @@ class Schedule:
 
     def receive(self, feed: Feed, number: int, index: int, chunk: bytes) -> None:
         bit = 1 << index
+        if (asked_at := feed.asked_at.get(number, 0)) > feed.served_up_to:
+            feed.served_up_to = asked_at
         asked = feed.settle(number, bit)
         assembly = self._open.get(number)
         if assembly is None or not assembly.missing & bit:
@@ -111,6 +117,7 @@ class Schedule:
                 self._relieve(feed, OVERDUE * min(feed.horizon, 2 * usual), now)
             for feed in healthy:
                 self._top_up(feed, now)
+                self._chase_stragglers(feed, now)
             if self._open and not self.picker.unstarted:
                 self._end_game(healthy, now)
         for feed in feeds:
@@ -145,9 +152,10 @@ class Schedule:
         for other in assembly.feeds:
             if other is not by:
                 chunks &= ~other.asked.get(assembly.number, 0)
-        if chunks:
-            assembly.free |= chunks
-            self._with_free[assembly.number] = assembly
+        assembly.free |= chunks
+        if chunks and assembly.number not in self._with_free:
+            # Oldest first again, or many parcels would be half done for a long time and none whole.
+            self._with_free = {number: each for number, each in self._open.items() if each.free}
 
     def _top_up(self, feed: Feed, now: float) -> None:
         depth = self._depth(feed, now)
@@ -162,6 +170,14 @@ class Schedule:
                 chunks = bits.head(chunks, int(bite))
             self._ask(feed, assembly, chunks, now)
         feed.fed_at = now
+
+    def _chase_stragglers(self, feed: Feed, now: float) -> None:
+        for number, asked_at in feed.asked_at.items():
+            if asked_at >= feed.served_up_to:
+                return
+            if self._open[number].missing.bit_count() <= STRAGGLERS:
+                feed.receiver.report_losses(now)
+                return
 
     def _work_for(self, feed: Feed) -> Assembly | None:
         has = feed.supplier.has

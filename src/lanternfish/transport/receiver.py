@@ -112,6 +112,11 @@ class Receiver:
             # While data flows, an acknowledgement is about to leave anyway.
             self._timer.set_by(now if urgent else max(now + GATHER, self._end_at + self._hold))
 
+    def report_losses(self, now: float) -> None:
+        """Acknowledges ahead of time, unless the repairs that the last one called for may be on their way."""
+        if self._unreported and self._end_at > self._meter.added_at + self.rtt + 1 / max(self.rate, 1):
+            self._timer.set_by(now)
+
     def ping(self, seq: int, now: float) -> None:
         if not self._closed:
             self._pings.append(seq)
@@ -228,20 +233,20 @@ class Receiver:
 class _Meter:
     """The arrival rate and the loss, averaged over the last few seconds."""
 
-    __slots__ = ("_arrived", "_at", "_end", "_seconds", "_sent", "loss", "rate")
+    __slots__ = ("_arrived", "_end", "_seconds", "_sent", "added_at", "loss", "rate")
 
     def __init__(self, now: float) -> None:
         self.rate = self.loss = 0.0
         self._arrived = self._sent = self._seconds = 0.0
         self._end = 0
-        self._at = now
+        self.added_at = now
 
     def add(self, arrived: int, end: int, rtt: float, now: float) -> None:
-        kept = math.exp((self._at - now) / max(1.0, 2 * rtt))
+        kept = math.exp((self.added_at - now) / max(1.0, 2 * rtt))
         self._arrived = self._arrived * kept + arrived
         self._sent = self._sent * kept + end - self._end
-        self._seconds = self._seconds * kept + now - self._at
-        self._end, self._at = end, now
+        self._seconds = self._seconds * kept + now - self.added_at
+        self._end, self.added_at = end, now
         self.rate = self._arrived / max(self._seconds, 0.1)
         if arrived:
             self.loss = max(0.0, 1 - self._arrived / max(self._sent, 1))
