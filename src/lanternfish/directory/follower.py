@@ -25,7 +25,7 @@ NEXT_SOURCE_AFTER = 1.0
 NEXT_LARGE_FETCH_AFTER = 6.0  # a whole list comes from one source at a time, unless that one is slow
 LONGEST_ROUND = MINUTE
 SHORTEST_PAUSE = 0.5  # between rounds, however often we are hurried
-UNHURRIED_PERIODS = 3  # relays and directories hear of each new list, so their own rounds are only a backstop
+UNHURRIED = 3  # relays and directories hear of each new list, so their own rounds are only a backstop
 LONGEST_RETRY = 8.0
 SILENT_ROUNDS_BEFORE_DIRECTORIES = 2
 STALE = 3 * HOUR  # a first list this old is used only once the other directories have had their say
@@ -226,10 +226,15 @@ class Follower:
         self._fetches, self._large, self._standby = [], [], []
         self._in_round, self._ended = False, now
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
-        pause = self.periods.edition * self.periods.stretch(len(self._relays))
-        if self._mirrors is None:
-            pause *= UNHURRIED_PERIODS
-        if self._silent_rounds or not self.edition.serial:
-            pause = min(pause, LONGEST_RETRY, max(1, self._silent_rounds))
+        pause = self._pause()
         self._timer.set(now + pause * self._host.random.uniform(0.9, 1.1))
         self._catch_up(now)
+
+    def _pause(self) -> float:
+        retry = 2.0 ** min(self._silent_rounds - 1, 16)
+        if not self.edition.serial:
+            return min(retry, LONGEST_RETRY) if self._silent_rounds else self.periods.step
+        usual = self.periods.follow * self.periods.stretch(len(self._relays))
+        if self._mirrors is None:
+            usual *= UNHURRIED
+        return min(retry, usual) if self._silent_rounds else usual

@@ -11,6 +11,7 @@ MINUTE, HOUR, DAY = 60, 3600, 86400
 class Periods:
     edition: int  # between lists
     step: float  # each of the three steps in which the directories agree on one
+    follow: float  # between the times that a node asks for a newer one unprompted
     probe: float  # between a directory's questions to a relay that answers
     retry: float  # and to one that does not
     misses: int  # unanswered questions in a row that make a relay dead; one in ten is lost on a bad link
@@ -30,6 +31,7 @@ class Periods:
 REAL = Periods(
     edition=10 * MINUTE,
     step=30,
+    follow=15 * MINUTE,
     probe=MINUTE,
     retry=5,
     misses=24,
@@ -45,6 +47,7 @@ REAL = Periods(
 TESTING = Periods(
     edition=3,
     step=0.95,
+    follow=3,
     probe=3,
     retry=0.5,
     misses=16,

@@ -1,0 +1,45 @@
+"""python -m benchmarks.population steady|crowd|plot; see docs/performance.md for the runs reported there."""
+
+import argparse
+import gc
+import json
+from pathlib import Path
+
+from benchmarks.population import crowd, steady
+from benchmarks.population.sharing import share_lists
+
+
+def show(figures: dict) -> None:
+    print(
+        json.dumps(json.loads(json.dumps(figures), parse_float=lambda text: float(f"{float(text):.4g}"))),
+        flush=True,
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("what", choices=["steady", "crowd", "plot"])
+    parser.add_argument("results", nargs="*", type=Path, help="for plot: what runs of steady printed")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--relays", type=int, default=3000)
+    parser.add_argument("--users", type=int, help="by default 40,000, or a crowd of 5,000, to 3,000 relays")
+    parser.add_argument("--hours", type=int, default=6)
+    parser.add_argument("--stay", type=float, default=1.0, help="the share of users who stay online")
+    options = parser.parse_args()
+    if options.what == "plot":
+        from benchmarks.population.plot import plot
+
+        plot([json.loads(path.read_text().splitlines()[-1]) for path in options.results])
+        return
+    share_lists()
+    gc.set_threshold(200_000, 20, 50)  # with millions of live objects, collecting would be most of the run
+    scale = options.relays / 3000
+    if options.what == "crowd":
+        show(crowd.run(options.seed, options.relays, options.users or round(5000 * scale)))
+        return
+    users, collections = options.users or round(40_000 * scale), max(steady.ARCHIVE, round(10_000 * scale))
+    for figures in steady.run(options.seed, options.relays, users, collections, options.hours, options.stay):
+        show(figures)
+
+
+main()

@@ -1,0 +1,118 @@
+"""The machines. All run production nodes on the target's links, in a network without `--testing`."""
+
+import hashlib
+import itertools
+import time
+
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import Network, Side, public_word, relay_id, show_address
+from lanternfish.lab import MBIT, Simulator, Weather
+from lanternfish.lab.simulator import Machine
+from lanternfish.manifest import ShareLink
+from lanternfish.node.directory import DirectoryNode
+from lanternfish.node.relay import RelayNode
+from lanternfish.node.user import UserNode
+from lanternfish.rendezvous import Finder, Listener, Offer, Peer
+
+WEATHER = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05), jitter=0.005)
+SLOWEST, FASTEST, PARETO_SHAPE = 5 * MBIT, 150 * MBIT, 0.8
+
+# Votes are small, so a list grows by a few hundred relays a period.
+FOUNDING = 100 * 60
+
+
+def link_for(name: object) -> ShareLink:
+    return ShareLink(hashlib.sha256(str(name).encode()).digest(), 1)
+
+
+class Population:
+    def __init__(self, seed: int, relays: int) -> None:
+        self.sim = Simulator(seed, WEATHER, public=True)
+        self.relays: dict[bytes, Machine] = {}  # the living, by id
+        self.cpu: dict[Machine, float] = {}  # seconds, of each directory
+        self._numbers = itertools.count()
+        secrets = {self.machine(100 * MBIT, 100 * MBIT): self.sim.random.randbytes(32) for _ in range(3)}
+        self.directories = list(secrets)
+        self.network = Network.create(
+            f"{public_word(s)}@{show_address(m.address)}" for m, s in secrets.items()
+        )
+        for machine, secret in secrets.items():
+            machine.start(lambda host, now, secret=secret: DirectoryNode(host, self.network, secret, now))
+            self._time(machine)
+        for started in range(relays):
+            self.add_relay()
+            if started % 10 == 0:
+                self.sim.run(1)
+        self.sim.run(FOUNDING)
+
+    def machine(self, up: float, down: float, nat: bool = False) -> Machine:
+        return self.sim.machine(str(next(self._numbers)), up=up, down=down, buffer=0.25, nat=nat)
+
+    def remove(self, machine: Machine) -> None:
+        machine.kill()
+        del self.sim.machines[machine.name], machine.host
+        machine.memory.clear()
+
+    def add_relay(self) -> None:
+        random = self.sim.random
+        tail = random.random() * (1 - (SLOWEST / FASTEST) ** PARETO_SHAPE)
+        up, side = SLOWEST * (1 - tail) ** (-1 / PARETO_SHAPE), list(Side)[len(self.relays) % 2]
+        key = PrivateKey(random.randbytes(32))
+        machine = self.relays[relay_id(key.public)] = self.machine(up, 4 * up)
+        side = random.choice(list(Side)) if self.sim.now > FOUNDING else side
+        machine.start(lambda host, now: RelayNode(host, self.network, key, machine.address, up, side, now))
+
+    def replace_a_relay(self) -> None:
+        """The one that leaves says nothing."""
+        self.remove(self.relays.pop(self.sim.random.choice(list(self.relays))))
+        self.add_relay()
+
+    def _time(self, machine: Machine) -> None:
+        self.cpu[machine] = 0.0
+
+        def timed(function):
+            def wrapper(*arguments):
+                started = time.thread_time()
+                function(*arguments)
+                self.cpu[machine] += time.thread_time() - started
+
+            return wrapper
+
+        machine.node.receive = timed(machine.node.receive)
+        machine.host.timers.expire = timed(machine.host.timers.expire)
+
+
+class User:
+    def __init__(self, population: Population, up: float = 10 * MBIT, down: float = 50 * MBIT) -> None:
+        self.population = population
+        self.machine = population.machine(up, down, nat=True)
+        self.node = self.machine.start(lambda host, now: UserNode(host, population.network, now))
+        self.started = population.sim.now
+
+    def listen(self, public: bool) -> Listener:
+        host = self.machine.host
+        return Listener(
+            host, self.node.circuits(Side.SEED), self.node.follower, host.random.randbytes(32), public
+        )
+
+    def search(self, link: ShareLink, on_peer, now: float) -> Finder:
+        return Finder(
+            self.machine.host, self.node.circuits(Side.DOWNLOAD), self.node.follower, link, now, on_peer
+        )
+
+
+def offer(listener: Listener, link: ShareLink, complete: bool, now: float) -> Offer:
+    """Admits everybody, and hangs up on them a little later."""
+
+    def on_open(channel, now: float) -> None:
+        channel.attach(lambda *_: None, lambda now: None)
+        listener._host.timer(channel.circuit.close, now + 10)
+
+    return listener.offer(
+        link, complete, now, admit=lambda *_: b"", on_open=on_open, on_findable=lambda now: None
+    )
+
+
+def is_live(peer: Peer, offer: Offer, population: Population) -> bool:
+    """Whether the record names a mailbox that the seeder still keeps, at a relay that still runs."""
+    return any(box in offer.peer.mailboxes and box.relay_id in population.relays for box in peer.mailboxes)

@@ -1,0 +1,36 @@
+"""Lets the nodes of one process share the work and memory of holding the same relay list.
+
+Every node still fetches every byte. Only pure functions are cached: checking a document, encoding one, and
+indexing and weighing a list. Without this, 3,000 relays would hold nine million `Relay` objects.
+"""
+
+from collections.abc import Callable
+from functools import lru_cache
+
+from lanternfish.directory import follower, paths
+from lanternfish.directory.editions import Edition
+from lanternfish.directory.weights import Weights
+
+KEPT = 512
+
+
+def _cached(function: Callable, key: Callable) -> Callable:
+    results = {}
+
+    def wrapper(*arguments):
+        name = key(*arguments)
+        if name not in results:
+            results[name] = function(*arguments), arguments  # kept alive, so that no `id` is used again
+            if len(results) > KEPT:
+                del results[next(iter(results))]
+        return results[name][0]
+
+    return wrapper
+
+
+def share_lists() -> None:
+    Edition.read_next = _cached(Edition.read_next, lambda held, document: (held.rank, document))
+    Edition.document = _cached(Edition.document, lambda held, since=0, base=None: (id(held), since, id(base)))
+    follower.decode_records = _cached(follower.decode_records, lambda records, known: id(records))
+    follower.RelayList = _cached(follower.RelayList, lambda serial, relays: serial)
+    paths._weigh = lru_cache(KEPT)(Weights)
