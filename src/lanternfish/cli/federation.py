@@ -2,7 +2,7 @@
 
 import click
 
-from lanternfish.cli.options import ADDRESS, Common, common, setting
+from lanternfish.cli.options import ADDRESS, RATE, Common, common, setting
 from lanternfish.cli.output import emit, result
 from lanternfish.cli.process import Process
 from lanternfish.daemon import Refused
@@ -28,8 +28,16 @@ def keygen(common: Common) -> None:
 
 @directory.command()
 @setting("--listen", type=ADDRESS, required=True, help="The address and UDP port to listen on.")
+@setting("--listen6", type=ADDRESS, help="A second one, in IPv6, if the network file gives two.")
+@setting(
+    "--bandwidth",
+    type=RATE,
+    default="100Mbit",
+    show_default=True,
+    help="The speed of this machine's link. Relays are measured through it.",
+)
 @common
-def run(common: Common, listen: Address) -> None:
+def run(common: Common, listen: Address, listen6: Address | None, bandwidth: float) -> None:
     """Check relays, and sign the list of them with the other directories."""
     from lanternfish.node.directory import DirectoryNode
 
@@ -41,8 +49,8 @@ def run(common: Common, listen: Address) -> None:
     secret = common.home.secret("directory")
     if public_word(secret) not in members:
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
-    with Process(common, "directory", "directory", listen) as process:
-        process.run(DirectoryNode(process.host, process.network, secret, process.driver.now()))
+    with Process(common, "directory", "directory", listen, listen6) as process:
+        process.run(DirectoryNode(process.host, process.network, secret, process.driver.now(), bandwidth))
 
 
 @click.group()
@@ -52,7 +60,12 @@ def network() -> None:
 
 @network.command()
 @click.option(
-    "--directory", "members", metavar="KEY@HOST:PORT", multiple=True, required=True, help="Once for each."
+    "--directory",
+    "members",
+    metavar="KEY@HOST:PORT",
+    multiple=True,
+    required=True,
+    help="Once for each. A second, IPv6 address may follow a comma.",
 )
 @click.option("--testing", is_flag=True, help="Allow private addresses, and shorten waits to seconds.")
 @common

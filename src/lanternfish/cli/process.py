@@ -11,6 +11,7 @@ from lanternfish.cli.options import Common
 from lanternfish.cli.output import Narrator, emit_event
 from lanternfish.daemon import ControlServer, Driver, Refused, Udp
 from lanternfish.daemon.control import Answerer
+from lanternfish.daemon.udp import has_route
 from lanternfish.host import Event, Node
 from lanternfish.wire import Address
 
@@ -24,14 +25,19 @@ class Process(contextlib.ExitStack):
     """All that can be refused is checked on construction, before the node has said a word to anyone."""
 
     def __init__(
-        self, common: Common, command: str, role: str = "user", listen: Address | None = None
+        self,
+        common: Common,
+        command: str,
+        role: str = "user",
+        listen: Address | None = None,
+        listen6: Address | None = None,
     ) -> None:
         super().__init__()
         self._common = common
         self._command = command
         self.network = common.network()
         with contextlib.ExitStack() as undo:
-            udp = Udp(listen)
+            udp = Udp(listen, listen6)
             undo.callback(udp.close)
             if role != "user":
                 undo.enter_context(common.home.exclusive(role))
@@ -39,6 +45,11 @@ class Process(contextlib.ExitStack):
             undo.callback(self.driver.close)
             self.enter_context(undo.pop_all())
         self.host = self.driver.host
+        # With no route of either kind we are merely offline, and IPv4 is the likelier to come back.
+        self.host.has_ipv4 = not any(
+            member.address6 and has_route(member.address6) and not has_route(member.address)
+            for member in self.network.directories
+        )
         self.show: Callable[[Event, float], object] = emit_event if common.json else Narrator()
         self.driver.listeners.append(lambda event, now: self.show(event, now))
         self.signalled = False

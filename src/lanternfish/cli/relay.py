@@ -15,6 +15,7 @@ from lanternfish.wire import Address
 
 @click.command()
 @setting("--listen", type=ADDRESS, required=True, help="This machine's address, and a UDP port.")
+@setting("--listen6", type=ADDRESS, help="A public IPv6 address as well, for users who have no IPv4.")
 @setting("--upload", type=RATE, required=True, help="The most it may send, such as 20Mbit.")
 @setting(
     "--side",
@@ -34,6 +35,7 @@ from lanternfish.wire import Address
 def relay(
     common: Common,
     listen: Address,
+    listen6: Address | None,
     upload: float,
     side: str | None,
     family: str | None,
@@ -51,7 +53,9 @@ def relay(
         raise Refused("With --upnp the router says what the public address is. Leave out --announce.")
     if not upnp and ipaddress.ip_address((announce or listen)[0]).is_unspecified:
         raise Refused("Others need an address at which to reach a relay. Give it in --listen or --announce.")
-    with Process(common, "relay", "relay", listen) as process:
+    if listen6 and ipaddress.ip_address(listen6[0]).is_unspecified:
+        raise Refused("Users need an address at which to reach a relay. Give the real one in --listen6.")
+    with Process(common, "relay", "relay", listen, listen6) as process:
         host, driver = process.host, process.driver
         if metrics_port:
             from lanternfish.daemon.metrics import Metrics
@@ -63,7 +67,9 @@ def relay(
             process.callback(mapping.close)
         address, now = mapping.address if mapping else announce or listen, driver.now()
         identity = PrivateKey(common.home.secret("relay"))
-        node = RelayNode(host, process.network, identity, address, upload, _side(host, side), now, family)
+        node = RelayNode(
+            host, process.network, identity, address, upload, _side(host, side), now, family, listen6
+        )
         volunteer = Volunteer(driver, common.home, node, monthly_quota)
         process.callback(volunteer.close)
         if mapping:

@@ -35,12 +35,16 @@ _ADVICE = {
 
 
 class Udp:
-    def __init__(self, listen: Address | None = None) -> None:
+    def __init__(self, listen: Address | None = None, listen6: Address | None = None) -> None:
         """Without `listen`, and in the family that it is not in, the system picks the port."""
+        if listen6 and (":" not in listen6[0] or not listen or ":" in listen[0]):
+            raise Refused(
+                "To listen in both families, give --listen an IPv4 address and --listen6 an IPv6 one."
+            )
         self.sent = 0  # datagrams
         self.received = 0
         self._v4 = _open(socket.AF_INET, listen)
-        self._v6 = _open(socket.AF_INET6, listen)
+        self._v6 = _open(socket.AF_INET6, listen6 or listen)
         self.sockets = {sock.fileno(): sock for sock in (self._v4, self._v6) if sock}
         if not self.sockets:
             raise Refused("Cannot open a UDP socket. Check that this program may use the network.")
@@ -95,6 +99,18 @@ class Udp:
     def close(self) -> None:
         for sock in self.sockets.values():
             sock.close()
+
+
+def has_route(address: Address) -> bool:
+    """Whether this machine knows a way there. Nothing is sent."""
+    try:
+        with socket.socket(
+            socket.AF_INET6 if ":" in address[0] else socket.AF_INET, socket.SOCK_DGRAM
+        ) as sock:
+            sock.connect(address)
+    except OSError:
+        return False
+    return True
 
 
 def _open(family: socket.AddressFamily, listen: Address | None) -> socket.socket | None:

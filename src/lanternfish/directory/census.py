@@ -11,7 +11,6 @@ from dataclasses import replace
 from typing import Any
 
 from lanternfish.directory.addresses import is_public, machine
-from lanternfish.directory.editions import Edition
 from lanternfish.directory.enrolment import (
     VERDICTS,
     Verdict,
@@ -73,8 +72,8 @@ class Census:
         self._watches: dict[tuple[bytes, Address], Watch] = {}
         self._candidates: Counter[bytes] = Counter()  # by machine
         self._verdicts: dict[tuple[bytes, Address], Verdict] = {}
-        self._adopt(follower.edition, now)
-        follower.on_edition.append(self._adopt)
+        self._adopt(now)
+        follower.listeners.append(self._adopt)
         listen(host, links, Topic.KNOCK, self._on_knock)
         listen(host, links, Topic.DESCRIPTION, self._on_description)
 
@@ -102,7 +101,7 @@ class Census:
     def _listed(self, key: bytes) -> Relay | None:
         return self._follower.current.get(relay_id(key)) if self._follower.current else None
 
-    def _adopt(self, edition: Edition, now: float) -> None:
+    def _adopt(self, now: float) -> None:
         """Listed relays that we do not know, as after a restart, count as alive until our probes say no."""
         for relay in self._follower.current.relays if self._follower.current else ():
             if (relay.key, relay.address) not in self._watches and relay.key not in self._roll.relays:

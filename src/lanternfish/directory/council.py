@@ -33,6 +33,7 @@ from lanternfish.wire import Malformed, Reader
 
 MEMORY = "last-vote"
 FAILED_PERIODS_BEFORE_COMPLAINT = 3
+FOUNDING_PATIENCE = 12  # periods
 
 
 class Sitting:
@@ -69,6 +70,7 @@ class Council:
         # We may have voted in this period before a crash that took our disk with it.
         self._last_vote = max(int.from_bytes(host.recall(MEMORY) or b""), self._serial(now))
         self._sittings: dict[int, Sitting] = {}  # this period's, and the next one's for faster clocks
+        self._found_without_all_at = now + FOUNDING_PATIENCE * self._periods.edition
         self._failed_periods = 0
         self._cheats: list[str] = []
         self._timer = host.timer(self._on_time, now)
@@ -102,6 +104,9 @@ class Council:
     def _vote(self, sitting: Sitting, now: float) -> None:
         base = self._follower.edition
         if not self._follower.caught_up or sitting.serial <= max(self._last_vote, base.serial):
+            return
+        # With no list we may be founding the network, or have lost our disk. Only the others can say which.
+        if not base.serial and not self._follower.all_answered and now < self._found_without_all_at:
             return
         sitting.base, self._last_vote = base, sitting.serial
         self._host.remember(MEMORY, sitting.serial.to_bytes(8))

@@ -51,6 +51,7 @@ class Follower:
         self.edition = Edition.blank(network)
         self.on_edition: list[Callable[[Edition, float], None]] = []  # told of every edition
         self.caught_up = False  # since the start, the sources have had their say or failed to
+        self.all_answered = False  # in the last round
         self.on_answer: list[Callable[[Address, float], None]] = []  # proof that our own network works
         self.periods = periods(network)
         self._host, self._links, self._mirrors = host, links, mirrors
@@ -65,7 +66,7 @@ class Follower:
         self._preferred: Address | None = None
         self._in_round = self._thorough = False
         self._began = self._ended = self._next_source_at = -math.inf
-        self._answers = self._quorum = self._silent_rounds = 0
+        self._answers = self._source_count = self._silent_rounds = 0
         self._timer = host.timer(self._advance, now)
         listen(host, links, Topic.PART, self._on_part)
         self._restore()
@@ -164,7 +165,7 @@ class Follower:
         self._standby.sort(key=lambda source: source[0] == self._preferred)
         self._in_round, self._began, self._preferred = True, now, None
         self._thorough = not (self.caught_up and self.current)
-        self._answers, self._quorum = 0, len(self._standby) // 2 + 1
+        self._answers, self._source_count = 0, len(self._standby)
 
     def _sources(self, now: float) -> list[Source]:
         if self._mirrors is None or self.current is None:
@@ -198,7 +199,7 @@ class Follower:
         if self._answers and not self._thorough:
             self._standby.clear()
             self._fetches = [fetch for fetch in self._fetches if fetch.started]
-        if self._answers >= self._quorum:
+        if 2 * self._answers > self._source_count:
             self._catch_up(now)
 
     def _on_document(self, fetch: Fetch, document: bytes, now: float) -> None:
@@ -225,6 +226,7 @@ class Follower:
     def _end_round(self, now: float) -> None:
         self._fetches, self._large, self._standby = [], [], []
         self._in_round, self._ended = False, now
+        self.all_answered = self._answers == self._source_count
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
         pause = self._pause()
         self._timer.set(now + pause * self._host.random.uniform(0.9, 1.1))

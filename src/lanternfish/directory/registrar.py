@@ -36,6 +36,7 @@ class Contact:
     credential: bytes = b""  # its signature, once checked
     verdict: Verdict | None = None
     probed_at: float = -math.inf
+    hinted_at: float = -math.inf
     knock_at: float = -math.inf
     knock_pause: float = FIRST_KNOCK_PAUSE
     trains: list[tuple[int, float]] = field(default_factory=list)  # circuit id and time
@@ -191,7 +192,9 @@ class Registrar:
         )
         if member and contact:
             contact.probe_link, contact.probed_at = link, now
-            if serial > self._follower.edition.serial:
+            # Rationed, or one directory could keep us asking itself and never the others.
+            if serial > self._follower.edition.serial and now > contact.hinted_at + self._periods.probe / 2:
+                contact.hinted_at = now
                 self._follower.hurry(now, member.address)
 
     def _on_gauge(self, link: Link, reader: Reader, now: float) -> None:

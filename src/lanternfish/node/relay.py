@@ -22,6 +22,7 @@ class RelayNode:
         side: Side,
         now: float,
         family: str | None = None,
+        address6: Address | None = None,
     ) -> None:
         self.host = host
         self.upload = upload
@@ -31,7 +32,7 @@ class RelayNode:
         self.follower = Follower(host, self.links, network, now, mirrors=None)
         self.mirror = Mirror(host, self.links, self.follower)
         self.registrar = Registrar(
-            host, self.links, self.follower, identity, address, side, upload, family, now
+            host, self.links, self.follower, identity, address, side, upload, family, now, address6
         )
         self.forwarder = Forwarder(host, self.links, identity, self.follower, rendezvous.services(host))
 
