@@ -1,0 +1,121 @@
+"""A peer who has the link, and also runs one relay. How long does it take to find a hidden seeder's entry?
+
+The attacker names its own relay as the meeting, and so sees the seeder's middles. It sees an entry only
+once its relay is itself one of those middles. That part is a matter of months, and is measured with the
+production choice of paths on a changing list. The rest is a matter of seconds, and runs in the simulator.
+
+    python -m tests.attackers.hostile_peer
+"""
+
+import math
+import statistics
+from random import Random
+from types import SimpleNamespace
+
+from lanternfish.directory import Paths, Relay, RelayList, Side
+from lanternfish.directory.periods import HOUR, REAL
+from lanternfish.host import Host
+from lanternfish.lab import MBIT
+from lanternfish.lab.simulator import Machine
+from lanternfish.lab.world import World
+from lanternfish.rendezvous import Meeting, Peer
+from tests.attackers.recording import Auditor
+from tests.rendezvous.cast import ROUGH, Downloader, Seeder
+
+CHURN = 0.05  # of relays, each hour
+SEEDERS = 300
+
+
+class Stalker(Downloader):
+    """A downloader whose every meeting is at one relay, which need not exist."""
+
+    def __init__(self, world: World, meeting: Relay) -> None:
+        super().__init__(world)
+        honestly = self.circuits.paths.choose
+
+        def choose(now, *, last=None, last_side=None, busy):
+            return honestly(now, last=last, busy=busy) if last else (self.meeting,)
+
+        self.meeting = meeting
+        self.circuits.paths.choose = choose
+
+    def invite_blindly(self, peer: Peer) -> None:
+        """Without waiting for the meeting relay to answer."""
+        self.sim.run_until(lambda: self.node.follower.current)
+        ignore = lambda *_: None  # noqa: E731
+        meeting = Meeting(self.host, self.circuits, self.sim.now, seed_side=False, on_ready=ignore, on_failed=ignore)
+        meeting.invite(peer, self.link, b"", self.sim.now, on_open=ignore)
+
+    def pester(self, peer: Peer, times: int, gap: float = 0.2) -> None:
+        """Opens channels, and breaks each as soon as it is there."""
+        self.sim.run_until(lambda: self.node.follower.current)
+        for _ in range(times):
+            self.meet(peer)
+            self.sim.run(gap)
+            while self.channels:
+                self.channels.pop().circuit.close(self.sim.now)
+        self.sim.run(3)
+
+
+def listing(world: World, machine: Machine) -> Relay:
+    return next(r for r in world.relays[0].node.follower.current.relays if r.address == machine.address)
+
+
+def seconds_once_a_middle(seed: int) -> float:
+    """Until the attacker's relay, as the meeting, gets a circuit from itself, and so knows the hop before."""
+    auditor = Auditor()
+    with auditor.reading_everything():
+        world = World(seed, ROUGH, relays=20)
+        seeder = Seeder(world)
+        auditor.know(seeder.machine)
+        offer = seeder.offer()
+        world.sim.run_until(lambda: seeder.findable)
+        paths = seeder.circuits.paths
+        middle = world.sim.random.choice(
+            [relay for relay in paths._middles.members if relay not in paths.entries(world.sim.now)]
+        )
+        for relay in world.relays:
+            auditor.recruit(relay)
+        stalker = Stalker(world, middle)
+        world.sim.run_until(lambda: stalker.node.follower.current)
+        started = world.sim.now
+        while not any(len(t.relays) == 3 and t.relays[1] is t.relays[2] for t in auditor.trails()):
+            if world.sim.now > started + 600:
+                return math.inf
+            stalker.meet(offer.peer)
+            world.sim.run(0.2)
+        return world.sim.now - started
+
+
+def days_to_become_a_middle(attacker_mbit: float, churn: float, days: int, seed: int = 1) -> list[float]:
+    """For each of many seeders among 3,000 relays. The attacker's relay never leaves."""
+    random = Random(seed)
+
+    def relay(mbit: float | None = None) -> Relay:
+        mbit = mbit or min(150, 5 * random.paretovariate(0.9))
+        address = (f"{random.randrange(1, 224)}.{random.randrange(256)}.0.1", 7000)
+        return Relay(random.randbytes(32), address, random.choice(list(Side)), int(mbit * MBIT))
+
+    attacker, honest = relay(attacker_mbit), [relay() for _ in range(2999)]
+    follower = SimpleNamespace(current=None, periods=REAL, on_answer=[], network=SimpleNamespace(testing=False))
+    follower.ipv6_only = False
+    seeders = [Paths(Host(Random(n), 1.8e9), follower, Side.SEED) for n in range(SEEDERS)]
+    found, step = [], 6
+    for hour in range(0, 24 * days, step):
+        honest = [relay() if random.random() > (1 - churn) ** step else each for each in honest]
+        follower.current = RelayList(hour, [attacker, *honest])
+        for paths in list(seeders):
+            paths.entries(hour * HOUR)
+            if attacker in paths._middles.members:
+                seeders.remove(paths)
+                found.append(hour / 24)
+    return found + [math.inf] * len(seeders)
+
+
+if __name__ == "__main__":
+    times = sorted(seconds_once_a_middle(seed) for seed in range(10))
+    print(f"once a middle: median {statistics.median(times):.1f} s, longest {times[-1]:.1f} s", flush=True)
+    for mbit, churn in (150, CHURN), (20, CHURN), (150, CHURN / 10):
+        days = days_to_become_a_middle(mbit, churn, 120)
+        shares = {limit: f"{sum(day <= limit for day in days) / SEEDERS:.0%}" for limit in (0, 1, 7, 30, 120)}
+        print(f"{mbit} Mbit/s, churn {churn:.1%}: median {statistics.median(days)} days; by day {shares}")

@@ -1,0 +1,120 @@
+"""A seeder or downloader who has the link, runs one relay, and does what it likes with both."""
+
+from dataclasses import replace
+
+import pytest
+
+from lanternfish.directory import Relay, Side
+from lanternfish.lab.world import World
+from lanternfish.rendezvous.messages import Request
+from lanternfish.rendezvous.peer import Mailbox, Persona
+from tests.attackers.hostile_peer import Stalker, listing
+from tests.attackers.recording import Auditor
+from tests.rendezvous.cast import LINK, ROUGH, Downloader, Seeder
+
+
+class Scene:
+    def __init__(self, auditor):
+        self.auditor = auditor
+        self.world = World(1, ROUGH, relays=20)
+        self.sim = self.world.sim
+        self.contacted = set()
+        for relay in self.world.relays:
+            auditor.recruit(relay)
+
+    def watch(self, victim):
+        self.auditor.know(victim.machine)
+        self.sim.taps.append(lambda sender, to, *_: sender is victim.machine and self.contacted.add(to) or None)
+        self.victim = victim
+        self.sim.run(4)
+        self.entries = victim.circuits.paths.entries(self.sim.now)
+
+    def outsider(self):
+        """A relay that is not one of the victim's entries."""
+        relays = (listing(self.world, machine) for machine in self.world.relays)
+        return next(relay for relay in relays if relay not in self.entries)
+
+    def check(self, request, at_least):
+        trails = [trail for trail in self.auditor.trails() if trail.user is self.victim.machine]
+        assert sum(trail.request is request for trail in trails) >= at_least
+        assert all(len(trail.relays) == 3 for trail in trails)
+        allowed = {each.address for each in [*self.entries, *self.world.directories]}
+        assert self.contacted <= allowed
+        assert not self.auditor.addresses_were_read()
+        return trails
+
+
+@pytest.fixture
+def scene():
+    auditor = Auditor()
+    with auditor.reading_everything():
+        yield Scene(auditor)
+
+
+def test_breaking_channels_shows_a_hidden_seeder_s_middles_and_nothing_more(scene):
+    seeder = Seeder(scene.world)
+    offer = seeder.offer()
+    scene.watch(seeder)
+    Stalker(scene.world, scene.outsider()).pester(offer.peer, 80)
+    trails = scene.check(Request.JOIN, 60)
+    assert len({trail.relays[1] for trail in trails}) <= 8
+
+
+def test_a_seeder_goes_to_its_own_entry_or_middle_as_to_any_other_meeting(scene):
+    seeder = Seeder(scene.world)
+    offer = seeder.offer()
+    scene.watch(seeder)
+    stalker = Stalker(scene.world, scene.outsider())
+    scene.sim.run(2)
+    for stalker.meeting in [*scene.entries, *seeder.circuits.paths._middles.members]:
+        stalker.meet(offer.peer)
+        scene.sim.run(0.1)
+    scene.sim.run_until(lambda: len(stalker.channels) == 11, 10)
+    scene.check(Request.JOIN, 11)
+
+
+@pytest.mark.parametrize("public", [False, True])
+def test_a_seeder_goes_to_no_meeting_that_is_unlisted_or_on_the_wrong_side(scene, public):
+    seeder = Seeder(scene.world, public)
+    offer = seeder.offer()
+    scene.watch(seeder)
+    wrong_side = next(r for r in seeder.node.follower.current.relays if r.side is Side.DOWNLOAD)
+    trap = scene.sim.machine("trap")
+    meeting = wrong_side if public else Relay(b"k" * 32, trap.address, Side.SEED, 10**6)
+    stalker = Stalker(scene.world, meeting)
+    stalker.invite_blindly(offer.peer)
+    scene.sim.run(5)
+    assert seeder.host.drops["meeting relay not allowed"] > 0
+    assert meeting.address not in scene.contacted and not seeder.hellos
+
+
+def test_a_seeder_s_record_cannot_move_a_downloader(scene):
+    """It names the attacker's relay, the victim's own entry and a relay that does not exist."""
+    downloader = Downloader(scene.world)
+    scene.watch(downloader)
+    places = [Mailbox(id, b"m" * 12) for id in (scene.outsider().id, scene.entries[0].id, b"x" * 16)]
+    for n in range(40):
+        downloader.meet(Persona(b"s" * 32, LINK).sign(n % 2 == 0, True, places, n))
+        scene.sim.run(0.2)
+    scene.sim.run_until(lambda: len(downloader.failures) == 40, 20)
+    scene.check(Request.INTRODUCE, 40)
+
+
+def test_breaking_circuits_does_not_walk_a_downloader_to_new_entries(scene):
+    """The attacker's relay destroys or ignores whatever reaches it, and its seeder hangs up on everyone."""
+    seeder = Seeder(scene.world)
+    offer = seeder.offer()
+    downloader = Downloader(scene.world)
+    scene.watch(downloader)
+    hostile = next(m for m in scene.world.relays if m.address == scene.outsider().address)
+    peer = replace(offer.peer, mailboxes=(Mailbox(scene.outsider().id, b"m" * 12), *offer.peer.mailboxes[:2]))
+    for n in range(80):
+        downloader.meet(peer)
+        scene.sim.run(0.25)
+        hostile.is_cut = n % 20 > 5
+        for hop in list(hostile.node.forwarder._admission.hops):
+            hop.destroy(scene.sim.now)
+        while seeder.channels:
+            seeder.channels.pop().circuit.close(scene.sim.now)
+    scene.check(Request.WAIT, 50)
+    assert downloader.circuits.paths.entries(scene.sim.now) == scene.entries
