@@ -98,7 +98,6 @@ def days_to_become_a_middle(attacker_mbit: float, churn: float, days: int, seed:
 
     attacker, honest = relay(attacker_mbit), [relay() for _ in range(2999)]
     follower = SimpleNamespace(current=None, periods=REAL, on_answer=[], network=SimpleNamespace(testing=False))
-    follower.ipv6_only = False
     seeders = [Paths(Host(Random(n), 1.8e9), follower, Side.SEED) for n in range(SEEDERS)]
     found, step = [], 6
     for hour in range(0, 24 * days, step):

@@ -105,13 +105,13 @@ def test_a_slot_is_replaced_by_its_owner_and_lapses(relay):
     assert relay.read_all() == [2]
 
 
-def test_a_full_topic_keeps_its_oldest_unless_outbid(relay):
-    limit = ring_store.MAX_SLOTS_PER_TOPIC
-    assert all(relay.announce(n).stored for n in range(limit))
-    refusal = relay.announce(1000, score=10**6)  # unsalted, so it could have been saved up
-    assert not refusal.stored
-    assert relay.announce(1000, salt=refusal.price.salt).stored
-    assert relay.read_all() == [*range(limit - 1), 1000]
+def test_a_full_topic_keeps_its_seniors_and_bidders_and_the_rest_take_turns(relay):
+    limit, seniors = ring_store.MAX_SLOTS_PER_TOPIC, ring_store.SENIOR_SLOTS
+    salt = [relay.announce(n) for n in range(limit)][-1].price.salt
+    relay.announce(20, salt=salt)
+    relay.announce(21, score=10**6)  # unsalted, so it could have been saved up
+    assert all(relay.announce(n).stored for n in range(1000, 1100))
+    assert relay.read_all() == [*range(seniors), 20, *range(1100 - limit + seniors + 1, 1100)]
 
 
 def test_bids_lapse_with_their_salt(relay):
@@ -121,9 +121,8 @@ def test_bids_lapse_with_their_salt(relay):
     refusal = relay.announce(1000, 4000, salt)
     assert (refusal.stored, refusal.price.score) == (False, 5000)
     relay.wait(2 * work.SALT_PERIOD)
-    refusal = relay.announce(1000, 6000, salt)
-    assert (refusal.stored, refusal.price.score) == (False, 0)
-    assert relay.announce(1000, 16, refusal.price.salt).stored
+    receipt = relay.announce(1000)
+    assert (receipt.stored, receipt.price.score) == (True, 1)
 
 
 def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):

@@ -36,7 +36,7 @@ DAY_CHECK_INTERVAL = 300.0
 HOT_EXTRAS = 2  # how many of a hot topic's further relays each seeder adds; an origin takes them all
 CONTESTED_INTERVAL = 15.0
 LOWEST_BID = 4 * ADMISSION_SCORE
-HIGHEST_BID = 2**16  # some six seconds of one core
+HIGHEST_BID = 2**17  # some twelve seconds of one core
 
 
 class Announcer:

@@ -34,6 +34,7 @@ class Courier:
         self._on_delayed = on_delayed
         self._mailboxes = host.random.sample(list(dict.fromkeys(peer.mailboxes)), len(set(peer.mailboxes)))
         self._errands: dict[Mailbox, Circuit | Search] = {}
+        self._known = peer.mailboxes
         self._accepted = False
         self._bid = 0
 
@@ -44,6 +45,14 @@ class Courier:
                 copies -= 1
         if not self._mailboxes and not self._accepted:
             self._on_undeliverable(now)
+
+    def follow(self, peer: Peer, now: float) -> None:
+        """Tries the mailboxes that a newer record adds."""
+        if added := [mailbox for mailbox in dict.fromkeys(peer.mailboxes) if mailbox not in self._known]:
+            self._known = peer.mailboxes
+            kept = [mailbox for mailbox in self._mailboxes if mailbox in self._known or mailbox in self._errands]
+            self._mailboxes = added + [mailbox for mailbox in kept if mailbox not in added]
+            self.send(now)
 
     def close(self, now: float) -> None:
         for errand in self._errands.values():

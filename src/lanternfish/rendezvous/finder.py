@@ -18,7 +18,9 @@ EAGER_INTERVAL = 4.0
 CALM_INTERVAL = 15.0
 POLLS_UNANSWERED = 4  # then the circuit is taken for dead
 UNANSWERED_AFTER = 1.5
-EMPTY_PATIENCE = 5.0  # a ring relay that has nothing may be new, or lying; so one reader tries the others
+# A ring relay may be new, lying or flooded, so one reader roams among the others.
+ROAM_IF_EMPTY_AFTER = 5.0
+ROAM_AFTER = 20.0
 SHUN_FOR = 20.0
 RETRY_PAUSE = 0.5
 NO_PATH_PAUSE = 2.0
@@ -29,7 +31,7 @@ HOT_MEMORY = 300.0
 
 MAX_PEERS = 2048  # remembered, to report each record once; the longest unchanged is forgotten
 # What one ring relay may tell us, so that it cannot bury the others' records under its own inventions.
-RECORD_BURST = 96.0
+RECORD_BURST = 80.0
 RECORDS_PER_SECOND = 1.0
 
 R = TypeVar("R", bound=Record)
@@ -178,13 +180,13 @@ class _Reader:
         self._circuit, self.relay_id = None, b""
 
     def _act(self, now: float) -> None:
-        finder = self._finder
+        finder, stay = self._finder, ROAM_AFTER if self._found else ROAM_IF_EMPTY_AFTER
         if self._circuit is None:
             self._build(now)
         elif self._unanswered >= POLLS_UNANSWERED or self._is_misplaced(now):
             self._leave(0, now)
-        elif self._roams and finder.eager and not self._found and now > self._built_at + EMPTY_PATIENCE:
-            finder._shunned_until[self.relay_id] = now + SHUN_FOR
+        elif self._roams and finder.eager and now > self._built_at + stay:
+            finder._shunned_until[self.relay_id] = now + (RETRY_PAUSE if self._found else SHUN_FOR)
             self._leave(0, now)
         else:
             self._unanswered += 1

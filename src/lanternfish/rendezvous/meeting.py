@@ -68,7 +68,7 @@ class Meeting:
 
     @property
     def circuit(self) -> Circuit:
-        """There is one by the time of `on_ready`."""
+        """There is one if any peer `suits`, and by the time of `on_ready`."""
         assert self._circuit is not None
         return self._circuit
 
@@ -86,7 +86,7 @@ class Meeting:
         via: Callable[[bytes, float], object] | None = None,
         on_open: Callable[[Channel, float], object],
     ) -> None:
-        """Through the peer's mailboxes, or `via` a channel to it."""
+        """Through the peer's mailboxes, or `via` a channel to it. It may come before `on_ready`."""
         assert self._invited is None and len(hello) <= LARGEST_HELLO
         day = day_of(link, self._host.unix_time(now))
         invitation = Invitation(day, self.circuit.path[-1].id, self._cookie, hello).encode()
@@ -107,6 +107,11 @@ class Meeting:
         else:
             self._retry.set(now + 2 * RETRY_AFTER)  # a channel repairs its own losses, unless it is dead
             via(introduction, now)
+
+    def follow(self, peer: Peer, now: float) -> None:
+        """The invited peer has a newer record. It may have restarted, and have other mailboxes."""
+        if self._invited is not None and self._deadline.armed:
+            self._invited.courier.follow(peer, now)
 
     def close(self, now: float) -> None:
         self._stop(now)

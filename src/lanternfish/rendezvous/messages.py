@@ -85,7 +85,7 @@ class Receipt:
 
     stored: bool
     hot: bool
-    price: Price  # a score of 0 unless places are being bid for
+    price: Price  # a score of 0 while there is room for all
 
     def encode(self) -> bytes:
         return bytes([self.stored, self.hot]) + self.price.encode()

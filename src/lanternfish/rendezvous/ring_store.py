@@ -25,9 +25,11 @@ from lanternfish.rendezvous.messages import (
 from lanternfish.rendezvous.topic import POSITION_SIZE
 from lanternfish.wire import Reader
 
-# At either limit, a newcomer displaces the lowest bid if it bids more, and is refused otherwise.
-MAX_SLOTS_PER_TOPIC = 96  # few enough for a downloader to try every one within a minute
+# At either limit, a newcomer displaces the lowest bid if it bids more, and is refused otherwise. Within a
+# topic, those who do not bid take turns, so that a reader comes to know all of a large swarm.
+MAX_SLOTS_PER_TOPIC = 64  # few enough for a downloader to try those of three relays within a minute
 MAX_SLOTS = 20_000
+SENIOR_SLOTS = 4  # a topic's longest held, which no latecomer to that topic can displace
 LONGEST_LIFETIME = 4 * 3600
 SWEEP_INTERVAL = 10.0
 
@@ -109,8 +111,8 @@ class RingStore:
 
         board = self._board(position, now)
         rivals = self._rivals(board)
-        price = median_low(slot.worth(now) for slot in rivals.slots.values()) if rivals else 0
-        stored = claim in board.slots or rivals is None or self._displace(rivals, bid, now)
+        price = max(1, median_low(slot.worth(now) for slot in rivals.slots.values())) if rivals else 0
+        stored = claim in board.slots or rivals is None or self._displace(rivals, rivals is board, bid, now)
         if stored:
             slot = self._write(board, claim, announcement.sealed, now)
             slot.expires_at = now + min(announcement.lifetime, LONGEST_LIFETIME)
@@ -155,9 +157,11 @@ class RingStore:
             if other.slots:
                 return other
 
-    def _displace(self, board: _Board, bid: int, now: float) -> bool:
-        claim = min(reversed(board.slots), key=lambda claim: board.slots[claim].worth(now))
-        if board.slots[claim].worth(now) >= bid:
+    def _displace(self, board: _Board, same_topic: bool, bid: int, now: float) -> bool:
+        claims = list(board.slots)[SENIOR_SLOTS:] if same_topic else reversed(board.slots)
+        claim = min(claims, key=lambda claim: board.slots[claim].worth(now))
+        worth = board.slots[claim].worth(now)
+        if worth >= bid and (worth or not same_topic):
             return False
         del board.slots[claim]
         self.slot_count -= 1
