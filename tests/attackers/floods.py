@@ -96,14 +96,19 @@ class Attacker:
             self.ask(relay, Request.LISTEN, claim := self.random.randbytes(16), hold=True)
             places.append(Mailbox(relay.id, mailbox_id(claim)))
         while True:
-            yield Persona(self.random.randbytes(32), TALK.link).sign(True, True, places, 0)
+            yield Persona(self.random.randbytes(32), TALK.link).sign(
+                self.random.random() < 0.5, True, places, 0
+            )
 
     def idle_seeders(self) -> Iterator[Peer]:
         """They come to the meeting, say that they have everything, and send nothing."""
         greeting = messages.write_greeting(messages.EVERYTHING)
         listeners = [
-            Listener(bot.host, bot.node.circuits(Side.SEED), bot.node.follower, b"", True) for bot in self.bots
+            Listener(bot.host, bot.node.circuits(Side.SEED), bot.node.follower, b"", False)
+            for bot in self.bots
         ]
+        for listener in listeners:
+            listener._path_to = lambda meeting, now: (meeting,)
         inboxes = [listener._open_inbox(self.sim.now) for listener in listeners]
         self.sim.run(2)
         for number in count():
@@ -114,9 +119,11 @@ class Attacker:
                 TALK.link, True, self.sim.now, admit=lambda *_: greeting, on_open=ignore, on_findable=ignore
             )
             offer._notice.publish = ignore
-            yield offer._persona.sign(True, True, inbox.mailboxes, 0)
+            yield offer._persona.sign(self.random.random() < 0.5, True, inbox.mailboxes, 0)
 
-    def announce(self, fakes: Iterator[Peer], relays: list[Relay], slots: int = ring_store.MAX_SLOTS_PER_TOPIC):
+    def announce(
+        self, fakes: Iterator[Peer], relays: list[Relay], slots: int = ring_store.MAX_SLOTS_PER_TOPIC
+    ):
         """Holds every slot, each with another fake, and spreads all its work evenly over their bids."""
         salts = {relay.id: work.NO_SALT for relay in relays}
         places = [
@@ -156,7 +163,9 @@ class Attacker:
             hello = messages.Hello(self.random.randbytes(messages.TOKEN), 100, 1.0, True, True).encode()
             meeting = self.random.choice(self.listed.relays)
             invitation = Invitation(day, meeting.id, self.random.randbytes(16), hello).encode()
-            message = Initiator(peer.channel_key, prologue(TALK.link, peer.key), invitation, self.random).message
+            message = Initiator(
+                peer.channel_key, prologue(TALK.link, peer.key), invitation, self.random
+            ).message
             proof = work.Proof(salts[mailbox], lucky_score(target, self.random))
             body = mailbox.id + proof.encode() + sized(label(TALK.link, peer.key) + message)
             self.ask(self.listed.get(mailbox.relay_id), Request.INTRODUCE, body, hear)
@@ -166,14 +175,18 @@ class Attacker:
     def look_up(self, per_second: float) -> None:
         """Makes the topic hot at its replicas."""
         position = self.topic.position
-        self.every(1 / per_second, lambda: [self.ask(relay, Request.LOOK_UP, position) for relay in self.replicas])
+        self.every(
+            1 / per_second, lambda: [self.ask(relay, Request.LOOK_UP, position) for relay in self.replicas]
+        )
 
     def lie(self, fakes: Iterator[Peer] | None) -> None:
         """One of the four replicas is the attacker's. It keeps nothing, and names only fakes, or nobody."""
 
         def look_up(terminus, request, now):
             def page(size):
-                records = [self.topic.seal(next(fakes).encode(), self.random) for _ in range(size if fakes else 0)]
+                records = [
+                    self.topic.seal(next(fakes).encode(), self.random) for _ in range(size if fakes else 0)
+                ]
                 return Page(0, 0, 10**6 if fakes else 0, False, tuple(records)).encode()
 
             terminus.on_cell = lambda command, payload, now: terminus.send(command + 1, page(5), now)
@@ -204,7 +217,9 @@ def late_announcements(world: World) -> None:
     world.sim.run(10)
 
 
-def early_announcements(world: World, kind: str = "silent_seeders", liar: bool = False, hot: bool = False) -> None:
+def early_announcements(
+    world: World, kind: str = "silent_seeders", liar: bool = False, hot: bool = False
+) -> None:
     """The attacker has had the topic to itself. The newcomer starts when the seeder says it is sharing."""
     attacker = Attacker(world)
     fakes = getattr(attacker, kind)()
@@ -269,4 +284,7 @@ if __name__ == "__main__":
     for name in sys.argv[2:] or ATTACKS:
         waits = [newcomer_waits(name, seed) for seed in range(1, 1 + int(sys.argv[1]))]
         shown = " ".join(f"{wait:.0f}" for wait in waits)
-        print(f"{name:42} median {statistics.median(waits):5.1f} s, worst {max(waits):5.1f} s ({shown})", flush=True)
+        print(
+            f"{name:42} median {statistics.median(waits):5.1f} s, worst {max(waits):5.1f} s ({shown})",
+            flush=True,
+        )

@@ -43,7 +43,9 @@ class Stalker(Downloader):
         """Without waiting for the meeting relay to answer."""
         self.sim.run_until(lambda: self.node.follower.current)
         ignore = lambda *_: None  # noqa: E731
-        meeting = Meeting(self.host, self.circuits, self.sim.now, seed_side=False, on_ready=ignore, on_failed=ignore)
+        meeting = Meeting(
+            self.host, self.circuits, self.sim.now, seed_side=False, on_ready=ignore, on_failed=ignore
+        )
         meeting.invite(peer, self.link, b"", self.sim.now, on_open=ignore)
 
     def pester(self, peer: Peer, times: int, gap: float = 0.2) -> None:
@@ -52,9 +54,12 @@ class Stalker(Downloader):
         for _ in range(times):
             self.meet(peer)
             self.sim.run(gap)
-            while self.channels:
-                self.channels.pop().circuit.close(self.sim.now)
+            self.hang_up()
         self.sim.run(3)
+
+    def hang_up(self) -> None:
+        while self.channels:
+            self.channels.pop().circuit.close(self.sim.now)
 
 
 def listing(world: World, machine: Machine) -> Relay:
@@ -80,10 +85,11 @@ def seconds_once_a_middle(seed: int) -> float:
         world.sim.run_until(lambda: stalker.node.follower.current)
         started = world.sim.now
         while not any(len(t.relays) == 3 and t.relays[1] is t.relays[2] for t in auditor.trails()):
-            if world.sim.now > started + 600:
+            if world.sim.now > started + 60:
                 return math.inf
             stalker.meet(offer.peer)
             world.sim.run(0.2)
+            stalker.hang_up()
         return world.sim.now - started
 
 
@@ -97,7 +103,9 @@ def days_to_become_a_middle(attacker_mbit: float, churn: float, days: int, seed:
         return Relay(random.randbytes(32), address, random.choice(list(Side)), int(mbit * MBIT))
 
     attacker, honest = relay(attacker_mbit), [relay() for _ in range(2999)]
-    follower = SimpleNamespace(current=None, periods=REAL, on_answer=[], network=SimpleNamespace(testing=False))
+    follower = SimpleNamespace(
+        current=None, periods=REAL, on_answer=[], network=SimpleNamespace(testing=False)
+    )
     seeders = [Paths(Host(Random(n), 1.8e9), follower, Side.SEED) for n in range(SEEDERS)]
     found, step = [], 6
     for hour in range(0, 24 * days, step):

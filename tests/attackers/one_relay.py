@@ -1,6 +1,6 @@
 """Many small transfers between users who all both download and seed, while relays and circuits fail.
 
-    python -m tests.attackers.one_relay FIRST_SEED LAST_SEED [--without-sides]
+python -m tests.attackers.one_relay FIRST_SEED LAST_SEED [--without-sides]
 """
 
 import sys

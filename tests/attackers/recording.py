@@ -102,7 +102,9 @@ class Auditor:
                     if sighting := self.sightings.get(sighting.onward):
                         relays.append(sighting.relay)
                 if sighting:
-                    found.append(Trail(user, tuple(relays), Request(sighting.request[0]), sighting.request[1:]))
+                    found.append(
+                        Trail(user, tuple(relays), Request(sighting.request[0]), sighting.request[1:])
+                    )
         return found
 
     def channels(self) -> list[tuple[Trail, Trail]]:

@@ -24,7 +24,9 @@ class Scene:
 
     def watch(self, victim):
         self.auditor.know(victim.machine)
-        self.sim.taps.append(lambda sender, to, *_: sender is victim.machine and self.contacted.add(to) or None)
+        self.sim.taps.append(
+            lambda sender, to, *_: (sender is victim.machine and self.contacted.add(to)) or None
+        )
         self.victim = victim
         self.sim.run(4)
         self.entries = victim.circuits.paths.entries(self.sim.now)
@@ -71,6 +73,20 @@ def test_a_seeder_goes_to_its_own_entry_or_middle_as_to_any_other_meeting(scene)
         scene.sim.run(0.1)
     scene.sim.run_until(lambda: len(stalker.channels) == 11, 10)
     scene.check(Request.JOIN, 11)
+
+
+def test_crowding_a_meeting_does_not_show_whether_it_is_the_seeder_s_entry(scene):
+    seeder = Seeder(scene.world)
+    offer = seeder.offer()
+    scene.watch(seeder)
+    stalker = Stalker(scene.world, scene.entries[0])
+    scene.sim.run(2)
+    for _ in range(30):
+        stalker.meet(offer.peer)
+        scene.sim.run(0.1)
+    scene.sim.run(4)
+    joins = [trail for trail in scene.check(Request.JOIN, 25) if trail.request is Request.JOIN]
+    assert sum(trail.relays[0] is trail.relays[2] for trail in joins) >= 7  # a third would be 10
 
 
 @pytest.mark.parametrize("public", [False, True])

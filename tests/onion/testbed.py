@@ -56,6 +56,7 @@ class BareRelay:
 
 @dataclass
 class NotedPaths:
+    side: Side = Side.DOWNLOAD
     in_use: list[Relay] = field(default_factory=list)
     shunned: list[Relay] = field(default_factory=list)
     lost_entries: list[Relay] = field(default_factory=list)

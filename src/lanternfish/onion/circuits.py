@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Sequence
 
-from lanternfish.directory import Paths, Relay
+from lanternfish.directory import Paths, Relay, Side
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.onion.circuit import Circuit, Closed
@@ -32,7 +32,7 @@ class Circuits:
         """The request's first byte names a service at the last hop, whose reply goes to `on_open`."""
         link = self.links.connect(path[0].address, path[0].key, now)
         circuit = Circuit(self._host, self, link, path, request, now, on_open, on_cell, on_close)
-        self.busy.update(relay.id for relay in path)
+        self.busy.update(relay.id for relay in self._counted(path))
         return circuit
 
     def opened(self, circuit: Circuit, reports: list[Report], now: float) -> None:
@@ -40,12 +40,16 @@ class Circuits:
             self.paths.observed(relay, report.share, now)
 
     def ended(self, circuit: Circuit, why: Closed | None, now: float) -> None:
-        for relay in circuit.path:
+        for relay in self._counted(circuit.path):
             self.busy[relay.id] -= 1
             if not self.busy[relay.id]:
                 del self.busy[relay.id]
         if circuit.blamed is not None:
             self._blame(circuit, circuit.blamed, why, now)
+
+    def _counted(self, path: Sequence[Relay]) -> Sequence[Relay]:
+        """Strangers choose a seeder's third hops. If those counted, they could steer it off its entries."""
+        return path[:2] if self.paths.side is Side.SEED else path
 
     def _blame(self, circuit: Circuit, relay: Relay, why: Closed | None, now: float) -> None:
         """An entry relay is judged on our own link to it alone, or others could herd us off it."""

@@ -1,5 +1,6 @@
 """Takes one introduction to a seeder's mailboxes, in the CREATE of circuits that close on the reply."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -13,8 +14,11 @@ from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import sized
 
 COPIES = 2  # the last leg, from the introduction point to the seeder, is one cell that nobody repeats
-LOWEST_BID = 64
-HIGHEST_BID = 2**15  # some three seconds of one core
+ACCEPTANCE_LASTS = 2.0  # after that it was evidently lost, or pushed out
+LOWEST_BID = 16
+HIGHEST_BID = (
+    2**13
+)  # under a second of one core, and more than ten cores can pay for all of a mailbox's turns
 
 
 class Courier:
@@ -35,7 +39,7 @@ class Courier:
         self._mailboxes = host.random.sample(list(dict.fromkeys(peer.mailboxes)), len(set(peer.mailboxes)))
         self._errands: dict[Mailbox, Circuit | Search] = {}
         self._known = peer.mailboxes
-        self._accepted = False
+        self._accepted_at = -math.inf
         self._bid = 0
 
     def send(self, now: float, copies: int = COPIES) -> None:
@@ -43,14 +47,16 @@ class Courier:
         for mailbox in [mailbox for mailbox in self._mailboxes if mailbox not in self._errands]:
             if copies and self._post(mailbox, Proof(), now):
                 copies -= 1
-        if not self._mailboxes and not self._accepted:
+        if not self._mailboxes and self._accepted_at == -math.inf:
             self._on_undeliverable(now)
 
     def follow(self, peer: Peer, now: float) -> None:
         """Tries the mailboxes that a newer record adds."""
         if added := [mailbox for mailbox in dict.fromkeys(peer.mailboxes) if mailbox not in self._known]:
             self._known = peer.mailboxes
-            kept = [mailbox for mailbox in self._mailboxes if mailbox in self._known or mailbox in self._errands]
+            kept = [
+                mailbox for mailbox in self._mailboxes if mailbox in self._known or mailbox in self._errands
+            ]
             self._mailboxes = added + [mailbox for mailbox in kept if mailbox not in added]
             self.send(now)
 
@@ -90,15 +96,16 @@ class Courier:
             self._host.drops["malformed delivery report"] += 1
             delivery, price = Delivery.NO_MAILBOX, None
         if delivery == Delivery.ACCEPTED:
-            self._accepted = True
+            self._accepted_at = now
         elif price is not None:
             self._outbid(mailbox, price, now)
         else:
             self._give_up_on(mailbox, now)
 
     def _outbid(self, mailbox: Mailbox, price: Price, now: float) -> None:
-        if any(isinstance(errand, Search) for errand in self._errands.values()):
-            return  # one good bid is worth more than two poor ones
+        # An honest crowd fills mailboxes too, and must not bid itself up for the sake of second copies.
+        if self._errands or now < self._accepted_at + ACCEPTANCE_LASTS:
+            return
         self._bid = min(HIGHEST_BID, max(LOWEST_BID, 2 * price.score, 2 * self._bid))
         subject, target = mailbox.id + self._introduction, self._bid * weight(self._introduction)
         self._errands[mailbox] = Search(

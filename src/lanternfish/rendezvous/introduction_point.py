@@ -65,7 +65,7 @@ class IntroductionPoint:
         if len(waiting) >= MAX_WAITING_PER_MAILBOX or (waiting and self.waiting_count >= MAX_WAITING):
             self._host.drops["introduction outbid"] += 1
             if bid <= waiting[-1][0]:
-                price = work.Price(self._salts.current(now), waiting[0][0])
+                price = work.Price(self._salts.current(now), waiting[len(waiting) // 2][0])
                 return bytes([Delivery.BUSY]) + price.encode()
             waiting.pop()
             self.waiting_count -= 1

@@ -72,6 +72,11 @@ class Meeting:
         assert self._circuit is not None
         return self._circuit
 
+    @property
+    def is_pending(self) -> bool:
+        """A peer has been invited, and may still come."""
+        return self._invited is not None and self._deadline.armed
+
     def suits(self, peer: Peer) -> bool:
         """A public seeder is next to the meeting relay, which therefore has to be on its side."""
         return self._circuit is not None and (not peer.public or self.circuit.path[-1].side is Side.SEED)
@@ -110,7 +115,7 @@ class Meeting:
 
     def follow(self, peer: Peer, now: float) -> None:
         """The invited peer has a newer record. It may have restarted, and have other mailboxes."""
-        if self._invited is not None and self._deadline.armed:
+        if self._invited is not None and self.is_pending:
             self._invited.courier.follow(peer, now)
 
     def close(self, now: float) -> None:

@@ -37,6 +37,7 @@ class Supplier:
     invitations: int = 0
     failures: int = 0  # since it last answered
     rest_until: float = 0
+    scouted_at: float = -math.inf
     worth: float | None = None  # the rate that a channel to it last gave
     banned: bool = False
 

@@ -14,6 +14,7 @@ from lanternfish.rendezvous import Channel, Finder, Meeting, Peer
 from lanternfish.swarm import messages
 from lanternfish.swarm.feed import Feed, Supplier
 from lanternfish.swarm.messages import Down, Hello, Up
+from lanternfish.swarm.scouts import Scouts
 from lanternfish.swarm.spares import Spares
 from lanternfish.transport import Downlink
 from lanternfish.wire import Malformed, Reader
@@ -81,6 +82,14 @@ class Fleet:
         self._spares = Spares(host, circuits) if spares is None else spares
         self._spares.on_ready = self._invite
         self._spares.on_failed = self._on_unanswered
+        self._scouts = Scouts(
+            host,
+            circuits,
+            now,
+            invite=self._send_invitation,
+            on_unanswered=self._on_unanswered,
+            drop=self.drop,
+        )
         self._finder = Finder(host, circuits, follower, link, now, self._on_peer)
 
     @property
@@ -106,6 +115,7 @@ class Fleet:
             self._replace_at = now + REPLACE_INTERVAL
             worst.supplier.rest_until = now + (LONGEST_REST / 4 if self._starved(worst, now) else 0)
             self.drop(worst, now)
+        self._scouts.review(self._suppliers.values(), self.feeds, self.size, now)
         self._invite(now)
 
     def drop(self, feed: Feed, now: float) -> None:
@@ -129,6 +139,7 @@ class Fleet:
     def close(self, now: float) -> None:
         self._finder.close(now)
         self._spares.close(now)
+        self._scouts.close(now)
         for meeting in self._invited:
             meeting.close(now)
         for feed in self.feeds:
@@ -138,6 +149,8 @@ class Fleet:
     def _on_peer(self, peer: Peer, now: float) -> None:
         if supplier := self._suppliers.get(peer.key):
             supplier.peer, supplier.rest_until = peer, 0
+            for meeting in [meeting for meeting, invited in self._invited.items() if invited is supplier]:
+                meeting.follow(peer, now)
         elif len(self._suppliers) < MOST_SUPPLIERS or self._forget_one():
             self._suppliers[peer.key] = Supplier(peer)
         # A lookup's answer names several peers. The next review invites them, having seen them all.
