@@ -1,0 +1,262 @@
+"""One hostile directory, and relays that lie, as modified nodes among honest ones."""
+
+import hashlib
+from dataclasses import replace
+
+import pytest
+
+from lanternfish.directory import Side
+from lanternfish.directory.editions import Subject, statement
+from lanternfish.directory.enrolment import encode_any_address
+from lanternfish.directory.gauge import SLACK, SLACK_BEYOND_OUR_LIMIT, Train
+from lanternfish.directory.gossip import Testimony as Signed
+from lanternfish.directory.keys import verify
+from lanternfish.directory.messages import NAME_SIZE, Ask, Part, Topic, name_of
+from lanternfish.directory.periods import HOUR, MINUTE
+from lanternfish.directory.records import decode_relay
+from lanternfish.directory.roll import MOST_ADMISSIONS_PER_DAY, Roll
+from lanternfish.lab import MBIT, Weather
+from lanternfish.link import WIRE_BYTES, Kind
+from lanternfish.wire import Reader
+from tests.directory.rig import Federation, follower, key_of, listing, made_up, records_of
+
+
+def only_to(cheat, victim, testimony, now):
+    """The cheat's gossip goes to nobody else."""
+    gossip = cheat.node.office.gossip
+    private = type(gossip).__new__(type(gossip))
+    private.__dict__.update(gossip.__dict__)
+    private._locate = lambda member: member.address if member.address == victim.address else ("192.0.2.1", 9)
+    type(gossip).spread(private, testimony, now)
+
+
+def variant(cheat, testimony):
+    """Another thing, as validly signed."""
+    body = testimony.body and testimony.body[:56] + bytes(16) + testimony.body[72:]
+    digest = hashlib.sha256(body).digest()
+    signed = statement(testimony.subject, follower(cheat).network, testimony.serial, digest)
+    signature = cheat.node.office.council._secret.sign(signed)
+    return Signed(testimony.subject, testimony.serial, testimony.author, digest, signature, body)
+
+
+def lists_signed(federation, periods):
+    serials = []
+    follower(federation.a).on_edition.append(lambda edition, now: serials.append(edition.serial))
+    federation.periods(periods)
+    return len(serials)
+
+
+def serve(machine, answer):
+    """Replaces its mirror."""
+
+    def on_ask(link, body, now):
+        ask = Ask.read(Reader(body))
+        for part in answer(ask):
+            link.send_message(Topic.PART, replace(part, echo=ask.digest[:NAME_SIZE]).encode(), now)
+
+    machine.node.links.topics[Topic.ASK] = on_ask
+
+
+def test_a_cheat_can_neither_add_nor_drop_nor_promote_a_relay():
+    federation = Federation().settled()
+    honest = follower(federation.a).current.relays
+    lies = [*(replace(relay, capacity=10**9) for relay in honest[1:]), *map(made_up, range(50))]
+    federation.c.node.office.council._opinion = lambda now: records_of(lies)
+    assert lists_signed(federation, 6) >= 5
+    assert follower(federation.a).current.relays == honest
+
+
+@pytest.mark.parametrize("subject", Subject)
+def test_signing_two_things_for_one_period_is_reported_with_proof_and_stops_nothing(subject):
+    federation = Federation(weather=Weather(rtt=0.2)).settled()
+    cheat = federation.c
+    seat = federation.network.seat(cheat.node.office.council._secret.public)
+
+    def two_faced(testimony, now):
+        if (testimony.author, testimony.subject) == (seat, subject):
+            only_to(cheat, federation.a, testimony, now)
+            only_to(cheat, federation.b, variant(cheat, testimony), now)
+
+    cheat.node.office.gossip.spread = two_faced
+    assert lists_signed(federation, 5) == 5
+    key = federation.network.directories[seat].key
+    for witness in federation.a, federation.b:
+        report = witness.reported("equivocation")[0]
+        one, other = ((bytes.fromhex(p["statement"]), bytes.fromhex(p["signature"])) for p in report["proof"])
+        assert verify(key.signing, *one) and verify(key.signing, *other)
+        assert one[0] != other[0] and one[0][:-32] == other[0][:-32]
+        assert witness.node.status(federation.sim.now)["caught_cheating"] == [key.word]
+
+
+@pytest.mark.parametrize("lateness", [0, 0.8, 0.9, 1.3, 1.75, 1.85])
+def test_a_vote_slipped_to_one_directory_at_any_moment_does_not_split_the_other_two(lateness):
+    federation = Federation(weather=Weather(rtt=0.2), relays=2).settled()
+    cheat = federation.c
+    seat = federation.network.seat(cheat.node.office.council._secret.public)
+
+    def sly(testimony, now):
+        if (testimony.author, testimony.subject) == (seat, Subject.VOTE):
+            cheat.host.timer(lambda now: only_to(cheat, federation.a, testimony, now), now + lateness)
+
+    cheat.node.office.gossip.spread = sly
+    assert lists_signed(federation, 5) == 5
+
+
+def test_an_old_list_rolls_nobody_back():
+    federation = Federation(relays=2).settled()
+    old = follower(federation.c).edition.document()
+    newcomer = federation.relay(side=Side.SEED)
+    federation.settled()
+    warm = federation.user()
+    federation.sim.run(3)
+    for liar in federation.c, federation.relays[0]:  # the latter is the only entry relay
+        serve(liar, lambda ask: [Part(b"", 2**40, name_of(old), 1, 0, old)])
+    warm.restart()
+    cold = federation.user()
+    federation.sim.connect(cold, federation.c, Weather(rtt=0.01))
+    federation.sim.run(2)
+    for _ in range(5):
+        assert listing(newcomer, warm) and listing(newcomer, cold)
+        federation.periods(1)
+
+
+def test_a_new_client_never_draws_its_entries_from_a_very_old_list():
+    federation = Federation(relays=2).settled()
+    old = follower(federation.c).edition.document()
+    for directory in federation.a, federation.b, federation.c:
+        directory.clock_error = 24 * HOUR
+        directory.restart()
+    federation.periods(5)
+    serve(federation.c, lambda ask: [Part(b"", 2**40, name_of(old), 1, 0, old)])
+    cold = federation.user(clock_error=24 * HOUR)
+    federation.sim.connect(cold, federation.c, Weather(rtt=0.01))
+    federation.sim.run_until(lambda: follower(cold).current)
+    assert follower(cold).status(federation.sim.now)["age_s"] < MINUTE
+
+
+@pytest.mark.parametrize("trick", ["nothing newer", "garbage", "endless"])
+def test_the_nearest_directory_cannot_keep_a_new_client_from_a_large_list(trick):
+    federation = Federation(relays=0)
+    many = records_of(map(made_up, range(400)))
+    for directory in federation.a, federation.b, federation.c:
+        directory.node.office.council._opinion = lambda now: many
+        directory.node.office.census._probe = lambda watch, now: None
+        directory.node.office.census._gauge._enqueue = lambda rating, now: None
+    federation.sim.run_until(lambda: follower(federation.a).edition.records)
+    random = federation.sim.random
+    answers = {
+        "nothing newer": lambda ask: [Part(b"", 0)],
+        "garbage": lambda ask: [
+            Part(b"", 2**40, b"12345678", 9, n, random.randbytes(1280)) for n in ask.parts
+        ],
+        "endless": lambda ask: [Part(b"", 2**40, random.randbytes(8), 900, 0, b"x")],
+    }
+    serve(federation.c, answers[trick])
+    user = federation.user()
+    federation.sim.connect(user, federation.c, Weather(rtt=0.02))
+    assert federation.sim.run_until(lambda: follower(user).current) < 9
+    assert len(follower(user).current.relays) == len(list(map(decode_relay, many)))
+
+
+def test_a_directory_that_cries_wolf_does_not_keep_a_relay_from_newer_lists():
+    federation = Federation(weather=Weather(rtt=0.1), relays=2).settled()
+    cheat, victim = federation.c, federation.relays[0]
+    serve(cheat, lambda ask: [Part(b"", 0)])
+    probe = cheat.node.office.census._badge(key_of(victim)) + (2**40).to_bytes(8)
+
+    def cry(now):
+        cheat.node.links.connect(victim.address, key_of(victim), now).send_message(Topic.PROBE, probe, now)
+        cheat.host.timer(cry, now + 0.02)
+
+    cry(federation.sim.now)
+    federation.periods(10)
+    assert follower(victim).edition.serial >= follower(federation.a).edition.serial - 9
+
+
+@pytest.mark.parametrize("real_mbit", [1, 10])
+def test_a_relay_gains_little_by_claiming_bandwidth_that_it_lacks(real_mbit):
+    federation = Federation(relays=0)
+    liar = federation.relay(real_mbit * MBIT, claim=80 * MBIT)
+    federation.settled()
+    assert real_mbit * MBIT <= listing(liar, federation.a).capacity <= 1.1 * SLACK * real_mbit * MBIT
+
+
+def test_a_few_cells_in_a_clump_prove_nothing():
+    train = Train()
+    for _ in range(10):
+        train.on_cell(Kind.DATA, b"", 5.0)
+    assert train.rate < 200 * WIRE_BYTES
+
+
+def test_a_relay_faster_than_the_directories_links_is_believed_up_to_a_point():
+    federation = Federation(relays=0)
+    for name in "abc":
+        federation.machines[name].down.rate = 10 * MBIT
+        federation.start(name, federation.network, bandwidth=10 * MBIT)
+    fast, boastful = federation.relay(30 * MBIT), federation.relay(30 * MBIT, claim=1000 * MBIT)
+    federation.settled()
+    assert listing(fast, federation.a).capacity == 30 * MBIT
+    assert listing(boastful, federation.a).capacity <= 1.1 * SLACK_BEYOND_OUR_LIMIT * 10 * MBIT
+
+
+def test_a_stranger_cannot_make_a_relay_send_a_train():
+    federation = Federation(weather=Weather(), relays=1).settled()
+    relay, stranger, now = federation.relays[0], federation.user(), federation.sim.now
+    link = stranger.node.links.connect(relay.address, key_of(relay), now)
+    link.send_message(Topic.GAUGE, bytes(65) + b"\0\0\1\0\1\0", now)
+    federation.sim.run(2)
+    assert relay.host.drops["malformed gauge"] == 1 and not stranger.host.drops["unknown circuit"]
+
+
+def test_a_knock_cannot_aim_a_directory_at_somebody_else():
+    federation = Federation(relays=0)
+    stranger, victim = federation.user(), federation.d
+    member = federation.network.directories[0]
+    link = stranger.node.links.connect(member.address, member.key.link, 0)
+    for _ in range(5):
+        link.send_message(Topic.KNOCK, bytes(range(32)) + encode_any_address(victim.address), 0)
+    federation.sim.run(10)
+    assert not victim.down.packets
+
+
+@pytest.mark.parametrize("absence", [0, 40])
+def test_a_relay_cannot_change_sides(absence):
+    federation = Federation(relays=2).settled()
+    turncoat = federation.relays[0]
+    turncoat.kill()
+    federation.sim.run(absence)
+    federation.run_relay(turncoat, Side.SEED)
+    for _ in range(12):
+        federation.periods(1)
+        assert (listed := listing(turncoat, federation.a)) is None or listed.side is Side.DOWNLOAD
+    assert not listed and "sides never change" in turncoat.reported("waiting")[-1]["cause"]
+
+
+def test_a_real_network_limits_addresses_and_keeps_operators_on_one_side():
+    federation = Federation(relays=0, testing=False)
+    first = federation.relay(side=Side.SEED, address=("50.0.0.1", 1), family="the mill")
+    federation.sim.run(MINUTE)
+    second = federation.relay(side=Side.SEED, address=("50.0.0.1", 2))
+    cousin = federation.relay(side=Side.SEED, family="the mill")
+    federation.sim.run(MINUTE)
+    refused = {
+        "as many relays": federation.relay(side=Side.SEED, address=("50.0.0.1", 3)),
+        "other side": federation.relay(side=Side.DOWNLOAD, address=("50.0.0.1", 4)),
+        "family is on the other side": federation.relay(side=Side.DOWNLOAD, family="the mill"),
+        "not a public one": federation.relay(address=("10.0.0.1", 1)),
+    }
+    federation.sim.run(21 * MINUTE)
+    assert len(follower(federation.a).current.relays) == 3 and second.reported("ready")
+    assert listing(first, federation.a).family == listing(cousin, federation.a).family != b""
+    assert not listing(first, federation.a).stable
+    for cause, relay in refused.items():
+        assert cause in relay.reported("waiting")[-1]["cause"]
+
+
+def test_an_address_can_draw_only_a_few_places_on_the_ring_a_day():
+    roll, admitted = Roll(testing=False), 0
+    for attempt in range(24 * 6):
+        relay = made_up(attempt, Side.SEED, address=(f"2600:1:2:{attempt + 1:x}::1", 7))
+        admitted += roll.admit(relay, attempt * 10 * MINUTE) is None
+        roll.remove(relay.key)
+    assert admitted == MOST_ADMISSIONS_PER_DAY

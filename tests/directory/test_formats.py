@@ -1,0 +1,149 @@
+"""Network files, records, differences, and which documents are believed."""
+
+from contextlib import suppress
+from dataclasses import replace
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from lanternfish.directory import Network, Relay, RelayList, Side, parse_address, public_word, relay_id
+from lanternfish.directory.editions import Edition, Signed, decode_records
+from lanternfish.directory.enrolment import describe, read_description
+from lanternfish.directory.records import apply_difference, decode_relay, difference, encode_relay
+from lanternfish.wire import Malformed, Reader
+from tests.directory.rig import NETWORK, edition_of, made_up, network_of, records_of, secret
+
+RELAYS = [made_up(number) for number in range(5)]
+BLANK = Edition.blank(NETWORK)
+WORD = public_word(secret("a"))
+
+
+def test_the_vectors_of_the_protocol_document():
+    assert public_word(bytes(32))[:24] == "poumlasywp2jrx54d47hh2s6"
+    assert relay_id(bytes(range(32))).hex() == "237fa1d94f90c2a86ccf235a0b16666d"
+    relay = Relay(bytes(range(32)), ("192.0.2.1", 7400), Side.SEED, 2_500_000, place=b"\xaa\xbb\xcc\xdd")
+    assert encode_relay(relay).hex() == bytes(range(32)).hex() + "03002625a0aabbccddc00002011ce8"
+
+
+def test_a_network_survives_its_file_and_the_wire_in_any_order():
+    members = [f"{WORD}@20.0.0.1:7,[2600::1]:8", f"{public_word(secret('b'))}@20.0.0.2:7"]
+    network = Network.create(members)
+    assert network == Network.create(members[::-1]) == Network.parse(network.to_toml())
+    assert network == Network.read(Reader(network.encode()))
+
+
+@pytest.mark.parametrize(
+    ("text", "complaint"),
+    [
+        ("{", "not a network file"),
+        ("directories = 3", "lists no directories"),
+        ("directories = []", "1 to 9"),
+        (f'directories = ["{WORD}"]', "KEY@HOST:PORT"),
+        (
+            f'directories = ["{"b" + WORD[1:] if WORD[0] == "a" else "a" + WORD[1:]}@20.0.0.1:7"]',
+            "not a directory key",
+        ),
+        (f'directories = ["{WORD}@example.org:7"]', "not an address"),
+        (f'directories = ["{WORD}@10.0.0.1:7"]', "only --testing"),
+        (f'directories = ["{WORD}@20.0.0.1:7", "{WORD}@20.0.0.2:7"]', "key appears twice"),
+        (f'directories = ["{WORD}@20.0.0.1:7,20.0.0.2:7"]', "two addresses"),
+    ],
+    ids=range(9),
+)
+def test_a_bad_network_file_is_explained(text, complaint):
+    with pytest.raises(ValueError, match=complaint):
+        Network.parse(text)
+
+
+def test_an_ipv4_address_cannot_pass_for_ipv6():
+    assert parse_address("[::ffff:20.0.0.1]:7") == ("20.0.0.1", 7)
+    with pytest.raises(Malformed):
+        decode_relay(encode_relay(made_up(1, address=("::ffff:20.0.0.1", 7))))
+
+
+relays = st.builds(
+    made_up,
+    st.integers(0, 12),
+    capacity=st.integers(1, 3),
+    stable=st.booleans(),
+    family=st.sampled_from([b"", b"12345678"]),
+    address6=st.sampled_from([None, ("2600::1", 7)]),
+)
+lists = st.lists(relays, unique_by=lambda relay: relay.key)
+
+
+@settings(max_examples=60, deadline=None, derandomize=True)
+@given(lists, lists)
+def test_a_difference_turns_one_list_into_the_other(old, new):
+    records = apply_difference(records_of(old), Reader(difference(records_of(old), records_of(new))))
+    assert list(map(decode_relay, records)) == sorted(new, key=lambda relay: relay.key)
+
+
+def test_a_difference_costs_only_what_changed():
+    old = [made_up(number) for number in range(500)]
+    new = [replace(old[0], capacity=1), *old[2:], made_up(500)]
+    assert len(difference(records_of(old), records_of(new))) == 6 + 7 + 2 + 47
+
+
+def test_a_list_needs_a_majority_of_our_own_directories():
+    assert BLANK.read_next(edition_of(RELAYS, by="ac").document()).records == records_of(RELAYS)
+    lone = edition_of(RELAYS, by="a")
+    [signature] = lone.signed.signatures.values()
+    forgeries = [
+        lone,
+        replace(lone, signed=Signed(lone.header, dict.fromkeys(range(3), signature))),
+        replace(edition_of(RELAYS), records=records_of(RELAYS[1:])),
+        edition_of(RELAYS, by="axy", network=network_of("axy")),
+        edition_of(RELAYS, network=network_of("abc", testing=True)),
+    ]
+    for forgery in forgeries:
+        with pytest.raises(Malformed):
+            BLANK.read_next(forgery.document())
+
+
+def test_no_damaged_document_yields_other_relays():
+    genuine = edition_of(RELAYS[:2], by="ab")
+    document = genuine.document()
+    for at in range(len(document)):
+        for damaged in document[:at], document[:at] + bytes([document[at] ^ 1]) + document[at + 1 :]:
+            with suppress(Malformed):
+                edition = BLANK.read_next(damaged)
+                decode_records(edition.records, {})
+                assert edition == genuine
+
+
+def test_trust_follows_a_chain_of_handovers():
+    second, third = network_of("abd"), network_of("aed")
+    edition = edition_of(RELAYS, 10, by="ab", successor=second)
+    edition = edition_of(RELAYS, 20, by="ad", network=second, successor=third, after=edition)
+    edition = edition_of(RELAYS, 30, by="ed", network=third, after=edition)
+    for file in NETWORK, second, third:
+        assert Edition.blank(file).read_next(edition.document()).trusted == third
+    with pytest.raises(Malformed):
+        edition.read_next(edition_of(RELAYS, 40, by="bc").document())
+
+
+def test_one_directory_cannot_appoint_successors():
+    usurpers = network_of("axy")
+    handover = edition_of(RELAYS, 10, by="a", successor=usurpers)
+    with pytest.raises(Malformed):
+        BLANK.read_next(edition_of(RELAYS, 20, by="axy", network=usurpers, after=handover).document())
+
+
+def test_nobody_joins_a_family_without_its_phrase():
+    description = describe(RELAYS[0], "our secret")
+    family = read_description(Reader(description)).family
+    assert family == read_description(Reader(describe(RELAYS[1], "our secret"))).family
+    record = encode_relay(replace(RELAYS[2], family=family))
+    with pytest.raises(Malformed):
+        read_description(Reader(description[:2] + record + description[2 + len(record) :]))
+
+
+def test_the_ring_wraps_and_a_departure_moves_nothing_else():
+    everyone = [made_up(number) for number in range(50)]
+    by_place = sorted(everyone, key=lambda relay: relay.place)
+    assert RelayList(1, everyone).ring(b"\xff" * 32, 60) == by_place
+    position = by_place[48].place + bytes(28)
+    assert RelayList(2, by_place[1:]).ring(position, 4) == by_place[48:] + by_place[1:3]
+    assert RelayList(3, []).ring(position, 4) == []

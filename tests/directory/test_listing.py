@@ -1,0 +1,283 @@
+"""Honest directories, relays and users, through loss and faults."""
+
+import pytest
+
+from lanternfish.directory import Network, Side
+from lanternfish.directory.follower import MEMORY
+from lanternfish.lab import MBIT, Weather
+from lanternfish.link import Kind
+from lanternfish.wire import sizes
+from tests.directory.rig import Federation, follower, listing
+
+WORST = Weather(rtt=0.3, loss=0.05, jitter=0.005, burst=2)
+
+
+def contacts(federation, machine):
+    """The machines that it sends to from now on."""
+    found, at = set(), {m.address: m for m in federation.sim.machines.values()}
+    federation.sim.taps.append(lambda sender, to, *_: found.add(at[to]) if sender is machine else None)
+    return found
+
+
+def saturate(federation, relay, towards, lanes=200):
+    node, now = relay.node, federation.sim.now
+    link = node.links.connect(towards.address, listing(towards, relay).key, now)
+    towards.node.links.on_stray = lambda *_: None
+    for circuit_id in range(1, lanes + 1):
+        lane = link.lane(circuit_id)
+        lane.source = lambda now: bytes(sizes.BODY)
+        lane.wake(now)
+    link.send(Kind.DATA, 1, b"", now)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_client_that_starts_when_a_relay_is_ready_finds_it_in_two_round_trips(seed):
+    federation = Federation(seed, Weather(rtt=0.3)).settled()
+    relay = federation.relay()
+    federation.sim.run_until(lambda: relay.reported("ready"))
+    user = federation.user()
+    assert federation.sim.run_until(lambda: follower(user).current) < 0.65
+    assert all(listing(relay, other) for other in [user, *federation.relays])
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_dead_relay_leaves_the_list_and_keeps_no_one_else_from_its_place(seed):
+    federation = Federation(seed).settled()
+    dead, *others = federation.relays
+    before = [listing(relay, federation.a) for relay in others]
+    dead.kill()
+    assert 8 < federation.sim.run_until(lambda: not listing(dead, federation.a)) < 20
+    assert [listing(relay, federation.a) for relay in others] == before
+    dead.events.clear()
+    dead.restart()
+    federation.settled()
+    assert listing(dead, federation.b)
+
+
+def test_a_saturated_relay_on_the_worst_link_is_neither_dropped_nor_under_rated():
+    federation = Federation(1, WORST, relays=2).settled()
+    busy, sink = federation.relays
+    saturate(federation, busy, sink)
+    for directory in federation.a, federation.b, federation.c:
+        directory.restart()  # so that they measure it again
+        federation.periods(2)
+    for _ in range(30):
+        federation.periods(1)
+        assert listing(busy, federation.a).capacity == 2 * MBIT
+    assert busy.node.links.uplink.utilisation > 0.9
+
+
+def test_a_wiped_relay_takes_over_its_address_even_on_the_other_side():
+    federation = Federation().settled()
+    relay = federation.relays[0]
+    old = listing(relay, federation.a)
+    relay.wipe()
+    relay.events.clear()
+    federation.run_relay(relay, Side.SEED if old.side is Side.DOWNLOAD else Side.DOWNLOAD)
+    federation.settled(20)
+    assert listing(relay, federation.a) and not follower(federation.a).current.get(old.id)
+
+
+def test_a_relay_can_withdraw_and_return():
+    federation = Federation().settled()
+    relay = federation.relays[0]
+    relay.node.registrar.withdraw(federation.sim.now)
+    assert federation.sim.run_until(lambda: not listing(relay, federation.a)) < 9
+    federation.periods(4)
+    assert not listing(relay, federation.a)
+    relay.node.registrar.resume(federation.sim.now)
+    federation.sim.run_until(lambda: len(relay.reported("ready")) == 2)
+
+
+def test_a_relay_behind_a_firewall_is_told_so():
+    federation = Federation(relays=0)
+    relay = federation.relay()
+    relay.node.links._gate = None  # it accepts no links, but its own work
+    federation.sim.run(40)
+    assert not listing(relay, federation.a)
+    assert "cannot reach" in relay.reported("waiting")[-1]["cause"]
+
+
+def test_a_user_follows_the_list_through_its_own_entries_alone():
+    federation = Federation(relays=12).settled()
+    user = federation.user()
+    federation.sim.run(5)
+    contacted = contacts(federation, user)
+    entries = user.node.circuits(Side.DOWNLOAD).paths.entries(federation.sim.now)
+    newcomer = federation.relay()
+    federation.sim.run_until(lambda: listing(newcomer, user))
+    user.restart()
+    federation.periods(5)
+    assert {machine.address for machine in contacted} <= {entry.address for entry in entries}
+    assert follower(user).current.serial >= follower(federation.a).current.serial - 9
+
+
+def test_a_user_whose_entries_have_all_gone_goes_back_to_the_directories():
+    federation = Federation().settled()
+    user = federation.user()
+    federation.sim.run(5)
+    user.kill()
+    for relay in federation.relays:
+        relay.kill()
+    federation.relays.clear()
+    federation.periods(6)
+    user.restart()
+    federation.sim.run_until(lambda: not follower(user).current.relays, 30)
+
+
+def test_with_every_directory_down_restarted_nodes_work_from_their_copies():
+    federation = Federation().settled()
+    user = federation.user()
+    federation.sim.run(5)
+    for directory in federation.a, federation.b, federation.c:
+        directory.kill()
+    for machine in [user, *federation.relays]:
+        machine.restart()
+        assert len(follower(machine).current.relays) == 4
+    federation.sim.run(30)
+    assert user.node.circuits(Side.DOWNLOAD).paths.choose(federation.sim.now)
+    assert all(len(relay.reported("ready")) == 1 for relay in federation.relays)
+
+
+@pytest.mark.parametrize("fault", ["cut", "pause", "wipe", "old disk"])
+def test_lists_go_on_without_one_directory_and_it_catches_up_before_it_signs(fault):
+    federation = Federation().settled()
+    a, b, c, sim = federation.a, federation.b, federation.c, federation.sim
+    old_disk = dict(a.memory)
+    {"cut": a.cut, "pause": a.pause}.get(fault, a.wipe)()
+    federation.relay()
+    federation.settled()
+    everyone = follower(b).current.relays
+    a.heal()
+    if a.paused:
+        a.resume()
+    elif not a.running:
+        a.memory = old_disk if fault == "old disk" else {}
+        a.restart()
+    sim.run_until(lambda: follower(a).current and follower(a).current.relays == everyone)
+    c.kill()  # from now on nothing is signed without the one that came back
+    serial = follower(b).edition.serial
+    for _ in range(8):
+        federation.periods(1)
+        assert follower(b).current.relays == everyone
+    assert follower(b).edition.serial > serial + 9
+    assert not any(machine.reported("equivocation") for machine in sim.machines.values())
+
+
+def test_a_directory_with_an_old_disk_does_not_hand_its_list_to_a_new_client():
+    federation = Federation().settled()
+    old_disk = dict(federation.a.memory)
+    newcomer = federation.relay()
+    federation.settled()
+    federation.a.kill()
+    federation.a.memory = old_disk
+    federation.a.restart()
+    user = federation.user()
+    federation.sim.connect(user, federation.a, Weather(rtt=0.01))
+    federation.sim.run_until(lambda: follower(user).current)
+    assert listing(newcomer, user)
+
+
+def test_two_wiped_directories_wait_for_the_third_instead_of_founding_anew():
+    federation = Federation().settled()
+    everyone = follower(federation.c).current.relays
+    federation.c.cut()
+    for directory in federation.a, federation.b:
+        directory.wipe()
+        directory.restart()
+    federation.periods(8)
+    assert MEMORY not in federation.a.memory
+    federation.c.heal()
+    federation.periods(8)
+    assert follower(federation.a).current.relays == everyone
+
+
+def test_directories_that_lose_the_network_together_do_not_blame_the_relays():
+    federation = Federation().settled()
+    directories, sizes_seen = (federation.a, federation.b, federation.c), set()
+    follower(federation.a).on_edition.append(lambda edition, now: sizes_seen.add(len(edition.records)))
+    for directory in directories:
+        directory.cut()
+    federation.periods(10)
+    for directory in directories:
+        directory.heal()
+    federation.periods(6)
+    assert sizes_seen == {4}
+
+
+@pytest.mark.parametrize("error", [-3600, 3600])
+def test_a_clock_an_hour_off_just_works_or_is_named(error):
+    federation = Federation().settled()
+    relay, directory = federation.relays[0], federation.c
+    for machine in relay, directory:
+        machine.clock_error = error
+        machine.events.clear()
+        machine.restart()
+    user = federation.user(clock_error=error)
+    newcomer = federation.relay()
+    federation.settled()
+    federation.sim.run_until(lambda: listing(newcomer, user))
+    [complaint] = [event["cause"] for event in directory.reported("waiting") if "clock" in event["cause"]]
+    assert ("ahead" if error > 0 else "behind") in complaint
+    assert not federation.a.reported("waiting")
+
+
+def test_a_directory_is_replaced_and_everybody_follows_with_their_old_files():
+    federation = Federation().settled()
+    running, away = federation.user(), federation.user()
+    federation.sim.run(5)
+    away.kill()
+    successors = federation.network_of("abd")
+    federation.c.kill()
+    federation.start("a", successors)
+    federation.start("d", successors)
+    federation.periods(5)
+    assert follower(running).network == federation.network  # one vote is not enough
+    federation.start("b", successors)
+    federation.sim.run_until(lambda: follower(federation.d).current)
+    federation.a.kill()
+    away.restart()
+    cold, newcomer = federation.user(), federation.relay()
+    federation.settled()
+    for user in running, away, cold:
+        federation.sim.run_until(lambda user=user: listing(newcomer, user))
+        user.restart()
+        assert follower(user).network == successors
+
+
+def test_a_user_without_ipv4_gets_its_lists_and_paths_over_ipv6():
+    federation = Federation(relays=0)
+    sim = federation.sim
+
+    def second(machine):
+        return f"2600:{list(sim.machines).index(machine.name) + 1}::1", 7000
+
+    def dual_stack(sender, to, datagram, now):
+        for machine in sim.machines.values():
+            if to == second(machine) and machine.name != "relay1":  # that one's IPv6 is broken
+                sim.inject(datagram, second(sender), machine)
+        return ":" not in to[0] and not sender.name.startswith("user")
+
+    sim.taps.append(dual_stack)
+    at = {machine.address: machine for machine in sim.machines.values()}
+    members = [
+        f"{member},[{second(at[member.address])[0]}]:7000" for member in federation.network.directories
+    ]
+    federation.network = Network.create(members, testing=True)
+    for name in "abc":
+        federation.machines[name].wipe()
+        federation.start(name, federation.network)
+    relays = [federation.relay(address6=(f"2600:{n + 5}::1", 7000)) for n in range(4)]
+    federation.settled()
+    sim.run_until(lambda: listing(relays[0], federation.a).address6)
+    assert not listing(relays[1], federation.a).address6
+
+    user = federation.user(has_ipv4=False)
+    sim.run_until(lambda: follower(user).current)
+    circuits, outcome = user.node.circuits(Side.DOWNLOAD), []
+    path = circuits.paths.choose(sim.now)
+    circuits.build(
+        path, b"\xff", sim.now, on_open=print, on_cell=print, on_close=lambda why, now: outcome.append(why)
+    )
+    sim.run_until(lambda: outcome)
+    assert outcome[0].name == "REFUSED"  # by the third hop, which knows no such service
