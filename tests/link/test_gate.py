@@ -38,6 +38,21 @@ def test_under_a_flood_of_forged_hellos_circuits_keep_moving_and_newcomers_get_i
     assert len(relay.node.links._gate.half_open) <= 300
 
 
+def test_many_idle_links_cannot_ping_circuits_out_of_the_uplink():
+    rig = Rig()
+    relay, other, attacker = rig.relay(5, up=5 * MBIT), rig.relay(100), rig.relay(100)
+    attacker.node.links.remove = lambda link: None
+    idle = [OutgoingLink(attacker.node.links, relay.address, relay.key.public, rig.now) for _ in range(20)]
+    bulk = rig.bulk(relay, other)
+    for _ in range(120):
+        for link in idle:
+            link._watch.cancel()  # an attacker does not mind going unanswered
+            link.send(Kind.PING, 0, b"", rig.now)
+        rig.run(0.05)
+    assert sum(link.is_open for link in idle) > 15
+    assert len(arrivals(bulk, other, since=3)) / 3 > 0.9 * cells_per_second(5)
+
+
 def test_nothing_is_answered_with_more_than_it_brought():
     rig = Rig()
     relay, random = rig.relay(100), Random(1)

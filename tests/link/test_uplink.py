@@ -42,6 +42,19 @@ def test_quiet_and_new_lanes_go_ahead_of_two_hundred_bulk_ones():
     assert max(delays(quiet, other)) < 0.095 + 0.02
 
 
+def test_acknowledgements_with_weight_do_not_wait_for_the_same_users_seeding():
+    rig = Rig()
+    user, relays = rig.user(up=2 * MBIT), [rig.relay(100) for _ in range(3)]
+    for relay in relays * 10:
+        rig.bulk(user, relay)
+    rig.run(10)
+    acknowledgements = rig.steady(user, relays[0], 40)  # seven times an equal share
+    acknowledgements.lane.weight = 16
+    rig.run(10)
+    assert len(arrivals(acknowledgements, relays[0])) > 0.97 * 400  # some are still on their way
+    assert max(delays(acknowledgements, relays[0])) < 0.095 + 0.12
+
+
 def test_a_neighbour_that_never_answers_delays_nobody():
     rig, relay, other = pair()
     dead = rig.relay(100)

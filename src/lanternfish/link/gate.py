@@ -29,6 +29,7 @@ BUSY_LOAD = 0.95
 REPLY_SHARE = 0.1  # for proven addresses, and as much again for the rest
 COOKIE_SHARE = 0.2
 RESET_SHARE = 0.02
+COURTESY_SHARE = 0.05
 
 COOKIE_PERIOD_S = 120
 
@@ -80,7 +81,7 @@ class Gate:
         self._origins: dict[str, Allowance] = {}
         self._unproven, self._proven = Allowance(256), Allowance(256)
         self._unproven_replies, self._proven_replies = Allowance(128), Allowance(64)
-        self._cookies, self._resets = Allowance(32), Allowance(32)
+        self._cookies, self._resets, self._courtesies = Allowance(32), Allowance(32), Allowance(128)
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
         index = datagram[:INDEX]
@@ -122,6 +123,10 @@ class Gate:
         """Sends a cell to an address that a link may have moved to."""
         if self._affords(self._proven_replies, REPLY_SHARE, now):
             self._uplink.send_handshake(cell, address, now)
+
+    def affords_courtesy(self, address: Address, now: float) -> bool:
+        """Whether a link that carries no circuit may have an answer to its ping."""
+        return self._is_relay(address) or self._affords(self._courtesies, COURTESY_SHARE, now)
 
     def forget(self, index: bytes) -> None:
         entry = self.half_open.pop(index)

@@ -42,6 +42,11 @@ class IncomingLink(SealedLink):
             self._challenged_at = now
             self._gate.challenge(self._seal(Kind.CHALLENGE << KIND_SHIFT, self._challenge[1]), source, now)
 
+    def _answer_ping(self, now: float) -> None:
+        # Each link has a lane, so without a ration many idle links could crowd out the circuits.
+        if self.circuits or self._gate.affords_courtesy(self.address, now):
+            super()._answer_ping(now)
+
     def _on_control(self, kind: int, body: bytes, now: float) -> None:
         if kind == Kind.RESPONSE:
             if self._challenge and hmac.compare_digest(body[: handshake.TOKEN], self._challenge[1]):

@@ -20,7 +20,7 @@ from lanternfish.wire import Address, sizes
 
 # At either limit an old link without circuits makes way, and failing that the newcomer is refused.
 # Outgoing links need no limit of their own, as they lead only to listed relays and directories.
-MOST_INCOMING = 8192
+MOST_INCOMING = 5120  # about 8 KB each
 MOST_INCOMING_BY_ORIGIN = 128  # many users may share an address
 EVICTION_SEARCH = 128
 

@@ -90,7 +90,7 @@ class SealedLink(Link):
         elif kind <= Kind.MESSAGE:
             self._deliver(head, cell[8:], now)
         elif kind == Kind.PING:
-            self._control.push(Kind.PONG, b"", now)
+            self._answer_ping(now)
         elif kind == Kind.CLOSE:
             self._end(now)
         elif kind != Kind.PONG:
@@ -122,6 +122,9 @@ class SealedLink(Link):
 
     @abstractmethod
     def _on_control(self, kind: int, body: bytes, now: float) -> None: ...
+
+    def _answer_ping(self, now: float) -> None:
+        self._control.push(Kind.PONG, b"", now)
 
     def _seal(self, head: int, body: bytes) -> bytes:
         session = self._session
