@@ -1,6 +1,8 @@
 """`catalogue`: publishing one, following one, and reading those that are followed."""
 
+import contextlib
 import math
+import resource
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from pathlib import Path
@@ -186,6 +188,9 @@ def mirror(common: Common, link: "CatalogueLink", to: Path) -> None:
         elif event["event"] != "sharing":
             show(event, now)
 
+    # Each collection keeps its lock and its ledger open, and the usual limit would be met at about 300.
+    with contextlib.suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with Process(common, "mirror") as process:
         to.mkdir(parents=True, exist_ok=True)
         if not common.json:

@@ -31,7 +31,7 @@ class Places:
         if not self._disk.stat(root):
             return {}, None
         files = {self._parts(file): file for file in range(len(self._manifest.files))}
-        folders = {parts[:depth] for parts in files for depth in range(len(parts))}
+        folders = _folders_above(files)
         sizes, stranger = {}, None
         for parts, entry in walk(self._disk, root):
             if parts in files and entry.kind is Kind.FILE:
@@ -54,8 +54,7 @@ class Places:
         return folders
 
     def folders(self, root: Path, files: Iterable[int]) -> list[Path]:
-        paths = map(self._parts, files)
-        inside = sorted({parts[:depth] for parts in paths for depth in range(len(parts))})
+        inside = sorted(_folders_above(map(self._parts, files)))
         return [root.parent, *(root.joinpath(*parts) for parts in inside)]
 
     def sync(self, paths: Iterable[Path]) -> None:
@@ -95,3 +94,8 @@ class Places:
 
     def _parts(self, file: int) -> tuple[str, ...]:
         return self._manifest.files[file].path if self._manifest.is_folder else ()
+
+
+def _folders_above(paths: Iterable[tuple[str, ...]]) -> set[tuple[str, ...]]:
+    parents = {parts[:-1] for parts in paths if parts}
+    return {parts[:depth] for parts in parents for depth in range(len(parts) + 1)}

@@ -1,0 +1,39 @@
+# Manifests: pieces that prove themselves
+
+**The problem.** A BEP 52 info dictionary holds only each file's root. BitTorrent fetches the hashes below the
+roots in a phase of their own, which here would cost a round trip of 0.3-1.8 s before any piece could be checked,
+and would need its own retries and its own defence against liars. Also, BEP 52 gives every file its own pieces,
+so 100,000 small files would be 100,000 things to request, announce and record.
+
+**Options.** The first two were worked out on paper, and not built.
+
+| | cost for 10 GB | before the first piece can be checked |
+|---|---|---|
+| fetch every piece's hash first | 1.2 MB once | the manifest, then 1.2 MB; a bad piece is 256 KiB from several suspects |
+| fetch hashes on demand | the same, and leaves after a failure | the manifest, then a round trip for each new region |
+| **send the proof and leaves with each piece** | 37.8 MB, 0.38% (measured) | the manifest |
+
+We pay the 0.38%. There is one kind of thing to fetch, checking it is a pure function, any peer that has a piece
+can prove it, and a wrong 16 KiB block is named at once.
+
+Consecutive small files share a piece. That is only how they travel: the hashes are still BEP 52's, and
+`tests/manifest/test_against_libtorrent.py` shows that libtorrent writes the same info dictionary, byte for byte.
+100,000 files of 2,000 bytes make 764 pieces, and need no hashes beyond their roots.
+
+**No bencode library.** A general decoder builds whatever it is given before we can object, and we would still
+have to show that the encoding is canonical. The parser accepts the one form that we write, in about 50 lines.
+Links, attributes and unknown keys are then refused without having to be thought of.
+
+**Names** that are merely awkward on Windows (`Notes: who?`) are allowed, since archives are full of them.
+Those that could escape, collide or deceive are refused when sharing as well as when fetching, so the publisher
+hears of it and not the reader. A collection's own name may not start with a dot: `get --to ~` must not make `~/.ssh`.
+
+**What it costs** (`benchmarks/store.py FOLDER 100000 2000`). The manifest of 100,000 files is 8.0 MB and is parsed
+in 0.46 s, off the network loop. The heaviest hostile one that we could think of (249,900 files, 32 deep, 32 MB)
+takes 1.7 s and 164 MiB on top of its own bytes, so with a full window of pieces it would pass 300 MiB.
+
+**What is still short.** The list of files has one hash, so all of it must arrive before any data: 8 MB for
+100,000 files. Splitting it would have meant giving up the link being the BitTorrent info hash.
+
+**Where we differ from libtorrent.** BEP 52 writes the file `a` and the folder `a` that holds only `a` alike.
+In that one case we add a key, so that the reader gets the folder.

@@ -1,0 +1,78 @@
+# The store: one order of writes, and a disk that can be crashed
+
+**The problem.** A piece may count as verified only when it would survive a power cut; only whole files may be
+in view; a restart must not read everything again; and 100,000 files must not take 100,000 slow syncs.
+
+## Making small files durable
+
+`experiments/small_file_syncs.py FOLDER 3000 500` and `... 1000 10`, on ext4 without a journal, on a virtual
+disk, with other work running. Microseconds a file:
+
+| | batches of 500 | batches of 10 |
+|---|---|---|
+| never sync (the floor) | 20 | 18 |
+| `fsync` each | 190 | 235 |
+| `fsync` in 16 threads | 122 | 172 |
+| **start writing all, then `fsync` each** | **80** | **145** |
+| start writing all, then `fsync` in threads | 136 | 156 |
+| `syncfs` | 112 | 86 |
+
+`syncfs` waits for every other program's writes too. We expected to need a spool file for small pieces, unpacked
+at the end, which would have put all the per-file work after the last byte. At 80 us a file it is not needed: every
+file is written where it belongs in a hidden draft folder, and publishing is one rename. A spinning disk was not
+measured, and will be much slower at this.
+
+## What it costs
+
+`benchmarks/store.py FOLDER FILES BYTES_EACH`, with a warm page cache. A commit is of 8 pieces.
+
+| | 520 × 100 kB | 100,000 × 2 kB | 2 × 5 GB |
+|---|---|---|---|
+| hash when first shared | 0.10 s | 4.1 s | 10.9 s |
+| share again | 0.02 s | 2.2 s | 0.03 s |
+| commit, median and p99 | 4.2, 5.9 ms | 145, 244 ms | 2.4, 10.4 ms |
+| restart, until it can fetch and serve | 0.01 s | 1.4 s | 0.04 s |
+| audit after a restart, in the background | 0.08 s | 1.4 s | 12.1 s |
+| publish | 0.008 s | 0.9 s | 0.004 s |
+
+Whole clients, each killed once on the way (`yardstick/judge.py run yardstick/workloads/NAME.json --seed N`):
+
+| workload | seed | seconds | client_peak_mib | longest_stall_s | longest_resume_s |
+|---|---|---|---|---|---|
+| many-files, a commit takes the whole backlog | 1 | 35.2 | 237 | 4.1 | 2.6 |
+| | 2 | 45.4 | 222 | 5.0 | 5.7 |
+| many-files, at most 24 pieces a commit (kept) | 1 | 38.8 | 226 | 2.1 | 2.4 |
+| | 2 | 39.0 | 227 | 1.9 | 2.4 |
+
+None had violations. With many files the client is limited by making files, some 3,000 a second beside a busy
+network loop, and not by the links: 2.7 times the ideal time at a gigabit. About half of the peak is the swarm's
+window of unwritten pieces.
+
+## What the crash tests found
+
+`MemoryDisk` keeps or loses each unsynced sector and each unsynced change of name independently.
+`tests/store/test_crashes.py` stops six stories (fetching a folder, a lone file, some files first, adopting a copy,
+two repairs) at every change to the disk. Cutting the power at every step found nothing. *Killing* the process at
+every step and cutting the power in the next run found two faults, both of one kind: the second run saw what the
+first had done, and took it to be durable.
+
+- The first run made the destination's parent folders and died. The second found them there and did not sync them,
+  so a power cut could take a saved download away. Now every folder above is synced on opening.
+- The first run took a damaged file out of view and died. The second forgot its pieces, the power cut put it back
+  in view, and the third refused it as somebody else's. Now the rename is synced by whoever forgets the pieces.
+
+Flipping bytes in the ledger found a third: a rotted column name passes SQLite's own check, and crashed the start.
+
+SQLite's commits are taken to be atomic there, and are not torn. The test also removes six of our syncs in turn, and
+fails each time, as it should.
+
+## Choices that a user can notice
+
+- The hidden folder stays after saving. It holds the manifest and the proofs, about 0.2% of the data, so `verify` and
+  seeding after a restart need nobody else.
+- Run again, `get` mends a file that it saved and that has changed without changing size: that is what rot looks like.
+  A changed size looks like an edit, and is refused. `verify` mends both, and keeps what it replaces.
+- A shared file with a new time of modification is hashed again and gives a new link. With the old time it keeps the
+  link, and its changed pieces count as damaged.
+- Bytes that rot on disk between being written and being published, within one run, are not looked for. Reading them
+  back would only read the page cache. They are caught when served, at the next start, or by `verify`.
