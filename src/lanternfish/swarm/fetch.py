@@ -9,7 +9,7 @@ from functools import partial
 
 from lanternfish.host import Host
 from lanternfish.manifest import Manifest, ShareLink
-from lanternfish.swarm import bits
+from lanternfish.swarm import bits, sizing
 from lanternfish.swarm.allowance import Allowance
 from lanternfish.swarm.assembly import Assembly
 from lanternfish.swarm.feed import Feed
@@ -21,13 +21,6 @@ from lanternfish.wire.sizes import CHUNK, LARGEST_PARCEL
 
 ASSIGN_INTERVAL = 0.1
 REVIEW_INTERVAL = 0.3
-
-# Enough that one download fills a fast line through busy relays, and that losing a relay costs little.
-# Relays are fair to circuits, so this being the same for everyone is what makes them fair to people.
-FLEET_SIZE = 12
-FLEET_SIZE_FOR_MANIFEST = 6
-SMALLEST_FLEET = 3
-PIECES_PER_FEED = 2
 
 # A manifest this small is asked for in every invitation, which saves a round trip.
 SMALL_MANIFEST = 16 * CHUNK
@@ -52,12 +45,12 @@ class Fetch:
     ) -> None:
         self._host = host
         self._link = link
-        self._circuits = circuits
         self._on_manifest = on_manifest
         self._on_piece = on_piece
         self._parts = manifest_parts(link)
         self._manifest: Manifest | None = None
         self._manifest_parts: dict[int, Assembly] | None = None  # while the manifest is being fetched
+        self._pieces = 0
         self._turn = 0.0
         self._turn_ends = now
         self._closed = False
@@ -65,7 +58,7 @@ class Fetch:
         self.schedule = Schedule(Picker(host.random, seeding), allowance, self._size_of)
         self.fleet = new_fleet(self, now)
         self.fleet.fixed = circuits is not None
-        self.fleet.size = circuits or FLEET_SIZE_FOR_MANIFEST
+        self.fleet.size = circuits or sizing.CIRCUITS_FOR_MANIFEST
         self._timer = host.timer(self._tick, now)
 
     def want_manifest(self) -> None:
@@ -75,8 +68,7 @@ class Fetch:
     def want(self, manifest: Manifest, pieces: int, now: float) -> None:
         self._manifest = manifest
         self.schedule.picker.unstarted |= pieces << self._parts
-        suitable = max(SMALLEST_FLEET, self.schedule.picker.unstarted.bit_count() // PIECES_PER_FEED)
-        self.fleet.size = self._circuits or min(FLEET_SIZE, suitable)
+        self._pieces += pieces.bit_count()
         self._timer.set_by(now)
 
     def prefer(self, pieces: int) -> None:
@@ -112,6 +104,8 @@ class Fetch:
         self._timer.set(now + ASSIGN_INTERVAL)
         if now >= self._review_at:
             self._review_at = now + REVIEW_INTERVAL
+            if self._pieces and not self.fleet.fixed:
+                self.fleet.size = sizing.fleet_size(self._pieces, self.fleet.others_downloading)
             self.fleet.review(now)
             self.schedule.picker.survey(supplier.has for supplier in self.fleet.suppliers)
         if self._turn and self._manifest_parts is not None:

@@ -96,6 +96,10 @@ class Fleet:
     def suppliers(self) -> list[Supplier]:
         return [supplier for supplier in self._suppliers.values() if supplier.feeds]
 
+    @property
+    def others_downloading(self) -> int:
+        return sum(not s.peer.complete and not s.failures for s in self._suppliers.values())
+
     def waiting(self) -> tuple[str, str]:
         """The stage and the cause, for when nothing arrives."""
         if self._follower.current is None:
