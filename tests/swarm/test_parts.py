@@ -1,0 +1,85 @@
+"""The swarm's small pure parts: sets as bits, messages, blame and the choice of pieces."""
+
+from random import Random
+from typing import Any
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from lanternfish.swarm import bits, messages, sizing
+from lanternfish.swarm.assembly import Assembly
+from lanternfish.swarm.messages import Hello, Up
+from lanternfish.swarm.picker import Picker
+from lanternfish.wire import Malformed, Reader
+from lanternfish.wire.sizes import CHUNK
+
+numbers = st.sets(st.integers(0, 20_000), max_size=60)
+
+
+@given(numbers, st.integers(0, 70))
+def test_bits_behave_like_a_sorted_set(members, count):
+    packed, ordered = bits.of(members), sorted(members)
+    assert list(bits.members(packed)) == ordered
+    assert [bits.nth(packed, rank) for rank in range(len(ordered))] == ordered
+    assert bits.head(packed, count) == bits.of(ordered[:count])
+    assert bits.tail(packed, count) == bits.of(ordered[::-1][:count])
+
+
+@given(numbers, st.integers(1, 20))
+def test_a_set_too_large_for_one_message_loses_nothing(members, words):
+    encoded, left = messages.write_set(bits.of(members), words)
+    assert len(encoded) <= 1 + 10 * words
+    assert messages.read_set(Reader(encoded)) + left == bits.of(members)
+
+
+def test_the_vectors_of_the_protocol_document():
+    (want,) = messages.span_messages(Up.WANT, [(5, bits.of([0, 1, 2, 7]))])
+    assert want == bytes.fromhex("01 0000050002 0000050700")
+    have = bytes.fromhex("02 0000 0000000000000001 0001 0000000000000002")
+    assert messages.write_set(bits.of([0, 65]), 110) == (have, 0)
+
+
+def test_a_span_cannot_leave_its_parcel():
+    with pytest.raises(Malformed):
+        messages.read_spans(Reader(bytes.fromhex("000000 ff 01")))
+
+
+def test_hello_survives_the_wire():
+    hello = Hello(b"8 bytes!", 300, 1.2, watch=True, wants_manifest=False)
+    assert Hello.decode(hello.encode()) == hello
+
+
+def filled(senders: list[Any]) -> Assembly:
+    assembly = Assembly(0, len(senders) * CHUNK)
+    assembly.chunks = [b"right"] * len(senders)
+    assembly.senders = list(senders)
+    assembly.missing = assembly.free = 0
+    return assembly
+
+
+def test_a_wrong_block_from_one_sender_names_it_and_costs_only_that_block():
+    assembly = filled(["honest", "liar", "liar", "honest"])
+    assert assembly.reject([range(CHUNK + 1, 3 * CHUNK)]) == ["liar"]
+    assert list(bits.members(assembly.missing)) == [1, 2]
+
+
+def test_a_wrong_block_from_two_senders_is_settled_by_the_right_one():
+    assembly = filled(["honest", "liar"])
+    assembly.chunks[1] = b"wrong"
+    assert assembly.reject([range(2 * CHUNK)]) == []
+    assembly.chunks[1] = b"right"
+    assert assembly.liars() == ["liar"]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_rarest_piece_comes_first_unless_one_is_preferred(seed):
+    picker = Picker(Random(seed), seeding=True)
+    picker.unstarted = bits.first(4)
+    picker.survey([messages.EVERYTHING, bits.of([0, 1, 3]), bits.of([0, 3]), bits.of([3])])
+    picker.preferred = bits.of([3])
+    assert [picker.take(messages.EVERYTHING) for _ in range(5)] == [3, 2, 1, 0, None]
+
+
+def test_a_crowd_takes_fewer_circuits_each():
+    assert sizing.fleet_size(1000, 0) > sizing.fleet_size(1000, 200) >= sizing.fleet_size(1, 0) > 1
