@@ -46,7 +46,7 @@ def test_a_span_cannot_leave_its_parcel():
 
 
 def test_hello_survives_the_wire():
-    hello = Hello(b"8 bytes!", 300, 1.2, watch=True, wants_manifest=False)
+    hello = Hello(b"8 bytes!", 300, 1.2, watch=True, wants_manifest=False, seeds=True)
     assert Hello.decode(hello.encode()) == hello
 
 

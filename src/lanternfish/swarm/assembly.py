@@ -24,6 +24,12 @@ class Assembly:
         self.tainted = False
         self.suspects: list[tuple[int, Supplier, bytes]] = []
 
+    @property
+    def untouched(self) -> bool:
+        """Nothing has arrived, and nothing is expected."""
+        asked = any(self.number in feed.asked for feed in self.feeds)
+        return not asked and not self.tainted and self.free == bits.first(len(self.chunks))
+
     def parcel(self) -> bytes:
         self.chunks[-1] = self.chunks[-1][: self.size - (len(self.chunks) - 1) * CHUNK]
         return b"".join(self.chunks)

@@ -18,7 +18,8 @@ RATE_CHUNKS = 16
 LEAST_RATE = 0.25
 
 # What a new channel is expected to deliver at most, whatever its relays hint.
-HOPEFUL_RATE = 200.0
+HOPEFUL_RATE = 100.0
+HOPE_SECONDS = 0.5  # it weighs as much as this much measuring
 
 # An idle channel carries a keepalive every ten seconds, and loses one in three on a bad path.
 IDLE_SILENCE = 45.0
@@ -33,6 +34,7 @@ class Supplier:
 
     peer: Peer
     has: int = 0  # parcels
+    taken: int = 0  # parcels that it is sending to others who seed
     feeds: list["Feed"] = field(default_factory=list)
     invitations: int = 0
     failures: int = 0  # since it last answered
@@ -40,6 +42,14 @@ class Supplier:
     scouted_at: float = -math.inf
     worth: float | None = None  # the rate that a channel to it last gave
     banned: bool = False
+
+    @property
+    def channels(self) -> int:
+        return len(self.feeds) + self.invitations
+
+    @property
+    def rate(self) -> float:
+        return sum(feed.rate for feed in self.feeds if feed.measured_for > RATE_SECONDS)
 
 
 class Feed:
@@ -65,6 +75,7 @@ class Feed:
         self.outstanding = 0
         self.delivered = 0
         self.rate = max(LEAST_RATE, min(self.circuit.share / 2, HOPEFUL_RATE))  # chunks a second, when asked
+        self.measured_for = 0.0
         self.fed_at = now  # when its supplier last had work for it
         self._counted, self._counted_at = 0, now
         self._rate_when_heard = self.rate
@@ -110,7 +121,9 @@ class Feed:
         # Time in which it could not have delivered says nothing about it.
         if elapsed <= 0 or not self.outstanding or now < self._expected_since:
             return
-        weight = 1 - math.exp(-elapsed / max(RATE_SECONDS, RATE_CHUNKS / self.rate))
+        self.measured_for += elapsed
+        memory = min(max(RATE_SECONDS, RATE_CHUNKS / self.rate), HOPE_SECONDS + self.measured_for / 2)
+        weight = 1 - math.exp(-elapsed / memory)
         self.rate = max(LEAST_RATE, self.rate + weight * (arrived / elapsed - self.rate))
         if arrived:
             self._rate_when_heard = self.rate

@@ -57,6 +57,7 @@ class Fetch:
         self._review_at = now
         self.schedule = Schedule(Picker(host.random, seeding), allowance, self._size_of)
         self.fleet = new_fleet(self, now)
+        self.fleet.seeds = seeding
         self.fleet.fixed = circuits is not None
         self.fleet.size = circuits or sizing.CIRCUITS_FOR_MANIFEST
         self._timer = host.timer(self._tick, now)
@@ -107,7 +108,8 @@ class Fetch:
             if self._pieces and not self.fleet.fixed:
                 self.fleet.size = sizing.fleet_size(self._pieces, self.fleet.others_downloading)
             self.fleet.review(now)
-            self.schedule.picker.survey(supplier.has for supplier in self.fleet.suppliers)
+            suppliers = self.fleet.suppliers
+            self.schedule.picker.survey([s.has for s in suppliers], [s.taken for s in suppliers])
         if self._turn and self._manifest_parts is not None:
             self._give_turns(now)
         self.schedule.assign(self.fleet.feeds, now)

@@ -11,7 +11,7 @@ from lanternfish.host import Host
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous import Channel, Finder, Meeting, Peer
-from lanternfish.swarm import messages
+from lanternfish.swarm import messages, sizing
 from lanternfish.swarm.feed import Feed, Supplier
 from lanternfish.swarm.messages import Down, Hello, Up
 from lanternfish.swarm.scouts import Scouts
@@ -70,6 +70,7 @@ class Fleet:
         self.feeds: list[Feed] = []
         self.size = 1  # how many feeds should be at work
         self.fixed = True  # exactly that many, and replaced only when they break
+        self.seeds = False  # whether what it fetches will be passed on
         self._host = host
         self._downlink = downlink
         self._follower = follower
@@ -99,6 +100,10 @@ class Fleet:
     @property
     def others_downloading(self) -> int:
         return sum(not s.peer.complete and not s.failures for s in self._suppliers.values())
+
+    @property
+    def _known(self) -> int:
+        return sum(not s.banned and not s.failures for s in self._suppliers.values())
 
     def waiting(self) -> tuple[str, str]:
         """The stage and the cause, for when nothing arrives."""
@@ -171,13 +176,22 @@ class Fleet:
 
     def _least_useful(self, now: float) -> Feed | None:
         starved = [feed for feed in self.feeds if now > feed.fed_at + STARVED_FOR_TOO_LONG and not feed.asked]
-        others_wait = any(not s.feeds and self._available(s, now) for s in self._suppliers.values())
-        if starved and others_wait:
+        waiting = [s for s in self._suppliers.values() if not s.channels and self._available(s, now)]
+        if starved and waiting:
             return min(starved, key=lambda feed: feed.fed_at)
         working = [feed for feed in self.feeds if not self._starved(feed, now)]
         tried = [feed for feed in working if now > feed.opened_at + TRIAL_SECONDS]
         if self.fixed or not tried:
             return None
+        doubles = [
+            f
+            for f in tried
+            if len(f.supplier.feeds) > sizing.channels_to_one(f.supplier.rate, self._known) + 1
+        ]
+        if not doubles and self._vacancies(now) <= 0 and any(s.worth is None for s in waiting):
+            doubles = [feed for feed in tried if len(feed.supplier.feeds) > 2]
+        if doubles:
+            return min(doubles, key=lambda feed: feed.rate)
         slowest = min(tried, key=lambda feed: feed.rate)
         mean = sum(feed.rate for feed in working) / len(working)
         return slowest if slowest.rate < LAGGARD * mean or len(working) > self.size + 2 else None
@@ -193,6 +207,8 @@ class Fleet:
             return False  # one invitation at a time, until it answers again
         if not self.fixed and any(self._starved(feed, now) for feed in supplier.feeds):
             return False
+        if not self.fixed and supplier.channels >= sizing.channels_to_one(supplier.rate, self._known):
+            return False
         forgiven = 0 if self.feeds else LONGEST_REST - LONGEST_REST_WHEN_STRANDED
         return now >= supplier.rest_until - min(forgiven, max(0, 2**supplier.failures - 3))
 
@@ -206,9 +222,8 @@ class Fleet:
             worth = (supplier.worth + typical / 2) / 2
         if supplier.peer.public:
             worth *= 2  # its cells cross three relays instead of five
-        channels = len(supplier.feeds) + supplier.invitations
         luck = self._host.random.uniform(0.7, 1.3)
-        return worth * luck / math.pow(1 + channels, 1.5) / (1 + supplier.failures)
+        return worth * luck / math.pow(1 + supplier.channels, 1.5) / (1 + supplier.failures)
 
     def _invite(self, now: float) -> None:
         if self._follower.current is None:
@@ -241,6 +256,7 @@ class Fleet:
             rtt=meeting.circuit.rtt,
             watch=not supplier.feeds and not supplier.invitations,
             wants_manifest=self._customer.wants_manifest(),
+            seeds=self.seeds,
         )
         # Through an open channel if there is a lively one, which spares the peer's introduction points.
         lively = [
@@ -304,4 +320,6 @@ class Fleet:
             feed.supplier.has |= parcels
         elif message[0] == Down.LACK:
             feed.supplier.has &= ~parcels
+        elif message[0] == Down.TAKEN:
+            feed.supplier.taken |= parcels
         self._customer.on_holdings(feed, now)

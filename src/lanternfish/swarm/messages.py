@@ -37,6 +37,7 @@ class Down(IntEnum):
     CHUNK = 1
     HAVE = 2
     LACK = 3
+    TAKEN = 4  # downloaders who seed have asked me for these, so they will soon be in the swarm
 
 
 def manifest_parts(link: ShareLink) -> int:
@@ -101,9 +102,10 @@ class Hello:
     rtt: float  # of the downloader's circuit
     watch: bool
     wants_manifest: bool
+    seeds: bool  # it will pass on what it gets
 
     def encode(self) -> bytes:
-        flags = self.watch | self.wants_manifest << 1
+        flags = self.watch | self.wants_manifest << 1 | self.seeds << 2
         hints = (min(value, 0xFFFF).to_bytes(2) for value in (self.share, round(self.rtt * 10)))
         return self.token + b"".join(hints) + flags.to_bytes()
 
@@ -111,7 +113,7 @@ class Hello:
     def decode(cls, encoded: bytes) -> "Hello":
         reader = Reader(encoded)
         token, share, tenths, flags = reader.take(TOKEN), reader.uint(2), reader.uint(2), reader.uint(1)
-        return cls(token, share, tenths / 10, bool(flags & 1), bool(flags & 2))
+        return cls(token, share, tenths / 10, bool(flags & 1), bool(flags & 2), bool(flags & 4))
 
 
 EVERYTHING = -1  # the set of all numbers

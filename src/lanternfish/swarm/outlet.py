@@ -56,6 +56,8 @@ class Outlet:
         self._closed = False
         self._watched = hello.watch
         self._told = messages.read_greeting(channel.greeting) & stock.everything
+        self._seeds = hello.seeds
+        self._knows_taken = 0
         self._news_at = now
         self._news_due = hello.watch
         self._sender = Sender(
@@ -82,7 +84,8 @@ class Outlet:
 
     def offer_news(self, now: float) -> None:
         wait = NEWS_WHEN_BUSY if self.busy else NEWS_WHEN_IDLE
-        if self._watched and now >= self._news_at + wait and self._told != self._stock.held:
+        changed = self._told != self._stock.held or self._newly_taken()
+        if self._watched and changed and now >= self._news_at + wait:
             self._news_due = True
             self._sender.nudge(now)
 
@@ -128,6 +131,9 @@ class Outlet:
             if number >= self._stock.everything.bit_length() or len(self._wanted) >= MOST_WANTED_PARCELS:
                 raise Malformed("request beyond the collection or the limit")
             self._wanted[number] = self._wanted.get(number, 0) | chunks
+            if self._seeds:
+                self._stock.taken |= 1 << number
+                self._knows_taken |= 1 << number
 
     def _cancel(self, spans: list[tuple[int, int]]) -> None:
         cancelled: dict[int, int] = {}
@@ -194,6 +200,16 @@ class Outlet:
                 encoded, left = messages.write_set(changed, messages.WORDS_IN_MESSAGE)
                 self._told ^= changed ^ left
                 return bytes([kind]) + encoded
+        if taken := self._newly_taken():
+            encoded, _ = messages.write_set(taken, messages.WORDS_IN_MESSAGE)
+            self._knows_taken |= taken  # only a hint, so what does not fit is not worth another cell
+            return bytes([Down.TAKEN]) + encoded
         self._news_due = False
         self._news_at = now
         return None
+
+    def _newly_taken(self) -> int:
+        """Until the first copy is out, the swarm waits on the origin, which should send nothing twice."""
+        stock = self._stock
+        first_copy = self._watched and stock.is_origin and (stock.held & ~stock.taken) >> stock.parts
+        return stock.taken & ~self._knows_taken if first_copy else 0

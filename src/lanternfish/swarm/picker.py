@@ -1,6 +1,8 @@
 """Which parcel to start next."""
 
 from collections.abc import Iterable
+from functools import reduce
+from operator import or_
 from random import Random
 
 from lanternfish.swarm import bits
@@ -17,7 +19,7 @@ class Picker:
         self._seeding = seeding
         self._held_by_more_than = [0] * RARITY_LEVELS
 
-    def survey(self, holdings: Iterable[int]) -> None:
+    def survey(self, holdings: Iterable[int], taken: Iterable[int] = ()) -> None:
         """Counts the holders of every piece at once: each level is one bit of a unary counter."""
         levels = [0] * RARITY_LEVELS
         for has in holdings:
@@ -25,7 +27,8 @@ class Picker:
                 carry = has & self.unstarted
                 for level in range(RARITY_LEVELS):
                     levels[level], carry = levels[level] | carry, levels[level] & carry
-        self._held_by_more_than = levels
+        # A piece that is on its way to somebody ranks between those that nobody has and those that one has.
+        self._held_by_more_than = [reduce(or_, taken, levels[0]), *levels]
 
     def take(self, has: int) -> int | None:
         if not (candidates := self.unstarted & has):

@@ -145,8 +145,14 @@ class Schedule:
                     self._take_back(feed, number, bits.tail(chunks, excess))
 
     def _take_back(self, feed: Feed, number: int, chunks: int) -> None:
+        assembly = self._open[number]
         feed.cancel(number, chunks)
-        self._set_free(self._open[number], chunks, feed)
+        self._set_free(assembly, chunks, feed)
+        if assembly.untouched:
+            # By the time somebody has room for it, it may no longer be the rarest.
+            del self._open[number], self._with_free[number]
+            self._in_memory -= 1
+            self.picker.unstarted |= 1 << number
 
     def _set_free(self, assembly: Assembly, chunks: int, by: Feed) -> None:
         for other in assembly.feeds:
@@ -181,9 +187,13 @@ class Schedule:
 
     def _work_for(self, feed: Feed) -> Assembly | None:
         has = feed.supplier.has
-        for number, assembly in self._with_free.items():
-            if has >> number & 1 and assembly.free & ~feed.asked.get(number, 0):
-                return assembly
+        begun = [
+            assembly
+            for number, assembly in self._with_free.items()
+            if has >> number & 1 and assembly.free & ~feed.asked.get(number, 0)
+        ]
+        if begun:
+            return min(begun, key=lambda assembly: assembly.free.bit_count())
         if self._in_memory >= MOST_ASSEMBLIES or (picked := self.picker.take(has)) is None:
             return None
         self._in_memory += 1

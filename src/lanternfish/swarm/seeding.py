@@ -164,6 +164,8 @@ class Seeding:
         self._chunks_of_closed += outlet.sent_chunks
         self._outlets.remove(outlet)
         self._seeder.remove(outlet)
+        if not self._outlets:
+            self._stock.taken = 0
 
     def _damaged(self, piece: int, now: float) -> None:
         self._damaged_pieces += 1
