@@ -74,7 +74,9 @@ class Feed:
         self.served_up_to = now  # seeders work in order, so whatever was asked before this was sent and lost
         self.outstanding = 0
         self.delivered = 0
-        self.rate = max(LEAST_RATE, min(self.circuit.share / 2, HOPEFUL_RATE))  # chunks a second, when asked
+        siblings = [feed.rate for feed in supplier.feeds if feed.measured_for > RATE_SECONDS]
+        hope = min(self.circuit.share / 2, HOPEFUL_RATE, max(siblings, default=HOPEFUL_RATE))
+        self.rate = max(LEAST_RATE, hope)  # chunks a second, while it has work
         self.measured_for = 0.0
         self.fed_at = now  # when its supplier last had work for it
         self._counted, self._counted_at = 0, now

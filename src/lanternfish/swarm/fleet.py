@@ -38,6 +38,9 @@ TRIAL_SECONDS = 8.0
 LAGGARD = 0.4
 REPLACE_INTERVAL = 1.5
 
+# Channels beyond the number wanted that are let be, since that number wavers.
+SURPLUS = 1
+
 LONGEST_REST = 60.0
 LONGEST_REST_WHEN_STRANDED = 3.0
 
@@ -175,26 +178,29 @@ class Fleet:
         return now > feed.fed_at + STARVED_AFTER
 
     def _least_useful(self, now: float) -> Feed | None:
-        starved = [feed for feed in self.feeds if now > feed.fed_at + STARVED_FOR_TOO_LONG and not feed.asked]
+        """A feed whose place would be better used by another, if there is one."""
         waiting = [s for s in self._suppliers.values() if not s.channels and self._available(s, now)]
+        starved = [feed for feed in self.feeds if now > feed.fed_at + STARVED_FOR_TOO_LONG and not feed.asked]
         if starved and waiting:
             return min(starved, key=lambda feed: feed.fed_at)
         working = [feed for feed in self.feeds if not self._starved(feed, now)]
-        tried = [feed for feed in working if now > feed.opened_at + TRIAL_SECONDS]
+        tried = sorted((f for f in working if now > f.opened_at + TRIAL_SECONDS), key=lambda f: f.rate)
         if self.fixed or not tried:
             return None
-        doubles = [
-            f
-            for f in tried
-            if len(f.supplier.feeds) > sizing.channels_to_one(f.supplier.rate, self._known) + 1
-        ]
-        if not doubles and self._vacancies(now) <= 0 and any(s.worth is None for s in waiting):
-            doubles = [feed for feed in tried if len(feed.supplier.feeds) > 2]
-        if doubles:
-            return min(doubles, key=lambda feed: feed.rate)
-        slowest = min(tried, key=lambda feed: feed.rate)
+        full = self._vacancies(now) <= 0
+        unexplored = full and any(supplier.worth is None for supplier in waiting)
         mean = sum(feed.rate for feed in working) / len(working)
-        return slowest if slowest.rate < LAGGARD * mean or len(working) > self.size + 2 else None
+        for feed in tried:
+            channels, rate = len(feed.supplier.feeds), feed.supplier.rate
+            if (
+                len(working) > self.size + SURPLUS
+                or channels > sizing.channels_to_one(rate, self._known) + SURPLUS
+                or (channels > 2 and unexplored)
+                or feed.rate < LAGGARD * rate / channels  # the path is slow, not the peer
+                or (full and feed.rate < LAGGARD * mean)
+            ):
+                return feed
+        return None
 
     def _vacancies(self, now: float) -> int:
         starved = 0 if self.fixed else sum(self._starved(feed, now) for feed in self.feeds)

@@ -37,7 +37,7 @@ class Down(IntEnum):
     CHUNK = 1
     HAVE = 2
     LACK = 3
-    TAKEN = 4  # downloaders who seed have asked me for these, so they will soon be in the swarm
+    TAKEN = 4  # I am sending these to downloaders who seed, so they will soon be in the swarm
 
 
 def manifest_parts(link: ShareLink) -> int:

@@ -131,9 +131,6 @@ class Outlet:
             if number >= self._stock.everything.bit_length() or len(self._wanted) >= MOST_WANTED_PARCELS:
                 raise Malformed("request beyond the collection or the limit")
             self._wanted[number] = self._wanted.get(number, 0) | chunks
-            if self._seeds:
-                self._stock.taken |= 1 << number
-                self._knows_taken |= 1 << number
 
     def _cancel(self, spans: list[tuple[int, int]]) -> None:
         cancelled: dict[int, int] = {}
@@ -181,6 +178,9 @@ class Outlet:
         # A slow channel takes only a little, or hundreds of them would each pin a whole parcel.
         chunks = bits.head(self._wanted.get(number, 0) & real, 4 * self._low)
         self._strike(number, chunks | ~real)
+        if self._seeds:  # not when it is asked for: a new channel cancels most of its first requests
+            self._stock.taken |= 1 << number
+            self._knows_taken |= 1 << number
         self._ready.extend(messages.chunk_messages(number, parcel, chunks))
 
     def _supply(self, now: float) -> bytes | None:

@@ -34,7 +34,7 @@ class Stock:
         self.everything = bits.first(self.parts + source.manifest.piece_count)
         self.held = pieces << self.parts | bits.first(self.parts)
         self.is_origin = self.held == self.everything
-        self.taken = 0  # asked for by downloaders who seed
+        self.taken = 0  # sent, at least in part, to downloaders who seed
         self._waiting: dict[int, list[Loaded]] = {}  # each outlet waits for one parcel at most
         self._unreadable = 0
         self._retry = host.timer(self._offer_unreadable)
