@@ -14,7 +14,7 @@ from lanternfish.lab.internet import MBIT
 from lanternfish.lab.rehearsal import Rehearsal
 from lanternfish.lab.workload import Cast, Workload
 
-STEP_S = 20
+STEP_S = 10
 
 
 def timeline(rehearsal: Rehearsal) -> None:
@@ -65,6 +65,8 @@ def main() -> None:
     for row in rehearsal.downloads()[-10:]:
         columns = "start_s", "first_verified_s", "longest_stall_s", "seconds", "ideal_s", "ratio"
         print(f"{row['collection']:8}", *(f"{row[column]:6.2f}" for column in columns), row["name"])
+    relays = sorted(rehearsal.uplinks(), key=lambda row: (row["side"], -row["up_mbit"]))
+    print(*(f"{r['side'][0]}{r['up_mbit']:.0f}:{r['utilisation']:.2f}" for r in relays if r["side"]))
     drops = sum((machine.host.drops for machine in rehearsal.machines.values()), Counter())
     print(dict(drops.most_common(8)))
     print(json.dumps(rehearsal.figures()))

@@ -51,6 +51,8 @@ class Outlet:
         self._on_close = on_close
         self._wanted: dict[int, int] = {}  # chunks not yet cut, by parcel, oldest request first
         self._ready: deque[bytes] = deque()
+        self._cancelled: dict[int, int] = {}  # in this turn
+        self._purge_timer = host.timer(self._purge)
         self._low = LEAST_READ_AHEAD
         self._loading = False
         self._closed = False
@@ -82,6 +84,10 @@ class Outlet:
     def busy(self) -> bool:
         return bool(self._wanted or self._ready)
 
+    @property
+    def only_copying(self) -> bool:
+        return self._sender.copies > 1 and not self.busy
+
     def offer_news(self, now: float) -> None:
         wait = NEWS_WHEN_BUSY if self.busy else NEWS_WHEN_IDLE
         changed = self._told != self._stock.held or self._newly_taken()
@@ -100,6 +106,7 @@ class Outlet:
     def close(self, now: float) -> None:
         if not self._closed:
             self._closed = True
+            self._purge_timer.cancel()
             self._sender.close()
             self.circuit.close(now)
             self._on_close(self, now)
@@ -112,7 +119,7 @@ class Outlet:
                     self.asked_at = now
                     self._want(messages.read_spans(reader))
                 case Up.CANCEL:
-                    self._cancel(messages.read_spans(reader))
+                    self._cancel(messages.read_spans(reader), now)
                 case Up.WATCH:
                     self._watched = self._news_due = True
                 case Up.HURRY:
@@ -131,12 +138,18 @@ class Outlet:
             if number >= self._stock.everything.bit_length() or len(self._wanted) >= MOST_WANTED_PARCELS:
                 raise Malformed("request beyond the collection or the limit")
             self._wanted[number] = self._wanted.get(number, 0) | chunks
+            if number in self._cancelled:
+                self._cancelled[number] &= ~chunks
 
-    def _cancel(self, spans: list[tuple[int, int]]) -> None:
-        cancelled: dict[int, int] = {}
+    def _cancel(self, spans: list[tuple[int, int]], now: float) -> None:
         for number, chunks in spans:
-            cancelled[number] = cancelled.get(number, 0) | chunks
+            self._cancelled[number] = self._cancelled.get(number, 0) | chunks
             self._strike(number, chunks)
+        self._purge_timer.set_by(now)
+
+    def _purge(self, now: float) -> None:
+        """Once for all the cancellations in a cell, since it looks at everything in flight."""
+        cancelled, self._cancelled = self._cancelled, {}
 
         def unwanted(message: bytes) -> bool:
             chunks = cancelled.get(int.from_bytes(message[1:4]), 0)
@@ -144,6 +157,7 @@ class Outlet:
 
         self._ready = deque(message for message in self._ready if not unwanted(message))
         self._sender.withdraw(unwanted)
+        self._refill(now)
 
     def _strike(self, number: int, chunks: int) -> None:
         if left := self._wanted.get(number, 0) & ~chunks:

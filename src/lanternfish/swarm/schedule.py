@@ -29,7 +29,7 @@ YOUTH_DEPTH = 2.0
 
 # In multiples of a feed's horizon: a backlog that is cut back, and a request that is given up.
 OVERLOADED = 2.0
-OVERDUE = 4.0
+OVERDUE = 3.0
 
 # A slow channel acknowledges only every ten seconds or so, and repairs a loss no sooner. That is too long to
 # wait for the last few chunks of a parcel.
@@ -134,8 +134,8 @@ class Schedule:
             self._set_free(assembly, chunks, feed)
 
     def _relieve(self, feed: Feed, patience: float, now: float) -> None:
-        for number, asked_at in list(feed.asked_at.items()):
-            if now > asked_at + patience:
+        for number, due_at in list(feed.due_at.items()):
+            if now > due_at + patience:
                 self._take_back(feed, number, feed.asked[number])
                 feed.rate /= 2  # or a supplier that withholds a few chunks would be handed them again
         depth = self._depth(feed, now)

@@ -20,6 +20,9 @@ from lanternfish.wire.sizes import CHUNK
 MOST_OUTLETS = 512
 IDLE_ENOUGH_TO_EVICT = 20.0
 
+# Copies of what is in flight come after chunks that have not been sent at all.
+COPY_WEIGHT = 0.3
+
 REVIEW_INTERVAL = 0.25
 DAMAGE_REPORT_INTERVAL = 2.0
 
@@ -60,7 +63,9 @@ class Seeder:
         # The uplink is fair between lanes. Weights make it fair between downloaders instead.
         channels = Counter(outlet.token for outlet in self._outlets if outlet.busy)
         for outlet in self._outlets:
-            outlet.circuit.weight = 1 / max(1, channels[outlet.token])
+            outlet.circuit.weight = (COPY_WEIGHT if outlet.only_copying else 1) / max(
+                1, channels[outlet.token]
+            )
             outlet.offer_news(now)
         if self._outlets:
             self._timer.set(now + REVIEW_INTERVAL)
