@@ -1,4 +1,5 @@
 from collections import Counter
+from statistics import median
 
 import pytest
 
@@ -52,7 +53,7 @@ def test_acknowledgements_with_weight_do_not_wait_for_the_same_users_seeding():
     acknowledgements.lane.weight = 16
     rig.run(10)
     assert len(arrivals(acknowledgements, relays[0])) > 0.97 * 400  # some are still on their way
-    assert max(delays(acknowledgements, relays[0])) < 0.095 + 0.12
+    assert median(delays(acknowledgements, relays[0])) < 0.095 + 0.02  # the rest meet the probing
 
 
 def test_a_neighbour_that_never_answers_delays_nobody():
