@@ -44,7 +44,7 @@ def is_bag(path: Path) -> bool:
 def validate(path: Path) -> None:
     import bagit
 
-    with _refusing(f"{shown(path)} is not a valid bag"):
+    with _refusing(f"{shown(path)} is not a valid bag, and must be corrected first"):
         bagit.Bag(str(path)).validate()
 
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from lanternfish.manifest import LARGEST_MANIFEST, Manifest, Tree, shown
+from lanternfish.manifest import LARGEST_MANIFEST, Manifest, Tree
 from lanternfish.store import LOCAL, WORKSHOP, Holding, Kind, Shelf, StoreError, saved_at, walk
 from lanternfish.store.source import DAMAGE, hash_pieces
 
@@ -38,7 +38,7 @@ def expected_at(path: Path, baselines: Path, cache: Path, *, accept: bool = Fals
     if not accept and (download := saved_at(path, since=baseline.modified if baseline else 0)):
         return download
     if not path.exists():
-        raise StoreError(f"{shown(path)} is not there; check the path, and that its disk is connected")
+        raise StoreError("it is not there; check the path, and that its disk is connected")
     if accept or not baseline:
         manifest = Shelf.open(path, cache).manifest
         draft, stored = record.with_suffix(".new"), manifest.link.info_hash + manifest.encoded
@@ -49,7 +49,7 @@ def expected_at(path: Path, baselines: Path, cache: Path, *, accept: bool = Fals
     else:
         stored = LOCAL.read(record, 0, 32 + LARGEST_MANIFEST)
         if hashlib.sha256(stored[32:]).digest() != stored[:32]:
-            raise StoreError(f"the record of {shown(path)} is itself damaged; make a new one with --accept")
+            raise StoreError("its record is itself damaged; make a new one with --accept")
         manifest = Manifest(stored[32:])
     return Holding(LOCAL.resolve(path), manifest, range(len(manifest.files)))
 

@@ -57,7 +57,10 @@ def verify(
     accept: bool,
     log: Path | None,
 ) -> None:
-    """Check every byte of downloaded or shared collections, log the result, and repair damage."""
+    """Check collections for damage, and repair them.
+
+    Each PATH is a download or something that you share. Every byte is read, and the result is logged.
+    """
     if accept and every:
         raise click.UsageError("--accept is for one occasion, and cannot be used with --every")
     inspector = _Inspector(common, log or common.home.folder() / "fixity.log", repair, patience, accept)
@@ -128,7 +131,7 @@ class _Inspector:
 
         repair = Repair(holding, files, self._cache)
         repair.prepare()
-        outcome: Event = {"message": "not repaired, since nobody is seeding a sound copy; try again later"}
+        outcome: Event = {"message": "not repaired, since no sound copy could be reached; try again later"}
 
         def hear(event: Event, now: float) -> None:
             if event["event"] in ("saved", "failed"):  # of the copy on the side, which is our own business
@@ -190,7 +193,7 @@ def _listing(lists: dict[str, list[str]]) -> list[str]:
 @click.option("--to", type=click.Path(path_type=Path), help="The bag to make. By default, PATH.bag.")
 @common
 def bag(common: Common, path: Path, to: Path | None) -> None:
-    """Copy a finished download into a BagIt bag, with SHA-256 and SHA-512 checksums."""
+    """Copy a finished download into a BagIt bag."""
     from lanternfish.archive import bags
     from lanternfish.store import StoreError, saved_at
 
