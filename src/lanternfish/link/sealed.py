@@ -52,7 +52,7 @@ class Table(Switchboard, Protocol):
 
 
 class SealedLink(Link):
-    _session: Session  # once open
+    _session: Session  # while open
 
     def __init__(self, table: Table, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)
@@ -208,6 +208,8 @@ class SealedLink(Link):
                 del self._table.by_index[session.index]
 
     def _suspend(self) -> None:
+        if self.is_open:
+            del self._session  # cancelled timers keep a dead link in memory for a while, but not its keys
         self.is_open = False
         self._round = self._unanswered = 0
         self._watch.cancel()
