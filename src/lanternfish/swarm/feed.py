@@ -70,14 +70,15 @@ class Feed:
         self.watching = messages.Hello.decode(channel.hello).watch
         self.hurried = False
         self.asked: dict[int, int] = {}  # chunks by parcel, oldest request first
+        self.asked_at: dict[int, float] = {}
         self.due_at: dict[int, float] = {}  # when its turn should come
         self.served_up_to = now  # seeders work in order, so whatever was asked before this was sent and lost
         self.outstanding = 0
         self.delivered = 0
         siblings = [feed.rate for feed in supplier.feeds if feed.measured_for > RATE_SECONDS]
         hope = min(self.circuit.share / 2, HOPEFUL_RATE, max(siblings, default=HOPEFUL_RATE))
-        self.rate = max(LEAST_RATE, hope)  # chunks a second, while it has work
-        self.measured_for = 0.0
+        self.rate: float = max(LEAST_RATE, hope)  # chunks a second, while it has work
+        self.measured_for: float = 0
         self.fed_at = now  # when its supplier last had work for it
         self._counted, self._counted_at = 0, now
         self._rate_when_heard = self.rate
@@ -135,6 +136,7 @@ class Feed:
             self._expected_since = now + self.receiver.rtt
         before = self.asked.get(number, 0)
         self.asked[number] = before | chunks
+        self.asked_at[number] = now
         self.due_at[number] = now + min(self.outstanding / self.rate, 2 * self.horizon)
         self.outstanding += (chunks & ~before).bit_count()
         self._wants.append((number, chunks))
@@ -145,7 +147,7 @@ class Feed:
         if chunks := chunks & asked:
             self.outstanding -= chunks.bit_count()
             if asked == chunks:
-                del self.asked[number], self.due_at[number]
+                del self.asked[number], self.asked_at[number], self.due_at[number]
             else:
                 self.asked[number] = asked ^ chunks
         return chunks

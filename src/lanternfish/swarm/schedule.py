@@ -158,10 +158,9 @@ class Schedule:
         for other in assembly.feeds:
             if other is not by:
                 chunks &= ~other.asked.get(assembly.number, 0)
-        assembly.free |= chunks
-        if chunks and assembly.number not in self._with_free:
-            # Oldest first again, or many parcels would be half done for a long time and none whole.
-            self._with_free = {number: each for number, each in self._open.items() if each.free}
+        if chunks:
+            assembly.free |= chunks
+            self._with_free[assembly.number] = assembly
 
     def _top_up(self, feed: Feed, now: float) -> None:
         depth = self._depth(feed, now)
@@ -192,7 +191,7 @@ class Schedule:
             for number, assembly in self._with_free.items()
             if has >> number & 1 and assembly.free & ~feed.asked.get(number, 0)
         ]
-        if begun:
+        if begun:  # the nearest to done, or many would be half done for a long time and none whole
             return min(begun, key=lambda assembly: assembly.free.bit_count())
         if self._in_memory >= MOST_ASSEMBLIES or (picked := self.picker.take(has)) is None:
             return None
