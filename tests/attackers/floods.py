@@ -157,7 +157,7 @@ class Attacker:
 
         def post(mailbox: Mailbox) -> None:
             def hear(reply: bytes) -> None:
-                if reply[0] == Delivery.BUSY:
+                if reply[0] != Delivery.NO_MAILBOX:
                     salts[mailbox] = work.Price.read(Reader(reply[1:])).salt
 
             hello = messages.Hello(self.random.randbytes(messages.TOKEN), 100, 1.0, True, True).encode()
@@ -236,7 +236,7 @@ def introductions(world: World, per_second: float) -> None:
     seeder = real_seeder(world)
     world.settle()
     Attacker(world).introduce(record_of(seeder), per_second)
-    world.sim.run(6)
+    world.sim.run(15)
 
 
 def lookups(world: World) -> None:

@@ -151,7 +151,7 @@ def test_introductions_share_cells_and_follow_the_newest_circuit(relay):
     relay.ask(Request.LISTEN, CLAIM, old)
     relay.ask(Request.LISTEN, CLAIM, new)
     old.on_close(relay.now)
-    assert all(relay.introduce(n) == bytes([Delivery.ACCEPTED]) for n in range(40))
+    assert all(relay.introduce(n)[0] == Delivery.ACCEPTED for n in range(40))
     relay.wait(2)
     assert (delivered(new), len(new.sent), old.sent) == (list(range(40)), 4, [])
     new.on_close(relay.now)
@@ -162,12 +162,22 @@ def test_a_bid_jumps_a_full_mailbox_once(relay):
     end = End()
     relay.ask(Request.LISTEN, CLAIM, end)
     replies = [relay.introduce(n) for n in range(500)]
-    assert replies.count(bytes([Delivery.ACCEPTED])) == introduction_point.MAX_WAITING_PER_MAILBOX
+    assert [reply[0] for reply in replies].count(Delivery.ACCEPTED) == introduction_point.MAX_WAITING_PER_MAILBOX
     salt = work.Price.read(Reader(replies[-1][1:])).salt
-    assert relay.introduce(999, 100, salt) == bytes([Delivery.ACCEPTED])
+    assert relay.introduce(999, 100, salt)[0] == Delivery.ACCEPTED
     assert relay.introduce(999, 100, salt)[0] == Delivery.BUSY
     relay.wait(0.1)
     assert delivered(end)[0] == 999
+
+
+def test_whoever_is_let_in_behind_bidders_is_told_their_price(relay):
+    relay.ask(Request.LISTEN, CLAIM)
+    price = work.Price.read(Reader(relay.introduce(0)[1:]))
+    for n in range(20):
+        relay.introduce(n, 500 + n, price.salt)
+    relay.wait(0.1)
+    reply = relay.introduce(99)
+    assert (price.score, reply[0], work.Price.read(Reader(reply[1:])).score) == (0, Delivery.ACCEPTED, 506)
 
 
 def test_a_cookie_joins_two_circuits_and_no_third(relay):

@@ -27,7 +27,7 @@ from lanternfish.wire import Malformed, Reader
 
 # Repeats refill a ring relay that has restarted. A large seeder spaces them out to stay within its budget.
 SHORTEST_INTERVAL = 30.0
-REPEATS_PER_SECOND = 1.0
+REPEATS_PER_SECOND = 0.75
 INTERVALS_PER_LIFETIME = 3
 LONGEST_LIFETIME = 2**16 - 1
 MAX_IN_FLIGHT = 32  # the rest wait their turn; each placement waits at most once

@@ -9,7 +9,7 @@ from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.introduction import weight
 from lanternfish.rendezvous.messages import Delivery, Request, last_hop_failed
 from lanternfish.rendezvous.peer import Mailbox, Peer
-from lanternfish.rendezvous.work import Price, Proof, Search
+from lanternfish.rendezvous.work import NO_SALT, Price, Proof, Search
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import sized
 
@@ -80,27 +80,27 @@ class Courier:
             path,
             bytes([Request.INTRODUCE]) + mailbox.id + proof.encode() + sized(self._introduction),
             now,
-            on_open=partial(self._answered, mailbox),
+            on_open=partial(self._answered, mailbox, 0 if proof.salt == NO_SALT else self._bid),
             on_cell=lambda *_: None,
             on_close=partial(self._broke, mailbox),
         )
         return True
 
-    def _answered(self, mailbox: Mailbox, reply: bytes, now: float) -> None:
+    def _answered(self, mailbox: Mailbox, bid: int, reply: bytes, now: float) -> None:
         self._finish(mailbox, now)
         reader = Reader(reply)
         try:
             delivery = reader.uint(1)
-            price = Price.read(reader) if delivery == Delivery.BUSY else None
+            price = Price.read(reader) if delivery != Delivery.NO_MAILBOX else None
         except Malformed:
             self._host.drops["malformed delivery report"] += 1
             delivery, price = Delivery.NO_MAILBOX, None
-        if delivery == Delivery.ACCEPTED:
-            self._accepted_at = now
-        elif price is not None:
-            self._outbid(mailbox, price, now)
-        else:
+        if price is None:
             self._give_up_on(mailbox, now)
+        elif delivery == Delivery.ACCEPTED and price.score <= bid:
+            self._accepted_at = now
+        else:
+            self._outbid(mailbox, price, now)
 
     def _outbid(self, mailbox: Mailbox, price: Price, now: float) -> None:
         # An honest crowd fills mailboxes too, and must not bid itself up for the sake of second copies.

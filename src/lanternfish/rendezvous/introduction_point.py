@@ -26,11 +26,12 @@ SPENT_PROOFS_KEPT = 16_384  # the oldest are forgotten
 
 
 class _Mailbox:
-    __slots__ = ("credit", "credit_at", "terminus", "timer", "waiting")
+    __slots__ = ("credit", "credit_at", "price", "terminus", "timer", "waiting")
 
     def __init__(self, point: "IntroductionPoint", host: Host, terminus: Terminus, now: float) -> None:
         self.terminus = terminus
         self.waiting: list[tuple[int, bytes]] = []  # the highest bid first, then the oldest
+        self.price = 0  # the highest bid that the last cell had no room for
         self.credit = CELL_BURST
         self.credit_at = now
         self.timer = host.timer(partial(point._deliver, self))
@@ -62,17 +63,17 @@ class IntroductionPoint:
         if mailbox is None:
             return bytes([Delivery.NO_MAILBOX])
         waiting, bid = mailbox.waiting, self._bid(id, proof, introduction, now)
+        price = work.Price(self._salts.current(now), mailbox.price).encode()
         if len(waiting) >= MAX_WAITING_PER_MAILBOX or (waiting and self.waiting_count >= MAX_WAITING):
             self._host.drops["introduction outbid"] += 1
             if bid <= waiting[-1][0]:
-                price = work.Price(self._salts.current(now), waiting[len(waiting) // 2][0])
-                return bytes([Delivery.BUSY]) + price.encode()
+                return bytes([Delivery.BUSY]) + price
             waiting.pop()
             self.waiting_count -= 1
         insort(waiting, (bid, introduction), key=lambda entry: -entry[0])
         self.waiting_count += 1
         mailbox.timer.set_by(now)
-        return bytes([Delivery.ACCEPTED])
+        return bytes([Delivery.ACCEPTED]) + price
 
     def _bid(self, id: bytes, proof: work.Proof, introduction: bytes, now: float) -> int:
         if (
@@ -95,6 +96,7 @@ class IntroductionPoint:
             while waiting and len(payload) + 2 + len(waiting[0][1]) <= sizes.PAYLOAD:
                 payload += sized(waiting.pop(0)[1])
                 self.waiting_count -= 1
+            mailbox.price = waiting[0][0] if waiting else 0
             mailbox.terminus.send(Command.INTRODUCTIONS, payload, now)
         if mailbox.waiting:
             mailbox.timer.set(now + 1 / CELLS_PER_SECOND)

@@ -39,11 +39,11 @@ class Command(IntEnum):
 
 
 class Delivery(IntEnum):
-    """The reply to `Request.INTRODUCE`."""
+    """The reply to `Request.INTRODUCE`. A price follows, if there is a mailbox."""
 
     ACCEPTED = 0
     NO_MAILBOX = 1
-    BUSY = 2  # followed by a price
+    BUSY = 2
 
 
 def service(host: Host, handle: Callable[[Terminus, Reader, float], bytes | None]) -> Service:
