@@ -160,7 +160,9 @@ class Attacker:
                 if reply[0] != Delivery.NO_MAILBOX:
                     salts[mailbox] = work.Price.read(Reader(reply[1:])).salt
 
-            hello = messages.Hello(self.random.randbytes(messages.TOKEN), 100, 1.0, True, True).encode()
+            hello = messages.Hello(
+                self.random.randbytes(messages.TOKEN), 100, 1.0, True, True, False
+            ).encode()
             meeting = self.random.choice(self.listed.relays)
             invitation = Invitation(day, meeting.id, self.random.randbytes(16), hello).encode()
             message = Initiator(

@@ -162,7 +162,9 @@ def test_a_bid_jumps_a_full_mailbox_once(relay):
     end = End()
     relay.ask(Request.LISTEN, CLAIM, end)
     replies = [relay.introduce(n) for n in range(500)]
-    assert [reply[0] for reply in replies].count(Delivery.ACCEPTED) == introduction_point.MAX_WAITING_PER_MAILBOX
+    assert [reply[0] for reply in replies].count(
+        Delivery.ACCEPTED
+    ) == introduction_point.MAX_WAITING_PER_MAILBOX
     salt = work.Price.read(Reader(replies[-1][1:])).salt
     assert relay.introduce(999, 100, salt)[0] == Delivery.ACCEPTED
     assert relay.introduce(999, 100, salt)[0] == Delivery.BUSY

@@ -111,12 +111,15 @@ class Schedule:
             elif self.only in (None, feed.supplier):
                 healthy.append(feed)
         if healthy:
-            healthy.sort(key=lambda feed: -feed.rate)
+            healthy.sort(
+                key=lambda feed: (not feed.delivered, -feed.rate)
+            )  # until then a rate is only a hope
             usual = healthy[len(healthy) // 4].horizon
             for feed in healthy:
                 self._relieve(feed, OVERDUE * min(feed.horizon, 2 * usual), now)
             for feed in healthy:
                 self._top_up(feed, now)
+                self._try_out(feed, now)
                 self._chase_stragglers(feed, now)
             if self._open and not self.picker.unstarted:
                 self._end_game(healthy, now)
@@ -175,6 +178,16 @@ class Schedule:
                 chunks = bits.head(chunks, int(bite))
             self._ask(feed, assembly, chunks, now)
         feed.fed_at = now
+
+    def _try_out(self, feed: Feed, now: float) -> None:
+        """Lets a new feed show that it delivers, even if others that have not done so hold all the work."""
+        if feed.delivered or feed.outstanding:
+            return
+        for number, assembly in self._open.items():
+            unproven = not any(other.delivered for other in assembly.feeds)
+            if unproven and feed.supplier.has >> number & 1 and not assembly.tainted:
+                self._ask(feed, assembly, bits.tail(assembly.missing, LEAST_BITE), now)
+                return
 
     def _chase_stragglers(self, feed: Feed, now: float) -> None:
         for number, asked_at in feed.asked_at.items():
