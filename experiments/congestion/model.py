@@ -188,7 +188,7 @@ class Channel:
         self.stock = stock
         self.supplied = self.duplicates = 0
         self.arrivals = []  # when each new message came
-        self._seen = set()
+        self.seen = set()
         self.down = self._chain(stations, wires, lambda cell, now: self.receiver.receive(cell, now), lane)
         self.up = self._chain(stations[::-1], wires, lambda cell, now: self.sender.receive(cell, now), lane)
         rtt = 2 * sum(wires(a, b).delay for a, b in itertools.pairwise(stations))
@@ -233,11 +233,11 @@ class Channel:
         return self.supplied.to_bytes(8)
 
     def _arrive(self, message, now):
-        name = message[:8]
-        if name in self._seen:
+        name = int.from_bytes(message[:8])
+        if name in self.seen:
             self.duplicates += 1
         else:
-            self._seen.add(name)
+            self.seen.add(name)
             self.arrivals.append(now)
 
     def close(self):

@@ -260,19 +260,6 @@ def mesh(seed, count=36, dry=False, **options):
     }
 
 
-def small(path, seed, cells=53, copies=1, **options):
-    """A small object on a new channel, forty times."""
-    times, sent = [], 0
-    for trial in range(40):
-        world = World(1000 * seed + trial)
-        channel = Channel(world, line(world, path, 20 * MBIT), wiring(path), stock=cells, **options)
-        channel.sender.copies = copies
-        world.run(40)
-        times.append(channel.arrivals[-1] if len(channel.arrivals) == cells else float("inf"))
-        sent += channel.down.sent
-    return {"p50_s": quantile(times, 0.5), "p95_s": quantile(times, 0.95), "sent/needed": sent / 40 / cells}
-
-
 bind = functools.partial
 SCENARIOS = {
     "mesh": mesh,
@@ -286,5 +273,4 @@ SCENARIOS = {
     "shallow": shallow,
     "crowd-slow": bind(crowd, 200),
     "crowd-fast": bind(crowd, 25, each=88),
-    "small": bind(small, "mid4"),
 }

@@ -29,15 +29,20 @@ DRAIN_LOOPS = 2.0
 GIVE_WAY = 0.15
 DEEPEST_CUT = 0.5
 
-# Afterwards the budget starts just under the line's rate, creeps past it, and then speeds up until it is gone.
-MARGIN = 0.97
-CREEP = 0.015
+# When a queue that lasted this long ends, its owner has finished, and we come back this much sooner.
+FOREIGN_LOOPS = 5
+COMEBACK = 4
+
+# Afterwards the budget starts just under the line's rate, creeps past it, and then speeds up until it is
+# gone.
+MARGIN = 0.98
+CREEP = 0.03
 DOUBLING_LOOPS = 12
 FORGET_LOOPS = 14
 
 # This part of the budget is shared equally, so that new channels grow. The rest goes by what each delivers.
-EQUAL_PART = 0.35
-LEAST_ALLOWANCE = 2.0
+EQUAL_PART = 0.25
+LEAST_ALLOWANCE = 4.0
 ACTIVE_FOR = 3.0
 
 
@@ -62,6 +67,7 @@ class Downlink:
         self._delays: deque[float] = deque(maxlen=STANDING_TICKS)
         self._counts: deque[tuple[float, int]] = deque(maxlen=RATE_TICKS + 1)
         self._line_rate = 0.0
+        self._haste = 1
         self._standing_since = math.inf
         self._stood_at = -math.inf
         self._active = 1
@@ -109,11 +115,12 @@ class Downlink:
         # Only the time in which the queue stood shows the line's rate.
         since, count = self._counts[-min(len(self._counts), STANDING_TICKS + int(stood / TICK))]
         self._line_rate = (self.arrived - count) / (now - since)
+        self._haste = COMEBACK if stood > FOREIGN_LOOPS * loop else 1
         cut = self._delays[-1] / (DRAIN_LOOPS * loop) + GIVE_WAY * max(0.0, stood / loop - DRAIN_LOOPS)
         self.budget = self._line_rate * max(DEEPEST_CUT, MARGIN - cut)
 
     def _relax(self, now: float, loop: float) -> None:
-        loops = (now - self._stood_at) / loop
+        loops = self._haste * (now - self._stood_at) / loop
         if loops > FORGET_LOOPS:
             self.budget, self._stood_at = math.inf, -math.inf
         else:

@@ -13,6 +13,9 @@ from lanternfish.wire import Malformed
 # A cell is lost once it is this much later than one sent after it, or a quarter of a round trip if less.
 REORDERING = 0.03
 
+# When this few messages remain, spare copies cost little and each may save a round trip, so they are doubled.
+LAST_FEW = 24
+
 
 class Message:
     __slots__ = ("body", "copies")
@@ -59,6 +62,8 @@ class Flight:
 
     def next_spare(self, copies: int) -> Message | None:
         """A message with fewer copies in flight than that. The newest first: its repair would come last."""
+        if self.unacknowledged <= LAST_FEW:
+            copies *= 2
         if self._spares is None:
             self._spares = [cell[3] for cell in self._cells if cell[3].copies < copies] * (copies - 1)
         while self._spares:

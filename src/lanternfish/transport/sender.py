@@ -33,6 +33,10 @@ TICK = 0.004
 PROMPT_HOLD = 0.025
 LONGEST_HOLD = 10.0
 
+# In each round trip of a stall, since half may go unanswered. After some round trips they grow rarer.
+PROBES = 8
+PATIENCE = 4
+
 # An acknowledgement costs relays as much as a data cell. So one comes for every 32 cells, or more if that
 # still leaves several a round trip, or fewer if the channel is so slow that 32 would take too long.
 USUAL_SPACING = 32
@@ -158,11 +162,12 @@ class Sender:
     def _stalled(self, now: float) -> bytes | None:
         """Nothing more may go. Loss shows only when a later cell arrives, so probes follow the last one."""
         if self._flight.unacknowledged:
-            pause = max(PROMPT_HOLD, 2 / self.rate, (now - self._progress_at) / 4)
+            pause = max(PROMPT_HOLD, 2 / self.rate)
             if self._probe_at == math.inf:
-                self._probe_at = now + max(PROMPT_HOLD, 2 / self.rate, self.rtt / 16)
+                self._probe_at = now + max(pause, self.rtt / PROBES / 2)
             elif now >= self._probe_at and (message := self._flight.next_probe()) is not None:
-                self._probe_at = now + max(pause, self.rtt / 3)
+                silence = now - self._progress_at
+                self._probe_at = now + max(pause, max(self.rtt, silence / PATIENCE) / PROBES)
                 head = header(DATA, self._spacing, PROMPT_HOLD, self.rtt, self._inbox.delivered)
                 return self._transmit(message, head, now)
             self._timer.set(max(self._probe_at, now + TICK))

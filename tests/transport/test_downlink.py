@@ -1,0 +1,78 @@
+"""Several channels into one household's line."""
+
+import functools
+import math
+import statistics
+
+from experiments.congestion.model import Channel, Fifo, Station, Wire, World
+from experiments.congestion.scenarios import AMPLE, between, watch
+from lanternfish.transport import Downlink
+
+LINE = 600
+
+
+class Household:
+    def __init__(self, shares=(400,) * 6):
+        self.world = world = World(1)
+        self.line = Fifo(LINE, 0.8)
+        self.downlink = Downlink(world.host, self.line.delay)
+        wires = functools.cache(lambda a, b: Wire(0.2, 0.05))
+        home = Station(world, AMPLE, self.line)
+        self.channels = [
+            Channel(
+                world, [Station(world, AMPLE), Station(world, share), home], wires, downlink=self.downlink
+            )
+            for share in shares
+        ]
+
+    def run(self, seconds):
+        """Returns the messages a second, and the median queue."""
+        start = self.world.now
+        delays = watch(self.world, self.line, start, start + seconds)
+        arrived = sum(between(channel, start, self.world.now) for channel in self.channels)
+        return arrived / seconds, statistics.median(delays)
+
+    def compete(self, seconds):
+        """Like TCP, someone keeps the queue at 200 ms with whatever room we leave."""
+
+        def fill(_, now):
+            while self.line.delay(now) < 0.2:
+                self.line.cross(now)
+
+        for step in range(100 * seconds):
+            self.world.at(self.world.now + step / 100, fill)
+
+
+def test_the_line_is_full_and_its_queue_short_even_if_some_channels_are_slow():
+    home = Household((20, 20, 50, 900, 900))
+    home.run(15)
+    rate, queue = home.run(30)
+    assert rate > 0.9 * LINE
+    assert queue < 0.05
+
+
+def test_nothing_is_rationed_while_the_line_has_room():
+    home = Household((60,) * 4)
+    for _ in range(20):
+        home.run(1)
+        assert home.downlink.budget == math.inf
+
+
+def test_we_give_way_to_another_download_and_come_back():
+    home = Household()
+    home.run(15)
+    home.compete(30)
+    home.run(10)
+    assert 0.02 * LINE < home.run(20)[0] < 0.35 * LINE
+    home.run(15)
+    assert home.run(5)[0] > 0.85 * LINE
+
+
+def test_a_line_that_slows_down_is_followed():
+    home = Household()
+    home.run(15)
+    home.line.rate = LINE / 8
+    home.run(25)
+    rate, queue = home.run(30)
+    assert rate > 0.85 * LINE / 8
+    assert queue < 0.1
