@@ -23,6 +23,7 @@ from lanternfish.link import Links
 from lanternfish.node.directory import DirectoryNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
+from lanternfish.wire import sizes
 
 ROUGH = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05), jitter=0.005)
 
@@ -143,3 +144,14 @@ def key_of(relay: Machine) -> bytes:
 def listing(relay: Machine, seen_by: Machine) -> Relay | None:
     current = follower(seen_by).current
     return current and current.get(relay_id(key_of(relay)))
+
+
+def saturate(federation, relay, towards, lanes=200) -> None:
+    """Gives a relay that many bulk circuits which never run dry."""
+    node, now = relay.node, federation.sim.now
+    link = node.links.connect(towards.address, key_of(towards), now)
+    towards.node.links.on_stray = lambda *_: None
+    for circuit_id in range(1, lanes + 1):
+        lane = link.lane(circuit_id)
+        lane.source = lambda now: bytes(sizes.BODY)
+        lane.wake(now)

@@ -5,9 +5,7 @@ import pytest
 from lanternfish.directory import Network, Side
 from lanternfish.directory.follower import MEMORY
 from lanternfish.lab import MBIT, Weather
-from lanternfish.link import Kind
-from lanternfish.wire import sizes
-from tests.directory.rig import Federation, follower, listing
+from tests.directory.rig import Federation, follower, listing, saturate
 
 WORST = Weather(rtt=0.3, loss=0.05, jitter=0.005, burst=2)
 
@@ -17,17 +15,6 @@ def contacts(federation, machine):
     found, at = set(), {m.address: m for m in federation.sim.machines.values()}
     federation.sim.taps.append(lambda sender, to, *_: found.add(at[to]) if sender is machine else None)
     return found
-
-
-def saturate(federation, relay, towards, lanes=200):
-    node, now = relay.node, federation.sim.now
-    link = node.links.connect(towards.address, listing(towards, relay).key, now)
-    towards.node.links.on_stray = lambda *_: None
-    for circuit_id in range(1, lanes + 1):
-        lane = link.lane(circuit_id)
-        lane.source = lambda now: bytes(sizes.BODY)
-        lane.wake(now)
-    link.send(Kind.DATA, 1, b"", now)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -55,15 +42,13 @@ def test_a_dead_relay_leaves_the_list_and_keeps_no_one_else_from_its_place(seed)
 
 
 def test_a_saturated_relay_on_the_worst_link_is_neither_dropped_nor_under_rated():
-    federation = Federation(1, WORST, relays=2).settled()
-    busy, sink = federation.relays
+    federation = Federation(1, WORST, relays=0)
+    busy, sink = federation.relay(5 * MBIT), federation.relay()
     saturate(federation, busy, sink)
-    for directory in federation.a, federation.b, federation.c:
-        directory.restart()  # so that they measure it again
-        federation.periods(2)
+    federation.settled()
     for _ in range(30):
         federation.periods(1)
-        assert listing(busy, federation.a).capacity == 2 * MBIT
+        assert listing(busy, federation.a).capacity == 5 * MBIT
     assert busy.node.links.uplink.utilisation > 0.9
 
 
@@ -199,6 +184,7 @@ def test_directories_that_lose_the_network_together_do_not_blame_the_relays():
     for directory in directories:
         directory.cut()
     federation.periods(10)
+    assert federation.a.node.status(federation.sim.now)["vouched_for"] == 4
     for directory in directories:
         directory.heal()
     federation.periods(6)

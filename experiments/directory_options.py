@@ -1,0 +1,65 @@
+"""What the directory package does not do, run through the same benchmarks as what it does.
+
+python -m experiments.directory_options
+"""
+
+from dataclasses import replace
+from unittest.mock import patch
+
+from benchmarks import directory as benchmarks
+from lanternfish.directory import fetch, follower, gauge, gossip, periods, registrar, weights
+
+
+def one_source_at_a_time():
+    begin = follower.Follower._begin_round
+
+    def in_turn(self, now):
+        begin(self, now)
+        self._thorough &= self._mirrors is None
+
+    return patch.object(follower.Follower, "_begin_round", in_turn)
+
+
+def single_asks():
+    ask = fetch.Fetch.ask
+    return patch.object(fetch.Fetch, "ask", lambda self, now, copies: ask(self, now))
+
+
+def fair_trains():
+    def send_train(link, circuit_id, cells, now):
+        lane = link.lane(circuit_id)
+        with patch.object(link, "lane", lambda _: lane):
+            gauge.send_train(link, circuit_id, cells, now)
+        lane.weight = 1
+
+    return patch.object(registrar, "send_train", send_train)
+
+
+def even_entry_duty():
+    def duty(candidates, total):
+        scale = total / sum(relay.capacity for relay in candidates)
+        return {relay.id: relay.capacity * scale for relay in candidates}
+
+    return patch.object(weights, "_entry_duty", duty)
+
+
+OPTIONS = {
+    "ask one directory, and the next after a second": (one_source_at_a_time(), benchmarks.cold),
+    "ask all directories, once each": (single_asks(), benchmarks.cold),
+    "dead after 4 unanswered probes": (
+        patch.object(periods, "TESTING", replace(periods.TESTING, misses=4)),
+        benchmarks.liveness,
+    ),
+    "two copies of votes and signatures": (patch.object(gossip, "COPIES", 2), benchmarks.liveness),
+    "the train queues like any circuit": (fair_trains(), benchmarks.ratings),
+    "no allowance for the directory's own link": (patch.object(gauge, "OUR_LIMIT", 9), benchmarks.ratings),
+    "one attempt": (patch.object(gauge, "ATTEMPTS", 1), benchmarks.ratings),
+    "every position by plain capacity": (patch.object(weights, "ENTRY_DUTY", 0), benchmarks.filling),
+    "entry duty in proportion to capacity": (even_entry_duty(), benchmarks.filling),
+}
+
+if __name__ == "__main__":
+    for name, (change, benchmark) in OPTIONS.items():
+        print(f"\n{name}", flush=True)
+        with change:
+            benchmark()
