@@ -43,9 +43,7 @@ def liveness() -> None:
     sent = sum(relay.up.bytes for relay in federation.relays)
     federation.periods(1200)
     sent = sum(relay.up.bytes for relay in federation.relays) - sent
-    print(
-        f"an hour: {len(sizes)} lists of 1200, {sum(size < 20 for size in sizes)} of them without a live relay"
-    )
+    print(f"an hour: {len(sizes)} lists of 1200, {sum(size < 20 for size in sizes)} missing a live relay")
     print(f"a relay sends {sent / 20 / 3600 / 125:.1f} kbit/s")
     times = []
     for relay in federation.relays * 5:
@@ -90,7 +88,7 @@ def heavy_tailed(count: int) -> list:
 
 
 def filling() -> None:
-    """Each relay's load for its capacity, where 1 is even, when all paths have five relays and equal rates."""
+    """Each relay's load for its capacity (1 is even), if all paths have five relays and equal rates."""
     relays, load = heavy_tailed(120), Counter()
     reader = Reader(relays)
     for _ in range(4000):

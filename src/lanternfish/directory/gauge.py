@@ -18,7 +18,7 @@ from lanternfish.wire import Address, sizes
 TRAIN_TIME = 0.1
 SHORTEST_TRAIN = 16
 TRAIN_PATIENCE = 0.6  # beyond the link's round trip
-ATTEMPTS = 3
+ATTEMPTS = 4
 SLACK = 1.5  # a claim is believed up to this many times what was seen
 
 # A train that nearly fills our own downlink shows only that the relay is at least that fast.
@@ -147,7 +147,8 @@ class Gauge:
         shown = rating.best * (SLACK_BEYOND_OUR_LIMIT if at_our_limit else SLACK)
         passed = at_our_limit or shown >= rating.claim
         if not passed and rating.attempts < ATTEMPTS:
-            rating.timer.set(now + self._host.random.uniform(0, self._periods.retry))
+            # Another directory's train may have been in the way, and it will try again too.
+            rating.timer.set(now + self._host.random.uniform(0, self._periods.retry * 2**rating.attempts))
             return
         before = rating.proven or 0
         # One bad round costs at most half, but a relay that stops sending trains keeps on falling.
