@@ -82,6 +82,15 @@ def test_a_path_is_filled_with_little_waste(rate, rtt, loss, seconds):
         assert path.channel.up.sent < path.channel.down.sent / 30
 
 
+def test_the_fastest_paths_are_found_and_followed():
+    path = Path(60_000, rtt=0.004)
+    path.run(1)
+    assert path.sender.rate > 50_000
+    path.relay.rate = 3000
+    path.run(2)
+    assert path.sender.rate < 4000
+
+
 def test_the_rate_follows_the_share_down_and_up():
     path = Path(400, rtt=0.8, loss=0.1)
     path.run(8)

@@ -40,8 +40,7 @@ FAST_AT_START = 4.0  # but no faster than the relays' hint
 SLOWEST = 0.05
 
 # The least that a rate is measured over. A relay lets a quiet circuit's first eight cells jump the queue,
-# so a spurt must be several times that. An error in a standing queue's rate lasts a round trip, hence the
-# half.
+# so a spurt must be several times that. A standing queue's rate must hold for a whole round trip.
 SPURT_SPAN = 0.05
 SPURT_SPAN_CELLS = (16, 48)
 QUEUE_SPAN = 0.2
@@ -52,9 +51,12 @@ QUEUE_SPAN_RTTS = 0.5
 LONGEST_BACKLOG = 1.5
 SPARE_CELLS = 16
 
+LONGEST_RTT = 4.0  # a receiver that answers later than this gets no wider a window for it
+
 DRAIN_MARGIN = 0.08  # for the error in the rate
 
 HISTORY = 256  # samples, and pauses; the oldest are forgotten
+SAMPLE_INTERVAL = 0.005  # closer ones are passed over, so the history spans a second at any rate
 
 
 class BacklogController:
@@ -98,7 +100,8 @@ class BacklogController:
         self._rtt = rtt
         for sample in samples:
             queue = self._baseline.queue(sample, now)
-            self._observe(sample, queue)
+            if not self._history or sample.sent >= self._history[-1].sent + SAMPLE_INTERVAL:
+                self._observe(sample, queue)
         if self._queued_run:
             self._follow_queue(queue)
         if queue > OVERFULL:
@@ -175,4 +178,4 @@ class BacklogController:
         self._service = 1 / rate
         self._fast = 1 / max(rate, min(gain * rate, ceiling))
         self._slow = self._service / SLOW
-        self.window = 2 * rate * (self._rtt + TARGET) + SPARE_CELLS
+        self.window = 2 * rate * (min(self._rtt, LONGEST_RTT) + TARGET) + SPARE_CELLS

@@ -195,7 +195,8 @@ class Sender:
             self._host.drops["acknowledgement false or malformed"] += 1
             self._die(now)
             return
-        if self._sealer.exhausted:
+        # Probes and withdrawals let a few cells past the window, which a receiver could milk for ever.
+        if self._sealer.exhausted or self._flight.sent - self._flight.reported > 2 * MAX_IN_FLIGHT:
             self._die(now)
             return
         messages = self._inbox.accept(ack.first_message, ack.messages)
