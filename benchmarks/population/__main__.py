@@ -23,8 +23,10 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--relays", type=int, default=3000)
     parser.add_argument("--users", type=int, help="by default 40,000, or a crowd of 5,000, to 3,000 relays")
+    parser.add_argument(
+        "--collections", type=int, help="by default 10,000 to 3,000 relays, and at least 1,000"
+    )
     parser.add_argument("--hours", type=int, default=6)
-    parser.add_argument("--stay", type=float, default=1.0, help="the share of users who stay online")
     options = parser.parse_args()
     if options.what == "plot":
         from benchmarks.population.plot import plot
@@ -37,8 +39,9 @@ def main() -> None:
     if options.what == "crowd":
         show(crowd.run(options.seed, options.relays, options.users or round(5000 * scale)))
         return
-    users, collections = options.users or round(40_000 * scale), max(steady.ARCHIVE, round(10_000 * scale))
-    for figures in steady.run(options.seed, options.relays, users, collections, options.hours, options.stay):
+    users = options.users or round(40_000 * scale)
+    collections = options.collections or max(steady.ARCHIVE, round(10_000 * scale))
+    for figures in steady.run(options.seed, options.relays, users, collections, options.hours):
         show(figures)
 
 

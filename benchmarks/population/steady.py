@@ -23,10 +23,9 @@ STRAGGLERS = 2  # seconds after its first list in which a user's bytes still cou
 
 
 class Visitor(User):
-    def __init__(self, population: Population, collection, stays: bool) -> None:
+    def __init__(self, population: Population, collection) -> None:
         super().__init__(population)
         self.link, self.offer = collection
-        self.stays = stays
         self.list_s = self.lookup_s = self.cold_bytes = math.inf
         self.done = False
         self.idle_from = None
@@ -72,7 +71,7 @@ def spread(values: list[float]) -> dict[str, float]:
     return {"mean": mean(values), "p50": cuts[49], "p99": cuts[98], "max": max(values), "n": len(values)}
 
 
-def run(seed: int, relays: int, users: int, collections: int, hours: int, stay: float) -> Iterator[dict]:
+def run(seed: int, relays: int, users: int, collections: int, hours: int) -> Iterator[dict]:
     """Yields the figures so far, after each hour."""
     population = Population(seed, relays)
     sim, random = population.sim, population.sim.random
@@ -98,20 +97,13 @@ def run(seed: int, relays: int, users: int, collections: int, hours: int, stay: 
                 population.replace_a_relay()
                 replaced += 1
             for _ in range(math.ceil(users * (elapsed + TICK) / (hours * HOUR) - 1e-6) - arrived):
-                busy.append(
-                    Visitor(
-                        population, random.choices(catalogue, cum_weights=zipf)[0], random.random() < stay
-                    )
-                )
+                busy.append(Visitor(population, random.choices(catalogue, cum_weights=zipf)[0]))
                 arrived += 1
             sim.run(TICK)
             for visitor in [visitor for visitor in busy if visitor.done]:
                 busy.remove(visitor)
                 results.append((visitor.list_s, visitor.cold_bytes, visitor.lookup_s))
-                if visitor.stays:
-                    staying.append(visitor)
-                else:
-                    population.remove(visitor.machine)
+                staying.append(visitor)
         peak = max(peak, *(rate for meter in minutely for rate in meter.rates(sim.now)))
         if minute % 60:
             continue
@@ -132,7 +124,6 @@ def run(seed: int, relays: int, users: int, collections: int, hours: int, stay: 
             "listed_but_dead": len(listed) - len(rated),
             "rated_under_90_percent": sum(share < 0.9 for share in rated),
             "users_arrived": arrived,
-            "users_staying": len(staying),
             "users_unfinished_after_2_min": sum(now - visitor.started > 120 for visitor in busy),
             "first_list_s": spread([seconds for seconds, _, _ in results]),
             "first_list_kb": spread([size / 1000 for _, size, _ in results]),
