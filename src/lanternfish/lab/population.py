@@ -52,7 +52,7 @@ def population(
         seeders=seeders,
         downloaders=[
             user(staying, (5, 30), (30, 150), wants=zipf, start_s=(0, spread_s), stay=True),
-            user(downloads - staying, (1, 4), (8, 25), wants=zipf, start_s=(0, spread_s), buffer_ms=800),
+            user(downloads - staying, (2, 5), (15, 30), wants=zipf, start_s=(0, spread_s), buffer_ms=800),
         ],
         idlers=[Group(max(0, users - downloads - sum(group.count for group in seeders)), (5, 30), (30, 150))],
         faults=[
