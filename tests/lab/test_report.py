@@ -18,7 +18,7 @@ def progress(verified):
     return {"event": "progress", "verified_bytes": verified}
 
 
-def verdict(folder, story, *, spoil=None, away=()):
+def verdict(folder, story, *, spoil=None, away=(), machines=17):
     """`story` is what the only downloader reports, a hundred seconds apart."""
     originals.write(folder / "originals" / "recording", [1000, 0])
     copy = folder / "downloader0" / "out" / "recording"
@@ -26,12 +26,14 @@ def verdict(folder, story, *, spoil=None, away=()):
     if spoil:
         spoil(copy / originals.file_path(0))
     record = records.Record(folder, 0)
+    record.now = lambda: 0
+    record.write(records.RACK, event="started", index=16)
     cast = {"event": "cast", "role": "downloader", "collections": ["recording"]}
     for t, event in enumerate([cast, *story], -1):
         record.now = lambda t=t: 100 * t
         record.write("downloader0", **event)
     records.digest(folder, folder).save(folder / "digest")
-    layout = Layout(Cast(WORKLOAD, 1), machines=17)  # one each: the seeder is on 15, the downloader on 16
+    layout = Layout(Cast(WORKLOAD, 1), machines)  # one each: the seeder is on 15, the downloader on 16
     return Report(
         layout, [records.Digest.load(folder / "digest")], [*map(MachineFault.parse, away)]
     ).figures()
@@ -63,3 +65,8 @@ def test_each_broken_promise_is_a_violation(tmp_path, story, spoil, complaint):
 def test_a_download_is_excused_only_if_it_or_its_sources_are_gone_for_good(tmp_path, away, judged):
     figures = verdict(tmp_path, [STARTED], spoil=Path.unlink, away=[away])
     assert figures["downloads_judged"] == figures["violation_count"] == judged
+
+
+def test_a_digest_from_another_run_is_refused(tmp_path):
+    with pytest.raises(ValueError, match="another run"):
+        verdict(tmp_path, [STARTED, SAVED], machines=16)

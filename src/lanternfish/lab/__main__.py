@@ -170,9 +170,11 @@ def report(
     plot: Path | None,
 ) -> None:
     """Merge the machines' digests into figures and plots."""
-    merged = Report(
-        Layout(draw_cast(workload, seed, scale), machines), map(records.Digest.load, digests), away
-    )
+    layout = Layout(draw_cast(workload, seed, scale), machines)
+    try:
+        merged = Report(layout, map(records.Digest.load, digests), away)
+    except ValueError as error:
+        raise click.ClickException(str(error)) from None
     show_table([{"dropped": reason, "count": count} for reason, count in merged.drops().most_common(20)])
     if plot:
         from lanternfish.lab import plots  # matplotlib is needed for nothing else

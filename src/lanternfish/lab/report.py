@@ -42,6 +42,9 @@ class Report:
         newest = {digest.index: digest for digest in sorted(digests, key=lambda digest: digest.end_s)}
         self.digests = list(newest.values())
         self.machines = len(layout.machines)
+        casts = [[member.name for member in members] for members in layout.machines]
+        if any([list(digest.lives)] != casts[digest.index : digest.index + 1] for digest in self.digests):
+            raise ValueError("a digest is from another run: check the workload, the seed and --machines")
         self.lives = {name: life for digest in self.digests for name, life in digest.lives.items()}
         self.survivors = [member for member in cast.of("downloader") if _survives(member)]
         sources = cast.of("seeder") + [
