@@ -37,7 +37,7 @@ def fair_trains():
 
 def even_entry_duty():
     def duty(candidates, total):
-        scale = total / sum(relay.capacity for relay in candidates)
+        scale = total / max(1, sum(relay.capacity for relay in candidates))
         return {relay.id: relay.capacity * scale for relay in candidates}
 
     return patch.object(weights, "_entry_duty", duty)

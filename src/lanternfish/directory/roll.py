@@ -35,7 +35,7 @@ class Roll:
             if refusal:
                 self.remove(relay.key)
                 return refusal
-        if not before:
+        if self._arrives(relay):
             self._count_admission(relay, now)
         self.enter(relay)
         return None
@@ -63,6 +63,10 @@ class Roll:
         neighbours = self._by_owner.get(owners(relay, self._testing)[0], {}).values()
         return [other for other in neighbours if other.address == relay.address and other.key != relay.key]
 
+    def _arrives(self, relay: Relay) -> bool:
+        """A move counts, or a relay could keep moving to put off being measured."""
+        return relay.key not in self.relays or self.relays[relay.key].address != relay.address
+
     def _objection(self, relay: Relay, now: float) -> Verdict | None:
         if not self._testing and not all(map(is_public, relay.addresses)):
             return Verdict.PRIVATE
@@ -75,7 +79,7 @@ class Roll:
             return Verdict.OTHER_SIDE
         if any(len(group) >= MOST_PER_MACHINE for group in kin[: len(relay.addresses)]):
             return Verdict.CROWDED
-        if relay.key in self.relays:
+        if not self._arrives(relay):
             return None
         admissions = self._admissions.get(machine(relay.address, self._testing), ())
         if sum(now - then < DAY for then in admissions) >= MOST_ADMISSIONS_PER_DAY:
