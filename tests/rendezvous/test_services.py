@@ -1,79 +1,10 @@
-"""The relay's side alone, with stand-ins for circuits."""
-
-from random import Random
-
 import pytest
 
-from lanternfish.host import Host
-from lanternfish.rendezvous import introduction_point, ring_store, services, work
-from lanternfish.rendezvous.introduction import SMALLEST_INTRODUCTION
-from lanternfish.rendezvous.messages import Announcement, Command, Delivery, Page, Receipt, Request
-from lanternfish.rendezvous.peer import mailbox_id
-from lanternfish.rendezvous.topic import SEALED_SIZE
+from lanternfish.rendezvous import introduction_point, ring_store, work
+from lanternfish.rendezvous.messages import Command, Delivery, Request
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
-
-HERE, THERE = b"h" * 32, b"t" * 32
-CLAIM = b"c" * 16
-
-
-class End:
-    def __init__(self):
-        self.sent = []
-        self.partner = None
-        self.on_cell = self.on_close = lambda *_: None
-
-    def send(self, command, payload, now):
-        self.sent.append((command, payload))
-
-    def splice(self, other):
-        self.partner, other.partner = other, self
-
-
-class Counter:
-    """One relay. A proof's score is simply its nonce."""
-
-    def __init__(self):
-        self.host = Host(Random(1))
-        self.services = services(self.host)
-        self.now = 0.0
-
-    def ask(self, request, body, end=None):
-        return self.services[request](end or End(), body, self.now)
-
-    def wait(self, seconds):
-        until = self.now + seconds
-        while self.host.timers.deadline() <= until:
-            self.now = max(self.now, self.host.timers.deadline())
-            self.host.timers.expire(self.now)
-        self.now = until
-
-    def announce(self, who, score=16, salt=work.NO_SALT, position=HERE, lifetime=900, text=None):
-        sealed = (who if text is None else text).to_bytes(SEALED_SIZE)
-        proof = work.Proof(salt, score.to_bytes(8))
-        reply = self.ask(
-            Request.ANNOUNCE, Announcement(position, who.to_bytes(16), lifetime, proof, sealed).encode()
-        )
-        return reply and Receipt.read(Reader(reply))
-
-    def read_all(self, position=HERE):
-        end = End()
-        page = Page.read(Reader(self.ask(Request.LOOK_UP, position, end)))
-        found = list(page.records)
-        while page.through < page.latest:
-            end.on_cell(Command.POLL, page.through.to_bytes(4), self.now)
-            for _, payload in end.sent:
-                page = Page.read(Reader(payload))
-                found += page.records
-            end.sent.clear()
-            self.now += 0.25
-        end.on_close(self.now)
-        return [int.from_bytes(record) for record in found]
-
-    def introduce(self, number, score=0, salt=work.NO_SALT):
-        proof = work.Proof(salt, score.to_bytes(8))
-        body = mailbox_id(CLAIM) + proof.encode() + sized(number.to_bytes(SMALLEST_INTRODUCTION))
-        return self.ask(Request.INTRODUCE, body)
+from tests.rendezvous.counter import CLAIM, HERE, THERE, Counter, End
 
 
 @pytest.fixture
@@ -131,6 +62,22 @@ def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
     assert sum(receipt.stored for receipt in receipts) == 50
     assert relay.announce(1, salt=receipts[-1].price.salt).stored
     assert sum(len(relay.read_all(n.to_bytes(32))) for n in range(200)) == 49
+
+
+def test_readers_share_a_bounded_stream_of_pages_evenly(relay):
+    for n in range(60):
+        relay.announce(n)
+    readers = [End() for _ in range(50)]
+    for end in readers:
+        relay.ask(Request.LOOK_UP, HERE, end)
+    for _ in range(1000):
+        for end in readers[1:]:
+            end.on_cell(Command.POLL, bytes(4), relay.now)
+        relay.wait(0.002)
+    assert (
+        sum(len(end.sent) for end in readers) <= 2 * ring_store.PAGES_PER_SECOND + ring_store.PAGE_BURST + 1
+    )
+    assert len(readers[0].sent) >= 3  # its even share
 
 
 def test_many_lookups_make_a_topic_hot_for_a_while(relay):

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from enum import Enum
 
 from lanternfish.host import Host
-from lanternfish.link import Link, Links
+from lanternfish.link import WIRE_BYTES, Link, Links
 from lanternfish.relay.hop import Hop
 from lanternfish.wire import Address
 
@@ -31,6 +31,11 @@ class Limits:
 # A download uses up to 64 circuits, and a public seeder has one for each circuit of each downloader.
 USER = Limits(hops=1024, handshakes_per_second=40, handshake_burst=256)
 RELAY = Limits(hops=MOST_HOPS, handshakes_per_second=250, handshake_burst=1000)
+
+# A handshake also costs the uplink three to six cells, which go ahead of bulk traffic. So the sources that
+# are drawing on their allowances share this many between them, for each cell that the uplink can send.
+HANDSHAKES_PER_CELL = 0.08
+FEWEST_HANDSHAKES = 40.0
 
 
 class Refusal(Enum):
@@ -56,6 +61,7 @@ class Admission:
         self._host = host
         self._links = links
         self._sources: dict[Address | str, Source] = {}
+        self._drawing = 1  # sources that were not rested at the last sweep
         self._largest: Source | None = None  # exact after a sweep, and kept up as sources grow
 
     def consider(self, link: Link, now: float) -> Source | Refusal:
@@ -74,7 +80,9 @@ class Admission:
             return Refusal.SOURCE_HOPS
         if (source.rested_at - now) * limits.handshakes_per_second >= limits.handshake_burst:
             return Refusal.SOURCE_RATE
-        source.rested_at = max(source.rested_at, now) + 1 / limits.handshakes_per_second
+        shared = max(FEWEST_HANDSHAKES, HANDSHAKES_PER_CELL * self._links.uplink.rate / WIRE_BYTES)
+        rate = min(limits.handshakes_per_second, shared / self._drawing)
+        source.rested_at = max(source.rested_at, now) + 1 / rate
         return source
 
     def add(self, hop: Hop, source: Source, now: float) -> None:
@@ -92,6 +100,7 @@ class Admission:
 
     def sweep(self, now: float) -> None:
         self._sources = {key: s for key, s in self._sources.items() if s.hops or s.rested_at > now}
+        self._drawing = max(1, sum(source.rested_at > now for source in self._sources.values()))
         self._largest = max(self._sources.values(), key=lambda source: len(source.hops), default=None)
 
     def _who_yields_to(self, source: Source) -> Source | None:

@@ -34,7 +34,8 @@ LONGEST_LIFETIME = 4 * 3600
 SWEEP_INTERVAL = 10.0
 
 PAGES_PER_POLL = 4
-SHORTEST_POLL_INTERVAL = 0.2  # faster polls are dropped
+PAGES_PER_SECOND = 100.0  # for all readers together: about 1 Mbit/s
+PAGE_BURST = 64
 NEWS_INTERVAL = 0.5  # open readers are told of changes unasked, this often at most
 MOST_READERS_TOLD = 64  # beyond this they have to poll, or one announcement would cost us too many cells
 FOLLOW_UP_DELAY = 0.02  # lets the reply that opens the circuit get ahead
@@ -76,16 +77,10 @@ class _Board:
     def is_hot(self, now: float) -> bool:
         return len(self.readers) > HOT_READERS or self._lookups_per_second(now) > HOT_LOOKUPS_PER_SECOND
 
-    def pages(self, after: int, size: int, count: int, now: float) -> list[Page]:
-        """At least one, and at most `count`."""
+    def page(self, after: int, size: int, now: float) -> Page:
         news = sorted((slot for slot in self.slots.values() if slot.serial > after), key=lambda s: s.serial)
-        pages: list[Page] = []
-        while len(pages) < count and (news or not pages):
-            slots, news = news[:size], news[size:]
-            through = slots[-1].serial if news else self.latest
-            pages.append(Page(after, through, self.latest, self.is_hot(now), tuple(s.sealed for s in slots)))
-            after = through
-        return pages
+        through = news[size - 1].serial if len(news) > size else self.latest
+        return Page(after, through, self.latest, self.is_hot(now), tuple(slot.sealed for slot in news[:size]))
 
     def _lookups_per_second(self, now: float) -> float:
         return self._heat * math.exp((self._heat_at - now) / HEAT_MEMORY)
@@ -96,6 +91,7 @@ class RingStore:
         self._host = host
         self._salts = work.Salts(host)
         self._boards: OrderedDict[bytes, _Board] = OrderedDict()
+        self._post = _Post(host)
         self.slot_count = 0
         self._sweeper = host.timer(self._sweep)
 
@@ -127,7 +123,7 @@ class RingStore:
         position = request.take(POSITION_SIZE)
         board = self._board(position, now)
         board.count_lookup(now)
-        reader = _Reading(self._host, terminus, board)
+        reader = _Reading(self._post, terminus, board)
         board.readers[reader] = None
         terminus.on_cell = reader.on_cell
         terminus.on_close = partial(self._reader_left, position, reader)
@@ -136,7 +132,7 @@ class RingStore:
             records = [slot.sealed for slot in board.slots.values()]
             sample = self._host.random.sample(records, min(len(records), RECORDS_PER_REPLY))
             return Page(0, 0, board.latest, True, tuple(sample)).encode()
-        [page] = board.pages(0, RECORDS_PER_REPLY, 1, now)
+        page = board.page(0, RECORDS_PER_REPLY, now)
         reader.follow_up(page.through, now)
         return page.encode()
 
@@ -203,15 +199,15 @@ class RingStore:
 class _Reading:
     """One lookup's circuit. The reader says how far it has got, so nothing here is ever resent unasked."""
 
-    __slots__ = ("_after", "_board", "_host", "_polled_at", "_sent_at", "_terminus", "_timer")
+    __slots__ = ("_after", "_board", "_pages_owed", "_post", "_sent_at", "_terminus", "_timer")
 
-    def __init__(self, host: Host, terminus: Terminus, board: _Board) -> None:
-        self._host = host
+    def __init__(self, post: "_Post", terminus: Terminus, board: _Board) -> None:
+        self._post = post
         self._terminus = terminus
         self._board = board
-        self._after = 0
-        self._polled_at = self._sent_at = -math.inf
-        self._timer = host.timer(self._send_pages)
+        self._after = self._pages_owed = 0
+        self._sent_at = -math.inf
+        self._timer = post.host.timer(self._queue_up)
 
     def follow_up(self, after: int, now: float) -> None:
         self._after = after
@@ -222,19 +218,49 @@ class _Reading:
         self._timer.set_by(max(now, self._sent_at + NEWS_INTERVAL))
 
     def on_cell(self, command: int, payload: bytes, now: float) -> None:
-        if command != Command.POLL or now < self._polled_at + SHORTEST_POLL_INTERVAL:
-            self._host.drops["unwanted cell at a ring relay"] += 1
-            return
-        self._polled_at = now
-        self._after = int.from_bytes(payload[:4])
-        self._send_pages(now)
+        if command == Command.POLL:
+            self._after = int.from_bytes(payload[:4])
+            self._queue_up(now)
+        else:
+            self._post.host.drops["unwanted cell at a ring relay"] += 1
 
     def close(self) -> None:
         self._timer.cancel()
+        self._post.waiting.pop(self, None)
 
-    def _send_pages(self, now: float) -> None:
+    def send_page(self, now: float) -> bool:
+        """Returns whether it has another to send."""
+        page = self._board.page(self._after, RECORDS_PER_CELL, now)
+        self._terminus.send(Command.PAGE, page.encode(), now)
+        self._after, self._sent_at = page.through, now
+        self._pages_owed -= 1
+        return self._pages_owed > 0 and page.through < page.latest
+
+    def _queue_up(self, now: float) -> None:
         self._timer.cancel()
-        self._sent_at = now
-        for page in self._board.pages(self._after, RECORDS_PER_CELL, PAGES_PER_POLL, now):
-            self._terminus.send(Command.PAGE, page.encode(), now)
-            self._after = page.through
+        self._pages_owed = PAGES_PER_POLL
+        self._post.add(self, now)
+
+
+class _Post:
+    """Sends pages to the readers in turn. However many there are, they get only so much of the uplink."""
+
+    def __init__(self, host: Host) -> None:
+        self.host = host
+        self.waiting: OrderedDict[_Reading, None] = OrderedDict()
+        self._free_at = -math.inf
+        self._timer = host.timer(self._send)
+
+    def add(self, reader: _Reading, now: float) -> None:
+        self.waiting[reader] = None
+        self._timer.set_by(now)
+
+    def _send(self, now: float) -> None:
+        self._free_at = max(self._free_at, now - PAGE_BURST / PAGES_PER_SECOND)
+        while self.waiting and self._free_at <= now:
+            self._free_at += 1 / PAGES_PER_SECOND
+            reader, _ = self.waiting.popitem(last=False)
+            if reader.send_page(now):
+                self.waiting[reader] = None
+        if self.waiting:
+            self._timer.set(self._free_at)

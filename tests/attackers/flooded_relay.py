@@ -1,0 +1,127 @@
+"""Ten addresses spend half a relay's downlink on its rendezvous services, while a download runs through it.
+
+python -m tests.attackers.flooded_relay [SEED]
+"""
+
+import sys
+from collections.abc import Callable
+from functools import partial
+
+from lanternfish.directory import Relay
+from lanternfish.lab import MBIT
+from lanternfish.lab.world import Original, World
+from lanternfish.onion import Circuit
+from lanternfish.rendezvous import work
+from lanternfish.rendezvous.introduction import LARGEST_INTRODUCTION
+from lanternfish.rendezvous.messages import Announcement, Command, Request
+from lanternfish.rendezvous.peer import mailbox_id
+from lanternfish.rendezvous.topic import SEALED_SIZE
+from lanternfish.wire.reader import sized
+from tests.attackers.floods import TALK, Attacker, lucky_score, modelled_work
+from tests.rendezvous.cast import ROUGH
+
+UP, DOWN = 10 * MBIT, 40 * MBIT
+CELLS_PER_SECOND = DOWN / 2 / 1400
+CELLS_PER_REQUEST = 3  # two CREATEs and a DESTROY
+TICK = 0.02
+WINDOW = 12.0
+FULL_TOPIC = b"f" * 32
+
+
+def announcement(attacker: Attacker, position: bytes) -> bytes:
+    random = attacker.random
+    proof = work.Proof(work.NO_SALT, lucky_score(16, random))
+    return Announcement(position, random.randbytes(16), 3600, proof, random.randbytes(SEALED_SIZE)).encode()
+
+
+def repeat(attacker: Attacker, request: Callable[[], Circuit]) -> None:
+    """Each circuit is closed after its second CREATE. Its further repeats would fill the whole downlink."""
+
+    def volley() -> None:
+        circuits = [request() for _ in range(round(CELLS_PER_SECOND * TICK / CELLS_PER_REQUEST))]
+        attacker.sim.after(0.1, lambda: [circuit.close(attacker.sim.now) for circuit in circuits])
+
+    attacker.every(TICK, volley)
+
+
+def fill_a_topic(attacker: Attacker, victim: Relay) -> None:
+    for _ in range(64):
+        attacker.ask(victim, Request.ANNOUNCE, announcement(attacker, FULL_TOPIC))
+
+
+def announcements(attacker: Attacker, victim: Relay) -> None:
+    def announce() -> Circuit:
+        return attacker.ask(victim, Request.ANNOUNCE, announcement(attacker, attacker.random.randbytes(32)))
+
+    repeat(attacker, announce)
+
+
+def lookups(attacker: Attacker, victim: Relay) -> None:
+    fill_a_topic(attacker, victim)
+    repeat(attacker, partial(attacker.ask, victim, Request.LOOK_UP, FULL_TOPIC))
+
+
+def polls(attacker: Attacker, victim: Relay) -> None:
+    """Many readers ask for a full topic from its start, again and again."""
+    fill_a_topic(attacker, victim)
+    readers: list[Circuit] = [
+        attacker.ask(victim, Request.LOOK_UP, FULL_TOPIC, hold=True) for _ in range(400)
+    ]
+
+    def poll() -> None:
+        readers.append(readers.pop(0))
+        readers[0].send(Command.POLL, bytes(4), attacker.sim.now)
+
+    attacker.every(TICK, lambda: [poll() for _ in range(round(CELLS_PER_SECOND * TICK))])
+
+
+def introductions(attacker: Attacker, victim: Relay) -> None:
+    claims = [attacker.random.randbytes(16) for _ in range(200)]
+    for claim in claims:
+        attacker.ask(victim, Request.LISTEN, claim, hold=True)
+
+    def introduce() -> Circuit:
+        body = mailbox_id(attacker.random.choice(claims)) + work.Proof().encode()
+        return attacker.ask(victim, Request.INTRODUCE, body + sized(bytes(LARGEST_INTRODUCTION)))
+
+    repeat(attacker, introduce)
+
+
+FLOODS = {flood.__name__: flood for flood in (announcements, lookups, polls, introductions)}
+
+
+def measure(flood: str, seed: int) -> tuple[float, float]:
+    """The running download's speed as a share of what it was, and the seconds that a new one takes."""
+    with modelled_work():
+        world = World(seed, ROUGH, relays=0)
+        for _ in range(3):  # so that every circuit of every download crosses the victim
+            world.relay(up=UP, down=DOWN)
+        film = Original.make("film", [80_000_000])
+        world.seeder(film, TALK, public=True)
+        world.settle()
+        attacker, sim = Attacker(world), world.sim
+        running = world.downloader(film)
+
+        def speed() -> float:
+            before = running.verified
+            sim.run(WINDOW)
+            return running.verified - before
+
+        sim.run(15)
+        calm = speed()
+        FLOODS[flood](
+            attacker, next(r for r in attacker.listed.relays if r.address == world.relays[0].address)
+        )
+        sim.run(5)
+        flooded = speed()
+        newcomer = world.downloader(TALK)
+        try:
+            return flooded / calm, sim.run_until(lambda: newcomer.saved_at, 30, step=0.1)
+        except TimeoutError:
+            return flooded / calm, float("inf")
+
+
+if __name__ == "__main__":
+    for name in sys.argv[2:] or FLOODS:
+        share, wait = measure(name, int(sys.argv[1]))
+        print(f"{name:14} running download at {share:.0%}; a new one saved after {wait:.0f} s", flush=True)

@@ -1,0 +1,74 @@
+"""A relay's services alone, with stand-ins for circuits."""
+
+from random import Random
+
+from lanternfish.host import Host
+from lanternfish.rendezvous import services, work
+from lanternfish.rendezvous.introduction import SMALLEST_INTRODUCTION
+from lanternfish.rendezvous.messages import Announcement, Command, Page, Receipt, Request
+from lanternfish.rendezvous.peer import mailbox_id
+from lanternfish.rendezvous.topic import SEALED_SIZE
+from lanternfish.wire import Reader
+from lanternfish.wire.reader import sized
+
+HERE, THERE = b"h" * 32, b"t" * 32
+CLAIM = b"c" * 16
+
+
+class End:
+    def __init__(self):
+        self.sent = []
+        self.partner = None
+        self.on_cell = self.on_close = lambda *_: None
+
+    def send(self, command, payload, now):
+        self.sent.append((command, payload))
+
+    def splice(self, other):
+        self.partner, other.partner = other, self
+
+
+class Counter:
+    """One relay's counter. Tests replace the hash, so that a proof's nonce says its score."""
+
+    def __init__(self):
+        self.host = Host(Random(1))
+        self.services = services(self.host)
+        self.now = 0.0
+
+    def ask(self, request, body, end=None):
+        return self.services[request](end or End(), body, self.now)
+
+    def wait(self, seconds):
+        until = self.now + seconds
+        while self.host.timers.deadline() <= until:
+            self.now = max(self.now, self.host.timers.deadline())
+            self.host.timers.expire(self.now)
+        self.now = until
+
+    def announce(self, who, score=16, salt=work.NO_SALT, position=HERE, lifetime=900, text=None):
+        sealed = (who if text is None else text).to_bytes(SEALED_SIZE)
+        proof = work.Proof(salt, score.to_bytes(8))
+        reply = self.ask(
+            Request.ANNOUNCE, Announcement(position, who.to_bytes(16), lifetime, proof, sealed).encode()
+        )
+        return reply and Receipt.read(Reader(reply))
+
+    def read_all(self, position=HERE):
+        end = End()
+        page = Page.read(Reader(self.ask(Request.LOOK_UP, position, end)))
+        found = list(page.records)
+        while page.through < page.latest:
+            end.on_cell(Command.POLL, page.through.to_bytes(4), self.now)
+            self.wait(0.1)
+            for _, payload in end.sent:
+                page = Page.read(Reader(payload))
+                found += page.records
+            end.sent.clear()
+        end.on_close(self.now)
+        return [int.from_bytes(record) for record in found]
+
+    def introduce(self, number, score=0, salt=work.NO_SALT):
+        proof = work.Proof(salt, score.to_bytes(8))
+        body = mailbox_id(CLAIM) + proof.encode() + sized(number.to_bytes(SMALLEST_INTRODUCTION))
+        return self.ask(Request.INTRODUCE, body)
