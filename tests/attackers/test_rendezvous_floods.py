@@ -1,19 +1,23 @@
 """Floods of announcements, introductions and lookups. The attackers are in the modules beside this one."""
 
 import tracemalloc
+from itertools import count
 from random import Random
+from unittest.mock import patch
 
 import pytest
 
+from lanternfish.lab.world import World
 from lanternfish.relay import admission
 from lanternfish.rendezvous import introduction_point, ring_store
 from lanternfish.rendezvous.introduction import LARGEST_INTRODUCTION
-from lanternfish.rendezvous.messages import Request
+from lanternfish.rendezvous.messages import Receipt, Request
 from lanternfish.rendezvous.peer import mailbox_id
-from lanternfish.rendezvous.work import Proof
+from lanternfish.rendezvous.work import Price, Proof
 from lanternfish.wire.reader import sized
 from tests.attackers.flooded_relay import FLOODS, measure
 from tests.attackers.floods import ATTACKS, modelled_work, newcomer_waits
+from tests.rendezvous.cast import ROUGH, Seeder, ring_of
 from tests.rendezvous.counter import Counter
 
 QUICK = ("late announcements", "replica that names nobody", "replica that invents")
@@ -24,6 +28,20 @@ QUICK = ("late announcements", "replica that names nobody", "replica that invent
 )
 def test_a_newcomer_gets_the_collection_within_a_minute(attack):
     assert newcomer_waits(attack, seed=1) < 60
+
+
+def test_one_ring_relay_cannot_set_a_seeder_to_work():
+    with modelled_work():
+        world = World(1, ROUGH, relays=8)
+        services = ring_of(world, 1)[0].node.forwarder._services
+        prices = (Price(n.to_bytes(8), 10**9) for n in count(1))
+        services[Request.ANNOUNCE] = lambda *_: Receipt(False, False, next(prices)).encode()
+        seeder = Seeder(world)
+        seeder.offer()
+        with patch.object(seeder.host, "run", wraps=seeder.host.run) as jobs:
+            world.sim.run(30)
+    assert next(prices).salt > (5).to_bytes(8) and seeder.findable
+    assert jobs.call_count < 50  # a second of work
 
 
 @pytest.mark.slow

@@ -35,6 +35,7 @@ DAY_CHECK_INTERVAL = 300.0
 
 HOT_EXTRAS = 2  # how many of a hot topic's further relays each seeder adds; an origin takes them all
 CONTESTED_INTERVAL = 15.0
+OUTBID_PAUSE = 1.0
 LOWEST_BID = 4 * ADMISSION_SCORE
 HIGHEST_BID = 2**17  # some twelve seconds of one core
 
@@ -105,6 +106,10 @@ class Notice:
                 return False
         return bool(self._topics)
 
+    def is_contested(self, topic: Topic) -> bool:
+        """One relay's word is not enough, or any ring relay could set its seeders to work for nothing."""
+        return sum(each.contested for each in self._placements.values() if each.topic == topic) >= 2
+
     def publish(self, record: Record, now: float) -> None:
         self._record = record
         self._topics = {}
@@ -168,6 +173,7 @@ class _Placement:
         self.stored = False
         self.failing = False
         self.hot = False
+        self.contested = False
         self._notice = notice
         self._announcer = notice.announcer
         self._claim = derive(notice.secret, b"claim" + topic.position + relay.id, CLAIM_SIZE)
@@ -233,7 +239,8 @@ class _Placement:
             return
         self.stored, self.hot, self.failing, self._failures = receipt.stored, receipt.hot, False, 0
         pause = self._announcer.interval * self._announcer.host.random.uniform(0.75, 1.25)
-        if self._notice.origin and (receipt.price.score or not receipt.stored):
+        self.contested = bool(receipt.price.score or not receipt.stored)
+        if self._notice.origin and self.contested:
             pause = self._bid(receipt.price)
         else:
             self._target = ADMISSION_SCORE
@@ -243,13 +250,13 @@ class _Placement:
     def _bid(self, price: Price) -> float:
         """Stays above the median bid, and doubles whenever that was not enough. Returns the pause to take."""
         lost_a_bid = not self.stored and self._salt == price.salt
-        target = min(HIGHEST_BID, max(LOWEST_BID, 2 * price.score, 2 * self._target * lost_a_bid))
-        enough = self._target >= HIGHEST_BID or (self.stored and self._target > price.score)
+        limit = HIGHEST_BID if self._notice.is_contested(self.topic) else LOWEST_BID
+        target = min(limit, max(LOWEST_BID, 2 * price.score, 2 * self._target * lost_a_bid))
+        enough = self._target >= limit or (self.stored and self._target > price.score)
         if enough and self._salt == price.salt:
-            return CONTESTED_INTERVAL
+            return CONTESTED_INTERVAL if self.stored else CONTESTED_INTERVAL / 3
         self._salt, self._target, self._proof = price.salt, target, None
-        # A ring relay that lies about its prices must not keep us working without a break.
-        return 1.0 if not self.stored else CONTESTED_INTERVAL / 3
+        return OUTBID_PAUSE if not self.stored else CONTESTED_INTERVAL / 3
 
     def _broke(self, why: Closed, now: float) -> None:
         assert self._circuit is not None

@@ -29,13 +29,11 @@ class Courier:
         peer: Peer,
         introduction: bytes,
         on_undeliverable: Callable[[float], None],
-        on_delayed: Callable[[float], None],
     ) -> None:
         self._host = host
         self._circuits = circuits
         self._introduction = introduction
         self._on_undeliverable = on_undeliverable  # every mailbox is gone
-        self._on_delayed = on_delayed
         self._mailboxes = host.random.sample(list(dict.fromkeys(peer.mailboxes)), len(set(peer.mailboxes)))
         self._errands: dict[Mailbox, Circuit | Search] = {}
         self._known = peer.mailboxes
@@ -111,11 +109,9 @@ class Courier:
         self._errands[mailbox] = Search(
             self._host, subject, price.salt, target, partial(self._proved, mailbox)
         )
-        self._on_delayed(now)
 
     def _proved(self, mailbox: Mailbox, proof: Proof, now: float) -> None:
         del self._errands[mailbox]
-        self._on_delayed(now)
         if not self._post(mailbox, proof, now):
             self.send(now, copies=1)
 

@@ -180,21 +180,20 @@ class _Reader:
         self._circuit, self.relay_id = None, b""
 
     def _act(self, now: float) -> None:
-        finder, stay = self._finder, ROAM_AFTER if self._found else ROAM_IF_EMPTY_AFTER
         if self._circuit is None:
             self._build(now)
-        elif self._unanswered >= POLLS_UNANSWERED or self._is_misplaced(now):
-            self._leave(0, now)
-        elif self._roams and finder.eager and now > self._built_at + stay:
-            finder._shunned_until[self.relay_id] = now + (RETRY_PAUSE if self._found else SHUN_FOR)
-            self._leave(0, now)
+        elif self._unanswered >= POLLS_UNANSWERED or self._should_move(now):
+            self._move(now)
         else:
             self._unanswered += 1
             self._polled_at = now
             self._circuit.send(Command.POLL, self._cursor.to_bytes(4), now)
             self._timer.set(now + self._circuit.rtt + UNANSWERED_AFTER)
 
-    def _is_misplaced(self, now: float) -> bool:
+    def _should_move(self, now: float) -> bool:
+        stay = ROAM_AFTER if self._found else ROAM_IF_EMPTY_AFTER
+        if self._roams and self._finder.eager and now > self._built_at + stay:
+            return True
         topic = self._finder._topic(now)
         ring = self._finder._ring(topic, HOT_REPLICAS if self._visiting else REPLICAS + RESERVES)
         if topic != self._topic or all(relay.id != self.relay_id for relay in ring):
@@ -202,6 +201,10 @@ class _Reader:
         # A relay that only stands in for a replica hears no more from seeders once the replica is back.
         stands_in = all(relay.id != self.relay_id for relay in ring[:REPLICAS])
         return stands_in and now > self._built_at + SHUN_FOR
+
+    def _move(self, now: float) -> None:
+        self._finder._shunned_until[self.relay_id] = now + (RETRY_PAUSE if self._found else SHUN_FOR)
+        self._leave(0, now)
 
     def _build(self, now: float) -> None:
         finder, circuits = self._finder, self._finder._circuits
@@ -240,10 +243,12 @@ class _Reader:
         spread = finder._host.random.uniform(0.5, 1.5)
         if page.hot:
             self._hot_until = now + HOT_MEMORY
-        if (page.hot and self._found and not self._visiting) or (
-            self._visiting and not (behind and finder.eager)
-        ):
+        elif self._visiting and not self._found:
+            self._hot_until = now  # the seeders have not spread, so the replicas are all there is
+        if (not (behind and finder.eager)) if self._visiting else (page.hot and self._found):
             self._leave(HOT_PAUSE * spread * (1 if finder.eager else 4), now)
+        elif self._should_move(now):  # a stream of pages keeps the timer from firing
+            self._move(now)
         elif behind:
             self._timer.set(now + RETRY_PAUSE / 2)  # the rest of this poll's pages may be on their way
         else:

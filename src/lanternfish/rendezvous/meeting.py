@@ -30,7 +30,6 @@ class _Invited:
     hello: bytes
     courier: Courier
     on_open: Callable[[Channel, float], object]
-    at: float
 
 
 class Meeting:
@@ -102,8 +101,8 @@ class Meeting:
             self._deadline.set(now)
             return
         introduction = label(link, peer.key) + initiator.message
-        courier = Courier(self._host, self._circuits, peer, introduction, self._undeliverable, self._delayed)
-        self._invited = _Invited(initiator, hello, courier, on_open, now)
+        courier = Courier(self._host, self._circuits, peer, introduction, self._undeliverable)
+        self._invited = _Invited(initiator, hello, courier, on_open)
         self.cause = "the seeder does not answer"
         self._deadline.set(now + PATIENCE)
         if via is None:
@@ -131,11 +130,6 @@ class Meeting:
         if self._deadline.due > now + 2 * RETRY_AFTER:
             self._retry.set(now + RETRY_AFTER)
         self._invited.courier.send(now)
-
-    def _delayed(self, now: float) -> None:
-        """Time spent on outbidding a flood is not the seeder's delay."""
-        assert self._invited is not None
-        self._deadline.set(min(now + PATIENCE, self._invited.at + 4 * PATIENCE))
 
     def _undeliverable(self, now: float) -> None:
         self.cause = "the seeder has left its introduction points"
