@@ -81,5 +81,9 @@ def test_the_rarest_piece_comes_first_unless_one_is_preferred(seed):
     assert [picker.take(messages.EVERYTHING) for _ in range(5)] == [3, 2, 1, 0, None]
 
 
-def test_a_crowd_takes_fewer_circuits_each():
-    assert sizing.fleet_size(1000, 0) > sizing.fleet_size(1000, 200) >= sizing.fleet_size(1, 0) > 1
+def test_a_crowd_takes_fewer_circuits_each_but_only_on_busy_relays():
+    def size(others: int, rivals: float, left: int = 1000) -> int:
+        return sizing.fleet_size(1000, left, others, rivals)
+
+    assert size(200, rivals=50) < size(0, rivals=50) < size(0, rivals=50, left=50)
+    assert size(200, rivals=1) == size(0, rivals=1)

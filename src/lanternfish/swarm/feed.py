@@ -42,6 +42,8 @@ class Supplier:
     scouted_at: float = -math.inf
     worth: float | None = None  # the rate that a channel to it last gave
     banned: bool = False
+    irreplaceable: bool = False  # it has pieces that the rest of the swarm lacks
+    full_until: float = 0  # its own uplink is what holds our channels back
 
     @property
     def channels(self) -> int:

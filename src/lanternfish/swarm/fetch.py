@@ -59,7 +59,7 @@ class Fetch:
         self.fleet = new_fleet(self, now)
         self.fleet.seeds = seeding
         self.fleet.fixed = circuits is not None
-        self.fleet.size = circuits or sizing.CIRCUITS_FOR_MANIFEST
+        self.fleet.size = circuits or sizing.FIRST_CIRCUITS
         self._timer = host.timer(self._tick, now)
 
     def want_manifest(self) -> None:
@@ -106,10 +106,12 @@ class Fetch:
         if now >= self._review_at:
             self._review_at = now + REVIEW_INTERVAL
             if self._pieces and not self.fleet.fixed:
-                self.fleet.size = sizing.fleet_size(self._pieces, self.fleet.others_downloading)
+                self.fleet.resize(self._pieces, self.schedule.parcels_left, now)
+            suppliers, picker = self.fleet.suppliers, self.schedule.picker
+            picker.survey([s.has for s in suppliers], [s.taken for s in suppliers])
+            for supplier in suppliers:
+                supplier.irreplaceable = picker.has_rarities(supplier.has)
             self.fleet.review(now)
-            suppliers = self.fleet.suppliers
-            self.schedule.picker.survey([s.has for s in suppliers], [s.taken for s in suppliers])
         if self._turn and self._manifest_parts is not None:
             self._give_turns(now)
         self.schedule.assign(self.fleet.feeds, now)

@@ -36,10 +36,14 @@ DEAD_SILENCE = 2.0
 # A channel that has had time to show its pace, and is this far below the mean, makes way for another.
 TRIAL_SECONDS = 8.0
 LAGGARD = 0.4
+CRAWLING = 0.08
 REPLACE_INTERVAL = 1.5
 
 # Channels beyond the number wanted that are let be, since that number wavers.
 SURPLUS = 1
+
+PROVEN_AFTER = 2.5
+FULL_FOR = 10.0  # how long a line is taken to be full, after the last sign of it
 
 LONGEST_REST = 60.0
 LONGEST_REST_WHEN_STRANDED = 3.0
@@ -82,7 +86,8 @@ class Fleet:
         self._secret = host.random.randbytes(32)
         self._suppliers: dict[bytes, Supplier] = {}
         self._invited: dict[Meeting, Supplier] = {}
-        self._replace_at = now
+        self._answering = 0  # suppliers that have not failed us
+        self._replace_at = self._downlink_full_until = now
         self._spares = Spares(host, circuits) if spares is None else spares
         self._spares.on_ready = self._invite
         self._spares.on_failed = self._on_unanswered
@@ -100,13 +105,16 @@ class Fleet:
     def suppliers(self) -> list[Supplier]:
         return [supplier for supplier in self._suppliers.values() if supplier.feeds]
 
-    @property
-    def others_downloading(self) -> int:
-        return sum(not s.peer.complete and not s.failures for s in self._suppliers.values())
+    def resize(self, pieces: int, pieces_left: int, now: float) -> None:
+        others = sum(not s.peer.complete and not s.failures for s in self._suppliers.values())
+        self.size = sizing.fleet_size(pieces, pieces_left, others, self._spares.rivals)
+        if self._downlink and self._downlink.budget < math.inf:
+            self._downlink_full_until = now + FULL_FOR
+        if now < self._downlink_full_until:
+            self.size = min(self.size, sizing.through_a_full_downlink(sum(s.rate for s in self.suppliers)))
 
-    @property
-    def _known(self) -> int:
-        return sum(not s.banned and not s.failures for s in self._suppliers.values())
+    def _allowed(self, supplier: Supplier, now: float) -> int:
+        return sizing.channels_to_one(supplier.rate, self._answering, now < supplier.full_until)
 
     def waiting(self) -> tuple[str, str]:
         """The stage and the cause, for when nothing arrives."""
@@ -119,12 +127,17 @@ class Fleet:
         return "transfer", "no seeder that we can reach is sending the missing pieces"
 
     def review(self, now: float) -> None:
+        self._answering = sum(not s.banned and not s.failures for s in self._suppliers.values())
         for feed in list(self.feeds):
             feed.measure(now)
             if feed.silence(now) > DEAD_SILENCE:
                 self.drop(feed, now)
         if now >= self._replace_at and (worst := self._least_useful(now)):
-            self._replace_at = now + REPLACE_INTERVAL
+            # A relay that has slowed to a crawl spoils several at once, and they should all go soon.
+            crawling = worst.rate < CRAWLING * max(
+                feed.rate for feed in self.feeds if feed.delivered or feed is worst
+            )
+            self._replace_at = now + (0 if crawling else REPLACE_INTERVAL)
             worst.supplier.rest_until = now + (LONGEST_REST / 4 if self._starved(worst, now) else 0)
             self.drop(worst, now)
         self._scouts.review(self._suppliers.values(), self.feeds, self.size, now)
@@ -189,15 +202,15 @@ class Fleet:
             return None
         full = self._vacancies(now) <= 0
         unexplored = full and any(supplier.worth is None for supplier in waiting)
-        mean = sum(feed.rate for feed in working) / len(working)
+        mean = sum(feed.rate for feed in tried) / len(tried)
         for feed in tried:
             channels, rate = len(feed.supplier.feeds), feed.supplier.rate
             if (
-                len(working) > self.size + SURPLUS
-                or channels > sizing.channels_to_one(rate, self._known) + SURPLUS
+                (len(working) > self.size + SURPLUS and (channels > 1 or not feed.supplier.irreplaceable))
+                or channels > self._allowed(feed.supplier, now) + 2 * SURPLUS
                 or (channels > 2 and unexplored)
                 or feed.rate < LAGGARD * rate / channels  # the path is slow, not the peer
-                or (full and feed.rate < LAGGARD * mean)
+                or (full and feed.rate < LAGGARD * mean and not feed.supplier.irreplaceable)
             ):
                 return feed
         return None
@@ -213,10 +226,15 @@ class Fleet:
             return False  # one invitation at a time, until it answers again
         if not self.fixed and any(self._starved(feed, now) for feed in supplier.feeds):
             return False
-        if not self.fixed and supplier.channels >= sizing.channels_to_one(supplier.rate, self._known):
+        if not self.fixed and supplier.channels >= min(self._allowed(supplier, now), self._step(supplier)):
             return False
         forgiven = 0 if self.feeds else LONGEST_REST - LONGEST_REST_WHEN_STRANDED
         return now >= supplier.rest_until - min(forgiven, max(0, 2**supplier.failures - 3))
+
+    def _step(self, supplier: Supplier) -> int:
+        """Channels to one peer are added by halves, each time seeing what the last ones brought."""
+        proven = sum(feed.measured_for > PROVEN_AFTER for feed in supplier.feeds)
+        return max(sizing.channels_to_one(0, self._answering, False), proven + max(1, proven // 2))
 
     def _promise(self, supplier: Supplier, typical: float) -> float:
         """What one more channel to this supplier should bring, with some luck mixed in."""
@@ -328,4 +346,6 @@ class Fleet:
             feed.supplier.has &= ~parcels
         elif message[0] == Down.TAKEN:
             feed.supplier.taken |= parcels
+        elif message[0] == Down.FULL:
+            feed.supplier.full_until = now + FULL_FOR
         self._customer.on_holdings(feed, now)

@@ -38,6 +38,7 @@ class Down(IntEnum):
     HAVE = 2
     LACK = 3
     TAKEN = 4  # I am sending these to downloaders who seed, so they will soon be in the swarm
+    FULL = 5  # my uplink is the limit, so more channels would bring you nothing
 
 
 def manifest_parts(link: ShareLink) -> int:

@@ -1,5 +1,6 @@
 """The seeder's end of one channel: turns requests into chunks, and tells of changes in what it holds."""
 
+import math
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -27,6 +28,9 @@ NEWS_WHEN_IDLE = 0.7
 NEWS_WHEN_BUSY = 3.0
 
 COPIES_IN_A_HURRY = 2
+
+HARDLY_EVER = 0.1
+FULL_INTERVAL = 6.0
 
 
 class Outlet:
@@ -60,6 +64,9 @@ class Outlet:
         self._told = messages.read_greeting(channel.greeting) & stock.everything
         self._seeds = hello.seeds
         self._knows_taken = 0
+        self._turns = self._turns_passed = 0
+        self._say_full = False
+        self._said_full_at = -math.inf
         self._news_at = now
         self._news_due = hello.watch
         self._sender = Sender(
@@ -73,7 +80,7 @@ class Outlet:
             share=min(hello.share, self.circuit.share),
             rtt=min(hello.rtt, 3) + self.circuit.rtt,
         )
-        self.circuit.source = self._sender.poll
+        self.circuit.source = self._poll
         channel.attach(self._sender.receive, self.close)
         if hello.wants_manifest:
             self._want([(0, bits.first(messages.CHUNKS_IN_PARCEL))])
@@ -87,6 +94,16 @@ class Outlet:
     @property
     def only_copying(self) -> bool:
         return self._sender.copies > 1 and not self.busy
+
+    def waited_for_uplink(self) -> bool:
+        """Since the last call: it had a cell ready at nearly every turn, so it was not its path's pace it kept."""
+        turns, passed, self._turns, self._turns_passed = self._turns, self._turns_passed, 0, 0
+        return passed < turns * HARDLY_EVER
+
+    def say_full(self, now: float) -> None:
+        if self._watched and now > self._said_full_at + FULL_INTERVAL:
+            self._say_full = self._news_due = True
+            self._said_full_at = now
 
     def offer_news(self, now: float) -> None:
         wait = NEWS_WHEN_BUSY if self.busy else NEWS_WHEN_IDLE
@@ -197,6 +214,13 @@ class Outlet:
             self._knows_taken |= 1 << number
         self._ready.extend(messages.chunk_messages(number, parcel, chunks))
 
+    def _poll(self, now: float) -> bytes | None:
+        payload = self._sender.poll(now)
+        self._turns += 1
+        if payload is None:
+            self._turns_passed += 1
+        return payload
+
     def _supply(self, now: float) -> bytes | None:
         if len(self._ready) < self._low and self._wanted and not self._loading:
             self._refill(now)
@@ -214,6 +238,9 @@ class Outlet:
                 encoded, left = messages.write_set(changed, messages.WORDS_IN_MESSAGE)
                 self._told ^= changed ^ left
                 return bytes([kind]) + encoded
+        if self._say_full:
+            self._say_full = False
+            return bytes([Down.FULL, 0])
         if taken := self._newly_taken():
             encoded, _ = messages.write_set(taken, messages.WORDS_IN_MESSAGE)
             self._knows_taken |= taken  # only a hint, so what does not fit is not worth another cell

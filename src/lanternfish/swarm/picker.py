@@ -15,6 +15,7 @@ class Picker:
     def __init__(self, random: Random, seeding: bool) -> None:
         self.unstarted = 0
         self.preferred = 0
+        self.in_swarm = 0  # held by a peer that is still downloading
         self._random = random
         self._seeding = seeding
         self._held_by_more_than = [0] * RARITY_LEVELS
@@ -24,11 +25,16 @@ class Picker:
         levels = [0] * RARITY_LEVELS
         for has in holdings:
             if self.unstarted & ~has:  # whoever has all that we need makes nothing rarer than the rest
-                carry = has & self.unstarted
+                carry = has
                 for level in range(RARITY_LEVELS):
                     levels[level], carry = levels[level] | carry, levels[level] & carry
+        self.in_swarm = levels[0]
         # A piece that is on its way to somebody ranks between those that nobody has and those that one has.
         self._held_by_more_than = [reduce(or_, taken, levels[0]), *levels]
+
+    def has_rarities(self, has: int) -> bool:
+        """Whether there is a swarm, and these holdings include something we need that it lacks."""
+        return bool(self.in_swarm and self.unstarted & has & ~self.in_swarm)
 
     def take(self, has: int) -> int | None:
         if not (candidates := self.unstarted & has):

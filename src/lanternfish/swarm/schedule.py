@@ -52,6 +52,10 @@ class Schedule:
         self._with_free: dict[int, Assembly] = {}
         self._in_memory = 0
 
+    @property
+    def parcels_left(self) -> int:
+        return self.picker.unstarted.bit_count() + len(self._open)
+
     def receive(self, feed: Feed, number: int, index: int, chunk: bytes) -> None:
         bit = 1 << index
         if (asked_at := feed.asked_at.get(number, 0)) > feed.served_up_to:
@@ -199,6 +203,8 @@ class Schedule:
 
     def _work_for(self, feed: Feed) -> Assembly | None:
         has = feed.supplier.has
+        if feed.supplier.irreplaceable and (rarities := has & ~self.picker.in_swarm) & self.picker.unstarted:
+            has = rarities | has & self.picker.preferred  # its time is too precious for what others have
         begun = [
             assembly
             for number, assembly in self._with_free.items()

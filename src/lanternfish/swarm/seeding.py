@@ -24,6 +24,7 @@ IDLE_ENOUGH_TO_EVICT = 20.0
 COPY_WEIGHT = 0.3
 
 REVIEW_INTERVAL = 0.25
+CENSUS_INTERVAL = 0.7
 DAMAGE_REPORT_INTERVAL = 2.0
 
 
@@ -35,6 +36,7 @@ class Seeder:
         self.cache = Cache()
         self._uplink = uplink
         self._outlets: list[Outlet] = []
+        self._census_at = 0.0
         self._timer = host.timer(self._review)
 
     def has_room(self, token: bytes, now: float) -> bool:
@@ -67,6 +69,12 @@ class Seeder:
                 1, channels[outlet.token]
             )
             outlet.offer_news(now)
+        if now >= self._census_at:
+            self._census_at = now + CENSUS_INTERVAL
+            waited = Counter(outlet.token for outlet in self._outlets if outlet.waited_for_uplink())
+            for outlet in self._outlets:
+                if 2 * waited[outlet.token] > channels[outlet.token]:
+                    outlet.say_full(now)
         if self._outlets:
             self._timer.set(now + REVIEW_INTERVAL)
 

@@ -1,26 +1,47 @@
-"""How many channels a download keeps at work.
+"""How many channels a download keeps at work. journal/fleet-size.md has the measurements.
 
-Relays are fair to circuits, so when they are full, this number is a download's share of the network. When
-they are not, a few channels fill any line. If every download took the same number, a flash crowd for one
-collection would take the network from everybody else. So a swarm shares one budget, within limits.
+Relays are fair to circuits, so when they are full, this number is a download's share of the network. If
+every download took the same, a flash crowd for one collection would take the network from everybody else,
+and everybody would finish late together. So on busy relays a swarm shares one budget, and downloads that
+are nearly done go first. On quiet relays nobody is robbed, and a download takes what it can use.
 """
 
-SWARM_CIRCUITS = 96
+import math
+
 MOST_CIRCUITS = 24
 FEWEST_CIRCUITS = 4
-
-# Until the manifest says how much there is to fetch.
-CIRCUITS_FOR_MANIFEST = 6
+FIRST_CIRCUITS = 6  # until there is something to go by
 PIECES_PER_CIRCUIT = 2
 
-THINNEST_CHANNEL = 60.0  # chunks a second
+SWARM_CIRCUITS = 96
+
+# With this many pieces to go, a download takes the most circuits; with four times as many, half of that.
+HOME_STRETCH = 100
+PATIENT_CIRCUITS = 10
+
+# Relays are quiet while a new circuit would have to share the narrowest with no more than this many.
+QUIET_RIVALS = 4.0
+
+# Chunks a second. Thin channels need more acknowledgements, and finish pieces later. That is worth paying
+# to get round a slow relay, but not where the limit is a line that all the channels share.
+THIN_CHANNEL = 25.0
+THICK_CHANNEL = 250.0
 
 
-def fleet_size(pieces: int, others_downloading: int) -> int:
-    share = round(SWARM_CIRCUITS / (1 + others_downloading))
-    return max(FEWEST_CIRCUITS, min(share, MOST_CIRCUITS, pieces // PIECES_PER_CIRCUIT))
+def fleet_size(pieces: int, pieces_left: int, others_downloading: int, rivals: float) -> int:
+    urgency = max(PATIENT_CIRCUITS, MOST_CIRCUITS * math.sqrt(HOME_STRETCH / max(1, pieces_left)))
+    when_busy = min(urgency, SWARM_CIRCUITS / (1 + others_downloading))
+    when_quiet = MOST_CIRCUITS * QUIET_RIVALS / max(1, rivals)
+    size = min(max(when_busy, when_quiet), MOST_CIRCUITS, pieces / PIECES_PER_CIRCUIT)
+    return max(FEWEST_CIRCUITS, round(size))
 
 
-def channels_to_one(rate: float, peers: int) -> int:
-    """Where the peer's own uplink is the limit, more channels only slice it thinner, and finish pieces later."""
-    return max(2, CIRCUITS_FOR_MANIFEST // max(1, peers)) + int(rate / THINNEST_CHANNEL)
+def through_a_full_downlink(rate: float) -> int:
+    return FEWEST_CIRCUITS + int(rate / THICK_CHANNEL)
+
+
+def channels_to_one(rate: float, peers: int, its_uplink_is_full: bool) -> int:
+    fewest = max(2, FIRST_CIRCUITS // max(1, peers))
+    if its_uplink_is_full:
+        return max(fewest, 1 + int(rate / THICK_CHANNEL))
+    return fewest + int(rate / THIN_CHANNEL)

@@ -5,14 +5,17 @@ from collections.abc import Callable
 from lanternfish.host import Host
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous import Meeting, Peer
+from lanternfish.wire.sizes import CELL
 
 MOST_BUILDING = 12
 
 # Its relays' hints have gone stale by then, and nobody has wanted it.
-SHELF_LIFE = 40.0
+SHELF_LIFE = 20.0
 
 # After a failure, so that a dead network is not asked in a tight loop.
 PAUSE = 0.25
+
+NEWS_WEIGHT = 0.25  # of each new circuit, in a geometric mean
 
 
 class Spares:
@@ -24,6 +27,7 @@ class Spares:
         self._seed_side: dict[Meeting, bool] = {}  # every spare, ready or not
         self._ready: dict[Meeting, float] = {}  # since when
         self._resume_at = 0.0
+        self.rivals = 1.0  # how many bulk circuits a new one shares its narrowest relay with, lately
 
     def __len__(self) -> int:
         return len(self._ready)
@@ -69,6 +73,9 @@ class Spares:
 
     def _became_ready(self, meeting: Meeting, now: float) -> None:
         self._ready[meeting] = now
+        narrowest = min(relay.capacity for relay in meeting.circuit.path) / CELL
+        rivals = max(1, narrowest / max(1, meeting.circuit.share))
+        self.rivals *= (rivals / self.rivals) ** NEWS_WEIGHT
         self.on_ready(now)
 
     def _failed(self, meeting: Meeting, now: float) -> None:
