@@ -13,16 +13,18 @@ from lanternfish.wire import Malformed
 # A cell is lost once it is this much later than one sent after it, or a quarter of a round trip if less.
 REORDERING = 0.03
 
-# When this few messages remain, spare copies cost little and each may save a round trip, so they are doubled.
-LAST_FEW = 24
+# A longer flight loses both copies of something anyway, so duplicating it would save no round trip.
+SHORT_FLIGHT = 64
+MOST_LOSSES = 3  # that earn a message another copy
 
 
 class Message:
-    __slots__ = ("body", "copies")
+    __slots__ = ("body", "copies", "losses")
 
     def __init__(self, body: bytes) -> None:
         self.body: bytes | None = body  # None once it has arrived, or is no longer wanted
         self.copies = 0  # in flight, or waiting to be sent again
+        self.losses = 0
 
 
 class Flight:
@@ -36,10 +38,12 @@ class Flight:
         self._cells: deque[tuple[int, int, float, Message]] = deque()  # number, ordinal, when sent, content
         self._skipped: deque[int] = deque()
         self._spares: list[Message] | None = None
+        self._short = True
         self._arrived = 0
 
     def admit(self, body: bytes) -> Message:
         self.unacknowledged += 1
+        self._short = self.unacknowledged <= SHORT_FLIGHT
         self._spares = None
         return Message(body)
 
@@ -61,14 +65,17 @@ class Flight:
         return None
 
     def next_spare(self, copies: int) -> Message | None:
-        """A message with fewer copies in flight than that. The newest first: its repair would come last."""
-        if self.unacknowledged <= LAST_FEW:
-            copies *= 2
+        """A message of a short flight, or a repair, that has too few copies in flight. Each loss earns one
+        more.
+
+        The newest go first, as their repair would come last.
+        """
         if self._spares is None:
-            self._spares = [cell[3] for cell in self._cells if cell[3].copies < copies] * (copies - 1)
+            worthy = [cell[3] for cell in self._cells if self._short or cell[3].losses]
+            self._spares = worthy * (copies + MOST_LOSSES - 1)
         while self._spares:
             message = self._spares.pop()
-            if message.body is not None and message.copies < copies:
+            if message.body is not None and message.copies < copies + min(message.losses, MOST_LOSSES):
                 return message
         return None
 
@@ -130,6 +137,7 @@ class Flight:
         while missing and missing[-1][2] > overdue:
             self._cells.appendleft(missing.pop())
         for _, _, _, message in missing:
+            message.losses += 1
             if message.body is not None and message.copies == 1:
                 self.lost.append(message)
             else:

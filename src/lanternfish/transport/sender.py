@@ -44,6 +44,10 @@ ACKS_A_ROUND_TRIP = 2.5
 SLOW_ACK_INTERVAL = 1.5
 SLOW_SPACING = 20
 
+# A new channel has everything to learn, so it hears more often.
+FIRST_SPACING = 4
+FIRST_ACK_INTERVAL = 0.2
+
 # One number in about this many is skipped, to catch a receiver that acknowledges what it never got.
 SKIP_ONE_IN = 256
 
@@ -63,7 +67,7 @@ class Sender:
         rtt: float,
         controller: Callable[[float, float], Controller] = BacklogController,
     ) -> None:
-        self.copies = 1  # of each unacknowledged message to keep in flight, while the supply is dry
+        self.copies = 1  # above one, spare copies hasten the last flight whenever the supply is dry
         self.rtt = rtt
         self._host = host
         self._sealer = Sealer(keys.send)
@@ -227,7 +231,7 @@ class Sender:
         wanted = max(
             rate * self.rtt / ACKS_A_ROUND_TRIP, min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), SLOW_SPACING
         )
-        wanted = min(wanted, 4 + self._flight.reported / 2)  # a new channel has everything to learn
+        wanted = min(wanted, max(FIRST_SPACING, rate * FIRST_ACK_INTERVAL) + self._flight.reported / 2)
         self._spacing = every = SPACINGS[bisect(SPACINGS, wanted) - 1]
         self._hold = min(LONGEST_HOLD, max(PROMPT_HOLD, 2 * every / rate))
         self._header = header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)
