@@ -149,6 +149,20 @@ def test_lists_go_on_without_one_directory_and_it_catches_up_before_it_signs(fau
     assert not any(machine.reported("equivocation") for machine in sim.machines.values())
 
 
+def test_a_directory_that_missed_one_list_signs_again_though_the_others_can_do_without_it():
+    federation = Federation(weather=Weather(rtt=0.2)).settled()
+    federation.a.cut()
+    federation.periods(1.5)
+    federation.a.heal()
+    federation.periods(3)
+    for _ in range(5):
+        federation.periods(1)
+        assert federation.a.node.status(federation.sim.now)["periods_without_list"] == 0
+        assert follower(federation.a).edition.signed.signatures.keys() >= {
+            federation.network.seat(federation.a.node.office.council._secret.public)
+        }
+
+
 def test_a_directory_with_an_old_disk_does_not_hand_its_list_to_a_new_client():
     federation = Federation().settled()
     old_disk = dict(federation.a.memory)

@@ -33,6 +33,7 @@ from lanternfish.wire import Malformed, Reader
 
 MEMORY = "last-vote"
 FAILED_PERIODS_BEFORE_COMPLAINT = 3
+SIGNATURES_WITHIN = 0.5  # of a step
 FOUNDING_PATIENCE = 12  # periods
 
 
@@ -97,6 +98,7 @@ class Council:
         if sitting.step == 2 and elapsed >= 2 * step:
             sitting.step = 3
             self._sign(sitting, now)
+            self._host.timer(lambda now: self._keep_up(serial, now), now + step * SIGNATURES_WITHIN)
         until = self._periods.edition if sitting.step == 3 else sitting.step * step
         # A hair late, or rounding could wake us just before the step, again and again.
         self._timer.set(now + until - elapsed + 0.001)
@@ -131,6 +133,11 @@ class Council:
         if len(votes) >= base.trusted.majority:
             sitting.outcome = merge(base, votes, sitting.serial)
             self._testify(sitting, Subject.LIST, sitting.outcome[0].digest, b"", now)
+
+    def _keep_up(self, serial: int, now: float) -> None:
+        """If the others signed without us, we need their list before the next vote, or we stay one behind."""
+        if self._follower.edition.serial < serial:
+            self._follower.hurry(now)
 
     def _testify(self, sitting: Sitting, subject: Subject, digest: bytes, body: bytes, now: float) -> None:
         network = self._follower.network

@@ -17,7 +17,8 @@ from lanternfish.wire import Address, sizes
 
 TRAIN_TIME = 0.1
 SHORTEST_TRAIN = 16
-TRAIN_PATIENCE = 0.6  # beyond the link's round trip
+TRAIN_PATIENCE = 0.4  # beyond the link's round trip, and again while the train is late
+LONGEST_WAIT = 2.0
 ATTEMPTS = 4
 SLACK = 1.5  # a claim is believed up to this many times what was seen
 
@@ -58,6 +59,9 @@ class Train:
 
     def on_link_lost(self, now: float) -> None:
         """What came until then still counts."""
+
+    def has_passed(self, now: float) -> bool:
+        return self._cells > 0 and now > self._last + TRAIN_TIME
 
     @property
     def rate(self) -> float:
@@ -132,7 +136,12 @@ class Gauge:
         for _ in range(2):
             link.send_message(Topic.GAUGE, request, now)
 
+        give_up_at = now + LONGEST_WAIT
+
         def finish(now: float) -> None:
+            if now < give_up_at and not link.closed and not train.has_passed(now):
+                self._host.timer(finish, now + TRAIN_PATIENCE)
+                return
             link.circuits.pop(circuit_id, None)
             if rating in self._rated:
                 self._judge(rating, train.rate, now)
