@@ -17,7 +17,11 @@ from lanternfish.link.cell import KIND_SHIFT, WIRE_BYTES, Kind
 from lanternfish.link.governor import Governor
 from lanternfish.wire import Address
 
-CREDIT = 8  # cells that a quiet lane may send ahead of the bulk
+# Cells that a lane may send ahead of the bulk: more, the less of its share it usually takes. With one figure
+# for all, bulk lanes that run just under their share would rank with the quiet ones, and queue before them.
+LEAST_CREDIT, CREDIT = 8, 16
+QUIET_CREDIT = 10  # with more than this in hand, a lane does not wait for the next batch either
+HABIT_CENSUSES = 4
 
 # A lane drops its oldest cells once they are this stale, for the ends will have resent them.
 # The last few are spared, since among thousands of lanes one turn takes longer than that.
@@ -58,6 +62,8 @@ class Lane:
     __slots__ = (
         "_cells",
         "_circuit",
+        "_credit",
+        "_habit",
         "_link",
         "_recent",
         "_scheduled",
@@ -77,6 +83,8 @@ class Lane:
         self._tag = -math.inf
         self._scheduled = False
         self._recent = 0.0  # cells sent, halved at each census
+        self._habit = 0.0  # cells/s, over several
+        self._credit: float = CREDIT
 
     def push(self, kind: Kind, body: bytes, now: float, circuit_id: int = 0) -> None:
         """`circuit_id` is for a link's common lane, which has no circuit of its own."""
@@ -191,9 +199,11 @@ class Uplink:
 
     def _schedule(self, lane: Lane, now: float) -> None:
         lane._scheduled = True
-        lane._tag = max(lane._tag, self._virtual - CREDIT)
+        lane._tag = max(lane._tag, self._virtual - lane._credit)
         heapq.heappush(self._heap, (lane._tag, next(self._order), lane))
         self._start(now)
+        if lane._tag < self._virtual - QUIET_CREDIT:
+            self._timer.set_by(max(now, self._free_at))
 
     def _start(self, now: float) -> None:
         if self._idle:
@@ -265,5 +275,9 @@ class Uplink:
         marks.append(self._virtual)
         whole = len(marks) > PACE_CENSUSES
         self._backlog_pace = (marks[-1] - marks[0]) / (PACE_CENSUSES * CENSUS_S) if whole else math.inf
+        share = self.share(now) or CROWDED_SHARE
+        for lane in self._active:
+            lane._habit += (lane._recent / CENSUS_S - lane._habit) / HABIT_CENSUSES
+            lane._credit = CREDIT - (CREDIT - LEAST_CREDIT) * min(1, lane._habit / share)
         if self._active:
             self._census.set(now + CENSUS_S)

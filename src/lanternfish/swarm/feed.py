@@ -17,6 +17,9 @@ RATE_SECONDS = 1.0
 RATE_CHUNKS = 16
 LEAST_RATE = 0.25
 
+# About what arrives while a request waits for an acknowledgement to carry it.
+CHUNKS_PER_ACK = 16
+
 # What a new channel is expected to deliver at most, whatever its relays hint.
 HOPEFUL_RATE = 100.0
 HOPE_SECONDS = 0.5  # it weighs as much as this much measuring
@@ -107,7 +110,7 @@ class Feed:
         One round trip is in flight, a third of one is being repaired, and a request waits for the next
         acknowledgement, which may be lost. The rest lets the rate grow.
         """
-        return 2.2 * self.receiver.rtt + 0.3 + 16 / self.rate
+        return 2.2 * self.receiver.rtt + 0.3 + CHUNKS_PER_ACK / self.rate
 
     def finish_time(self, more: int = 0) -> float:
         """Seconds until what it has been asked for, and `more` chunks asked for now, should be here."""

@@ -114,6 +114,8 @@ class Fetch:
             self.fleet.review(now)
         if self._turn and self._manifest_parts is not None:
             self._give_turns(now)
+        # Every channel brings a small manifest anyway, and more copies would use up its relays' credit.
+        self.schedule.may_hurry = not self.wants_manifest()
         self.schedule.assign(self.fleet.feeds, now)
 
     def _check_whole(self, now: float) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from lanternfish.swarm import bits
 from lanternfish.swarm.allowance import Allowance
 from lanternfish.swarm.assembly import Assembly
-from lanternfish.swarm.feed import Feed, Supplier
+from lanternfish.swarm.feed import CHUNKS_PER_ACK, Feed, Supplier
 from lanternfish.swarm.messages import Up
 from lanternfish.swarm.picker import Picker
 from lanternfish.wire.sizes import CHUNK
@@ -44,6 +44,7 @@ class Schedule:
         self.picker = picker
         self.only: Supplier | None = None  # if set, nobody else is asked or heard
         self.whole: list[Assembly] = []  # for the owner to take, check, and `finish` or `reopen`
+        self.may_hurry = True
         self.received_chunks = 0
         self.wasted_chunks = 0
         self._allowance = allowance
@@ -130,9 +131,11 @@ class Schedule:
         for feed in feeds:
             feed.flush(now)
 
-    def _depth(self, feed: Feed, now: float) -> float:
+    def _depth(self, feed: Feed, now: float, slack: float = 1) -> float:
+        """Only the part that grows with the rate gets slack: the rest is ten seconds' work in a crowd."""
         young = now < feed.opened_at + YOUTH_IN_ROUND_TRIPS * feed.receiver.rtt
-        return feed.rate * feed.horizon * (YOUTH_DEPTH if young else 1)
+        in_transit = feed.rate * feed.horizon - CHUNKS_PER_ACK
+        return in_transit * slack * (YOUTH_DEPTH if young else 1) + CHUNKS_PER_ACK
 
     def _cover_for(self, feed: Feed) -> None:
         """A silent feed may yet deliver, but nothing waits for it any longer."""
@@ -146,7 +149,7 @@ class Schedule:
                 self._take_back(feed, number, feed.asked[number])
                 feed.rate /= 2  # or a supplier that withholds a few chunks would be handed them again
         depth = self._depth(feed, now)
-        if feed.outstanding > OVERLOADED * depth + feed.rate * BITE_SECONDS:
+        if feed.outstanding > self._depth(feed, now, OVERLOADED) + feed.rate * BITE_SECONDS:
             for number, chunks in reversed(list(feed.asked.items())):
                 if (excess := int(feed.outstanding - depth)) > 0:
                     self._take_back(feed, number, bits.tail(chunks, excess))
@@ -232,7 +235,7 @@ class Schedule:
         missing = sum(assembly.missing.bit_count() for assembly in self._open.values())
         last_gasp = missing <= LEAST_BITE + LAST_GASP_SECONDS * sum(feed.rate for feed in feeds)
         for rank, feed in enumerate(feeds):
-            if not feed.hurried and not self._with_free:
+            if self.may_hurry and not feed.hurried and not self._with_free:
                 feed.hurried = True
                 feed.tell(Up.HURRY, now)
             if last_gasp and rank < 3:

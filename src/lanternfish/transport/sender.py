@@ -48,6 +48,11 @@ SLOW_SPACING = 20
 FIRST_SPACING = 4
 FIRST_ACK_INTERVAL = 0.2
 
+# However crowded, a relay lets a new circuit send this many cells at once. A transfer that is already ending
+# may as well use them.
+SPRINT_CELLS = 16
+SPRINT_GAP = 0.02
+
 # One number in about this many is skipped, to catch a receiver that acknowledges what it never got.
 SKIP_ONE_IN = 256
 
@@ -103,8 +108,14 @@ class Sender:
     def unacknowledged(self) -> int:
         return self._flight.unacknowledged
 
+    @property
+    def _sprinting(self) -> bool:
+        return self.copies > 1 and self._flight.sent < SPRINT_CELLS
+
     def nudge(self, now: float) -> None:
         """The supply has something again, or `copies` has changed."""
+        if self._sprinting:
+            self._next_at = min(self._next_at, now + SPRINT_GAP)
         if not self._closed:
             self._timer.set_by(max(now, self._next_at))
 
@@ -153,7 +164,10 @@ class Sender:
             self._next_skip = sealer.count + self._host.random.randrange(2 * SKIP_ONE_IN)
         self._flight.record(message, sealer.count, now)
         earliest = now - CATCH_UP
-        self._next_at = (self._next_at if self._next_at > earliest else earliest) + self._controller.sent(now)
+        gap = self._controller.sent(now)
+        if gap > SPRINT_GAP and self._sprinting:
+            gap = SPRINT_GAP
+        self._next_at = (self._next_at if self._next_at > earliest else earliest) + gap
         self._owes_answer = False
         assert message.body is not None
         return sealer.seal(head + message.body.ljust(MESSAGE, b"\0"))

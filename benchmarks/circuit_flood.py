@@ -1,0 +1,105 @@
+"""Ten hosts ask three relays for three-hop circuits, and keep all that they get. Real processes; needs root.
+
+    python -m benchmarks.circuit_flood                 ten addresses
+    python -m benchmarks.circuit_flood --ports 20      200, since a testing network counts each port as one
+
+A download runs throughout, and another starts in the middle. The relays have 50 Mbit/s up and 100 down.
+"""
+
+import argparse
+import json
+import os
+import socket
+import sys
+import tempfile
+import time
+from pathlib import Path
+from random import Random
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "yardstick"))
+
+import judge
+from wan import Wan
+
+from benchmarks.crowd import AMPLE, resident_mib
+from lanternfish.directory import Network, Side
+from lanternfish.host import Host
+from lanternfish.node.user import UserNode
+from lanternfish.onion.inlet import ignore
+from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
+
+HOSTS = 10
+REQUESTS_PER_S = 150  # from each host. With their repeats, they take half the entry relay's downlink
+FLOOD_AT, NEWCOMER_AT = 30, 70
+TURN_S = 0.02
+
+
+def attack(network: Network, ports: int) -> None:
+    random, nodes = Random(os.urandom(8)), []
+    for _ in range(ports):
+        node = UserNode(Host(random, time.time() - time.monotonic()), network, time.monotonic())
+        nodes.append((node, socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)))
+    while True:
+        now = time.monotonic()
+        for _ in range(round(REQUESTS_PER_S * TURN_S)):
+            circuits = random.choice(nodes)[0].circuits(Side.DOWNLOAD)
+            if path := circuits.paths.choose(now):
+                request = bytes([Request.WAIT]) + random.randbytes(COOKIE_SIZE)
+                circuits.build(path, request, now, on_open=ignore, on_cell=ignore, on_close=ignore)
+        for node, sock in nodes:
+            try:
+                while True:
+                    node.receive(*sock.recvfrom(2000), now)
+            except BlockingIOError:
+                node.host.timers.expire(now)
+            for datagram, address in node.host.outbox:
+                sock.sendto(datagram, address)
+            node.host.outbox.clear()
+        time.sleep(max(0, now + TURN_S - time.monotonic()))
+
+
+def measure(net: judge.Network, ports: int, seconds: float) -> dict[str, object]:
+    net.make_collection("bulk", [{"count": 1, "bytes": [1_500_000_000] * 2}])
+    net.make_collection("note", [{"count": 1, "bytes": [100_000] * 2}])
+    net.start_relays([{"count": 3, "up_mbit": 50, "down_mbit": 100}])
+    net.start_seeders([AMPLE | {"collections": ["bulk", "note"]}])
+    running = net.add_downloader(AMPLE | {"start_s": 0}, "bulk")
+    newcomer = net.add_downloader(AMPLE | {"start_s": NEWCOMER_AT}, "note")
+    attackers, relays = [net.add("attacker", AMPLE).host for _ in range(HOSTS)], net.of("relay")
+    argv = [sys.executable, "-m", "benchmarks.circuit_flood", "attack", net.root / "network.toml", ports]
+    net.agenda += [(FLOOD_AT, lambda host=host: host.spawn(argv, net.root / "attack")) for host in attackers]
+    memory = []
+
+    def mbit_until(end: float) -> float:
+        since, verified = net.now(), running.verified
+        while net.now() < end:
+            net.wait(min(15, end - net.now()))
+            memory.append(round(max(map(resident_mib, relays))))
+        return round((running.verified - verified) * 8e-6 / (end - since), 1)
+
+    net.begin()
+    net.wait(15)
+    figures = {"mbit_before": mbit_until(FLOOD_AT), "mbit_during": mbit_until(FLOOD_AT + seconds)}
+    statuses = [json.loads(net.ask(relay, "status", "--json")) for relay in relays]
+    return figures | {
+        "newcomer_s": newcomer.saved_s and round(newcomer.saved_s - NEWCOMER_AT, 1),
+        "flood_mbit": round(sum(host.stats()["up"]["bytes"] for host in attackers) * 8e-6 / seconds),
+        "relay_mib": memory,
+        "relay_peak_mib": round(max(relay.peak_mib for relay in relays)),
+        **{key: [status[key] for status in statuses] for key in ("circuits", "circuits_refused", "load")},
+        "lateness": net.wan.lateness(),
+        "violations": net.violations + (net.root / "attack").read_text().splitlines()[-1:],
+    }
+
+
+if __name__ == "__main__":
+    if sys.argv[1:2] == ["attack"]:
+        attack(Network.parse(Path(sys.argv[2]).read_text()), int(sys.argv[3]))
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--ports", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=150)
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as root, Wan(options.seed, (190, 190), (3, 3)) as wan:
+        net = judge.Network(wan, [sys.executable, "-m", "lanternfish"], Path(root), options.seed)
+        print(json.dumps(vars(options) | measure(net, options.ports, options.seconds)))
