@@ -43,7 +43,9 @@ PRESSURE_S = 0.3
 
 SETTLE_SHARE = 0.975  # of the capacity, after a cut
 SEARCH_ABOVE = 3  # times the capacity with no queue yet: the estimate is obsolete
-HURRY_AFTER_S = 5  # of climbing: the usual cycle is shorter, so the line has got faster
+# At 4% over the capacity the climb rests, for a queue takes most of a second to be reported and confirmed.
+PLATEAU_AT_S, PLATEAU_S = 3.6, 1.6
+HURRY_AFTER_S = 5.5  # of climbing: the usual cycle is shorter, so the line has got faster
 LONGEST_DRAIN_S = 1.0
 TELLING_DRAIN_S = 0.3  # long enough to measure the modem by
 
@@ -128,7 +130,8 @@ class Governor:
                 self._set(self.rate * 2 ** (seconds / max(0.15, 2 * self._lag)))
             return
         self._calm_s += seconds * (2 if self._calm_s > HURRY_AFTER_S else 1)
-        share = SETTLE_SHARE + 0.005 * self._calm_s + 0.0003 * self._calm_s**4
+        climbed_s = min(self._calm_s, max(PLATEAU_AT_S, self._calm_s - PLATEAU_S))
+        share = SETTLE_SHARE + 0.005 * climbed_s + 0.0003 * climbed_s**4
         self._set(self._capacity * share)
         if share > SEARCH_ABOVE:
             self._capacity = None
