@@ -4,12 +4,12 @@ Limits apply to each source: a listed relay, or a user's address with all its li
 full, the source that holds most gives way, so that a few addresses cannot lock everyone else out.
 """
 
-import ipaddress
 from dataclasses import dataclass, field
 from enum import Enum
 
 from lanternfish.host import Host
 from lanternfish.link import WIRE_BYTES, Link, Links
+from lanternfish.link.gate import origin
 from lanternfish.relay.hop import Hop
 from lanternfish.wire import Address
 
@@ -18,7 +18,6 @@ MOST_LOAD = 0.9  # beyond this, cells would wait for the processor, where nothin
 
 # A source is forgotten once it holds nothing and its allowance is whole again. Beyond this, busy.
 MOST_SOURCES = 2 * MOST_HOPS
-IPV6_SITE_PREFIX = 56
 
 
 @dataclass(frozen=True, slots=True)
@@ -109,14 +108,7 @@ class Admission:
 
     def _source_of(self, link: Link, now: float) -> Source | None:
         listed = self._links.is_relay(link.address)
-        key = link.address if listed else _subscriber(link.address[0])
+        key = link.address if listed else origin(link.address, self._links.testing)
         if key not in self._sources and len(self._sources) < MOST_SOURCES:
             self._sources[key] = Source(RELAY if listed else USER, now)
         return self._sources.get(key)
-
-
-def _subscriber(ip: str) -> str:
-    """An IPv6 subscriber has a whole prefix to send from."""
-    if ":" not in ip:
-        return ip
-    return str(ipaddress.ip_network((ip.partition("%")[0], IPV6_SITE_PREFIX), strict=False))
