@@ -65,8 +65,7 @@ class Flight:
         return None
 
     def next_spare(self, copies: int) -> Message | None:
-        """A message of a short flight, or a repair, that has too few copies in flight. Each loss earns one
-        more.
+        """A repair, or a message of a short flight, with too few copies out. Each loss earns one more.
 
         The newest go first, as their repair would come last.
         """
