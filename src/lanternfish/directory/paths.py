@@ -94,6 +94,10 @@ class Paths:
         if len(self._shunned) > MOST_SHUNNED:
             del self._shunned[next(iter(self._shunned))]
 
+    def doubt(self, relay: Relay, now: float) -> None:
+        """It may be what spoilt a circuit. This shifts circuits among the entries, but never brings a new one."""
+        self._load.doubt(relay, now)
+
     def entry_failed(self, relay: Relay, now: float) -> None:
         """The link to it failed."""
         self.failed(relay, now)

@@ -21,7 +21,10 @@ LEAST_SPARE = 0.1  # of its capacity, a relay's weight in other positions howeve
 DRAWS_BEFORE_SCAN = 24
 
 HINT_LIFE = 20.0  # a hint's effect fades by a factor of e in this time
-LOWEST_FACTOR = 0.1  # so that a relay which lies about others' load, or its own, moves little
+LOWEST_PART = 0.003
+MOST_GAIN = 4.0  # over a typical relay of its capacity, for one that says it is idle, truly or not
+TYPICAL_WEIGHT = 0.1  # of each hint, in a geometric mean
+DOUBT = 0.25
 MOST_HINTS = 4096  # then the oldest is forgotten
 
 
@@ -95,18 +98,35 @@ def _entry_duty(candidates: list[Relay], duty: float) -> dict[bytes, float]:
 
 
 class Load:
-    """The part that is one user's own. It only ever lowers a weight, so no relay gains by lying."""
+    """The part that is one user's own: how much of each relay's capacity a new circuit would get.
+
+    What counts is how that compares with other relays. On a full network every hint is low, and a relay
+    that we have not heard from lately is most likely as full as the rest.
+    """
 
     def __init__(self) -> None:
-        self._hints: dict[bytes, tuple[float, float]] = {}  # factor and time, by relay id
+        self._hints: dict[bytes, tuple[float, float]] = {}  # the part, and when, by relay id
+        self._typical = 1.0
 
     def observe(self, relay: Relay, share: float, now: float) -> None:
-        self._hints.pop(relay.id, None)
-        self._hints[relay.id] = min(1, max(LOWEST_FACTOR, share * sizes.CELL / relay.capacity)), now
-        if len(self._hints) > MOST_HINTS:
-            del self._hints[next(iter(self._hints))]
+        part = min(1, max(LOWEST_PART, share * sizes.CELL / relay.capacity))
+        self._typical *= math.pow(part / self._typical, TYPICAL_WEIGHT)
+        self._note(relay, part, now)
+
+    def doubt(self, relay: Relay, now: float) -> None:
+        """A circuit through it did badly, and it may have been the cause."""
+        self._note(relay, max(LOWEST_PART, DOUBT * min(self._typical, self._part(relay, now))), now)
 
     def factor(self, relay: Relay, circuits: int, now: float) -> float:
         """Between 0 and 1, for a relay that already carries `circuits` of ours."""
-        hinted, then = self._hints.get(relay.id, (1.0, now))
-        return float(hinted ** math.exp((then - now) / HINT_LIFE)) / (1 + circuits)
+        return min(1, self._part(relay, now) / min(1, MOST_GAIN * self._typical)) / (1 + circuits)
+
+    def _part(self, relay: Relay, now: float) -> float:
+        hinted, then = self._hints.get(relay.id, (self._typical, now))
+        return self._typical * math.pow(hinted / self._typical, math.exp((then - now) / HINT_LIFE))
+
+    def _note(self, relay: Relay, part: float, now: float) -> None:
+        self._hints.pop(relay.id, None)
+        self._hints[relay.id] = part, now
+        if len(self._hints) > MOST_HINTS:
+            del self._hints[next(iter(self._hints))]

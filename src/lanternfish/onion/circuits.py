@@ -46,6 +46,13 @@ class Circuits:
                 del self.busy[relay.id]
         if circuit.blamed is not None:
             self._blame(circuit, circuit.blamed, why, now)
+        elif why in (Closed.TIMED_OUT, Closed.SILENT):
+            self.doubt(circuit, now)
+
+    def doubt(self, circuit: Circuit, now: float) -> None:
+        """It is slow to open, and nothing says at which hop."""
+        for relay in self._counted(circuit.path):
+            self.paths.doubt(relay, now)
 
     def _counted(self, path: Sequence[Relay]) -> Sequence[Relay]:
         """Strangers choose a seeder's third hops. If those counted, they could steer it off its entries."""

@@ -1,6 +1,7 @@
 """A seeder's way to one meeting, from the introduction until the downloader is heard there."""
 
 from collections.abc import Callable
+from functools import partial
 
 from lanternfish.crypto import Keys
 from lanternfish.directory import Relay
@@ -11,7 +12,11 @@ from lanternfish.rendezvous.introduction import Invitation
 from lanternfish.rendezvous.messages import Command, Request, last_hop_failed
 from lanternfish.wire.reader import sized
 
-BUILDS = 2
+BUILDS = 3
+
+# A build that has taken this long is probably stuck at a relay that is dying or throttled. Its verdict would
+# take seconds more, so another route is tried beside it. The meeting takes whichever comes first.
+SECOND_ROUTE_AFTER = 1.5
 BUSY_PAUSE = 1.0
 GREETING_REPEATS = 6  # at gaps that grow by half each time; then the swarm's own patience decides
 SHORTEST_GREETING_GAP = 0.5
@@ -38,35 +43,48 @@ class Join:
         self._greeting = greeting
         self._done = done
         self._builds = self._repeats = 0
+        self._building: dict[int, Circuit] = {}
         self._circuit: Circuit | None = None
         self._builder = host.timer(self._build, now)
         self._greeter = host.timer(self._greet)
 
     def abandon(self, now: float) -> None:
         self._builder.cancel()
-        if self._circuit is not None:
-            self._circuit.close(now)
+        for circuit in self._building.values():
+            circuit.close(now)
 
     def _build(self, now: float) -> None:
+        for circuit in self._building.values():
+            self._circuits.doubt(circuit, now)
         path = self._route(now)
         if path is None:
-            self._done(self, None, now)
+            if not self._building:
+                self._done(self, None, now)
             return
         self._builds += 1
-        request = bytes([Request.JOIN]) + self._invitation.cookie + sized(self._reply)
-        self._circuit = self._circuits.build(
-            path, request, now, on_open=self._opened, on_cell=lambda *_: None, on_close=self._broke
+        self._building[self._builds] = self._circuits.build(
+            path,
+            bytes([Request.JOIN]) + self._invitation.cookie + sized(self._reply),
+            now,
+            on_open=partial(self._opened, self._builds),
+            on_cell=lambda *_: None,
+            on_close=partial(self._broke, self._builds),
         )
+        if len(path) > 1 and self._builds < BUILDS:
+            self._builder.set(now + SECOND_ROUTE_AFTER * self._builds)
 
-    def _broke(self, why: Closed, now: float) -> None:
-        assert self._circuit is not None
-        if last_hop_failed(self._circuit, why) or self._builds == BUILDS:
-            self._done(self, None, now)
-        else:
+    def _broke(self, build: int, why: Closed, now: float) -> None:
+        if last_hop_failed(self._building.pop(build), why):
+            self._builds = BUILDS
+            self._builder.cancel()
+        if self._builds < BUILDS:
             self._builder.set(now + (BUSY_PAUSE if why is Closed.BUSY else 0))
+        elif not self._building:
+            self._done(self, None, now)
 
-    def _opened(self, _reply: bytes, now: float) -> None:
-        assert self._circuit is not None
+    def _opened(self, build: int, _reply: bytes, now: float) -> None:
+        self._circuit = self._building.pop(build)
+        self.abandon(now)
         self._circuit.on_close = lambda *_: None
         self._greeter.set(now + SHORTEST_GREETING_GAP)
         hello = self._invitation.hello

@@ -47,6 +47,7 @@ class Meeting:
     ) -> None:
         self._circuit: Circuit | None = None
         self.cause = "too few relays are usable"  # of the failure, for people
+        self.invited_at = now
         self._host = host
         self._circuits = circuits
         self._on_ready = on_ready
@@ -102,7 +103,7 @@ class Meeting:
             return
         introduction = label(link, peer.key) + initiator.message
         courier = Courier(self._host, self._circuits, peer, introduction, self._undeliverable)
-        self._invited = _Invited(initiator, hello, courier, on_open)
+        self._invited, self.invited_at = _Invited(initiator, hello, courier, on_open), now
         self.cause = "the seeder does not answer"
         self._deadline.set(now + PATIENCE)
         if via is None:

@@ -40,6 +40,7 @@ class Supplier:
     taken: int = 0  # parcels that it is sending to others who seed
     feeds: list["Feed"] = field(default_factory=list)
     invitations: int = 0
+    doubtful: int = 0  # of its feeds and invitations, those that are too late to count on
     failures: int = 0  # since it last answered
     rest_until: float = 0
     scouted_at: float = -math.inf
@@ -50,7 +51,7 @@ class Supplier:
 
     @property
     def channels(self) -> int:
-        return len(self.feeds) + self.invitations
+        return len(self.feeds) + self.invitations - self.doubtful
 
     @property
     def rate(self) -> float:

@@ -21,7 +21,7 @@ from lanternfish.wire import Malformed, Reader
 
 # Peers remembered. At the limit, a new one takes the place of the unused one that failed most.
 MOST_SUPPLIERS = 256
-MOST_INVITATIONS = 12
+MOST_INVITATIONS = 16
 SPARE_MEETINGS = 2
 
 # Channels to peers that have nothing for us just now cost next to nothing, so they do not count towards
@@ -41,6 +41,9 @@ REPLACE_INTERVAL = 1.5
 
 # Channels beyond the number wanted that are let be, since that number wavers.
 SURPLUS = 1
+
+LATE = 3.5  # for an invitation, of which 95% are answered in 2.1 s
+MOST_DOUBTFUL = 4
 
 PROVEN_AFTER = 2.5
 FULL_FOR = 10.0  # how long a line is taken to be full, after the last sign of it
@@ -79,6 +82,7 @@ class Fleet:
         self.fixed = True  # exactly that many, and replaced only when they break
         self.seeds = False  # whether what it fetches will be passed on
         self._host = host
+        self._paths = circuits.paths
         self._downlink = downlink
         self._follower = follower
         self._link = link
@@ -86,6 +90,7 @@ class Fleet:
         self._secret = host.random.randbytes(32)
         self._suppliers: dict[bytes, Supplier] = {}
         self._invited: dict[Meeting, Supplier] = {}
+        self._doubtful = 0
         self._answering = 0  # suppliers that have not failed us
         self._replace_at = self._downlink_full_until = now
         self._spares = Spares(host, circuits) if spares is None else spares
@@ -131,13 +136,17 @@ class Fleet:
         for feed in list(self.feeds):
             feed.measure(now)
             if feed.silence(now) > DEAD_SILENCE:
+                self._doubt_path(feed, now)
                 self.drop(feed, now)
+        self._count_doubtful(now)
         if now >= self._replace_at and (worst := self._least_useful(now)):
             # A relay that has slowed to a crawl spoils several at once, and they should all go soon.
             crawling = worst.rate < CRAWLING * max(
                 feed.rate for feed in self.feeds if feed.delivered or feed is worst
             )
             self._replace_at = now + (0 if crawling else REPLACE_INTERVAL)
+            if crawling and worst.outstanding:
+                self._doubt_path(worst, now)
             worst.supplier.rest_until = now + (LONGEST_REST / 4 if self._starved(worst, now) else 0)
             self.drop(worst, now)
         self._scouts.review(self._suppliers.values(), self.feeds, self.size, now)
@@ -148,6 +157,7 @@ class Fleet:
         feed.close(now)
         self.feeds.remove(feed)
         supplier.feeds.remove(feed)
+        supplier.doubtful = 0
         supplier.worth = 0 if self._starved(feed, now) else feed.rate
         if feed.watching and supplier.feeds:
             supplier.feeds[0].watching = True
@@ -179,6 +189,23 @@ class Fleet:
         elif len(self._suppliers) < MOST_SUPPLIERS or self._forget_one():
             self._suppliers[peer.key] = Supplier(peer)
         # A lookup's answer names several peers. The next review invites them, having seen them all.
+
+    def _count_doubtful(self, now: float) -> None:
+        """Their replacements are invited at once, without waiting to be sure."""
+        late = [supplier for meeting, supplier in self._invited.items() if now > meeting.invited_at + LATE]
+        late += [feed.supplier for feed in self.feeds if feed.silence(now) > 1]
+        self._doubtful = 0 if self.fixed else min(len(late), self.size)
+        for supplier in self._suppliers.values():
+            has_answered = supplier.feeds or supplier.worth is not None
+            supplier.doubtful = min(late.count(supplier), MOST_DOUBTFUL) if has_answered else 0
+
+    def _doubt_path(self, bad: Feed, now: float) -> None:
+        """The fault may be in the seeder's half. It is not at a relay that carries a sound channel."""
+        sound = [feed for feed in self.feeds if feed.rate > 2 * bad.rate and feed.silence(now) < 0.5]
+        for relay in bad.circuit.path if sound else ():
+            if not any(relay in feed.circuit.path for feed in sound):
+                self._paths.doubt(relay, now)
+                self._spares.avoid(relay, now)
 
     def _forget_one(self) -> bool:
         unused = [s for s in self._suppliers.values() if not s.feeds and not s.invitations]
@@ -217,12 +244,12 @@ class Fleet:
 
     def _vacancies(self, now: float) -> int:
         starved = 0 if self.fixed else sum(self._starved(feed, now) for feed in self.feeds)
-        return self.size + min(starved, MOST_STARVED) - len(self.feeds) - len(self._invited)
+        return self.size + min(starved, MOST_STARVED) + self._doubtful - len(self.feeds) - len(self._invited)
 
     def _available(self, supplier: Supplier, now: float) -> bool:
         if supplier.banned:
             return False
-        if supplier.failures and supplier.invitations:
+        if supplier.failures and supplier.channels > len(supplier.feeds):
             return False  # one invitation at a time, until it answers again
         if not self.fixed and any(self._starved(feed, now) for feed in supplier.feeds):
             return False
@@ -299,14 +326,17 @@ class Fleet:
     def _on_unanswered(self, meeting: Meeting, now: float) -> None:
         if supplier := self._invited.pop(meeting, None):
             supplier.invitations -= 1
-            if now >= supplier.rest_until:  # invitations that went out together fail together
+            supplier.doubtful = 0
+            # Invitations that went out together fail together. And if it still delivers, the path failed.
+            alive = any(feed.silence(now) < 1 for feed in supplier.feeds) and not self.fixed
+            if now >= supplier.rest_until and not alive:
                 supplier.failures = min(supplier.failures + 1, 6)
                 supplier.rest_until = now + min(LONGEST_REST, 2**supplier.failures - 1)
 
     def _on_open(self, meeting: Meeting, channel: Channel, now: float) -> None:
         supplier = self._invited.pop(meeting)
         supplier.invitations -= 1
-        supplier.failures = 0
+        supplier.failures = supplier.doubtful = 0
         try:
             has = messages.read_greeting(channel.greeting)
         except Malformed:

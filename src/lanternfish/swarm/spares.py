@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from lanternfish.directory import Relay
 from lanternfish.host import Host
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous import Meeting, Peer
@@ -61,6 +62,10 @@ class Spares:
         best = max(suitable, key=lambda meeting: meeting.circuit.share)
         del self._ready[best], self._seed_side[best]
         return best
+
+    def avoid(self, relay: Relay, now: float) -> None:
+        for meeting in [meeting for meeting in self._ready if relay in meeting.circuit.path]:
+            self._discard(meeting, now)
 
     def close(self, now: float) -> None:
         for meeting in list(self._seed_side):
