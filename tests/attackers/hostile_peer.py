@@ -72,7 +72,7 @@ def seconds_once_a_middle(seed: int) -> float:
     with auditor.reading_everything():
         world = World(seed, ROUGH, relays=20)
         seeder = Seeder(world)
-        auditor.know(seeder.machine)
+        auditor.follow(seeder.machine)
         offer = seeder.offer()
         world.sim.run_until(lambda: seeder.findable)
         paths = seeder.circuits.paths

@@ -54,7 +54,7 @@ class Market:
         for relay in self.world.relays:
             auditor.recruit(relay)
         for number, (user, original) in enumerate(zip(self.users, self.originals, strict=True)):
-            auditor.know(user.machine)
+            auditor.follow(user.machine)
             disk = MemoryDisk()
             disk.put(SHELF / original.name, original.files)
             shelf = Shelf.open(SHELF / original.name, None, disk=disk)
@@ -85,8 +85,7 @@ class Market:
         relay, user = self.random.choice(self.world.relays), self.random.choice(self.users).machine
         chance = self.random.random()
         if chance < 0.1:
-            user.change_address()
-            self.auditor.know(user)
+            self.auditor.follow(user)
         elif chance < 0.35 and all(each.running for each in self.world.relays):
             relay.wipe() if chance < 0.2 else relay.kill()
             self.sim.after(self.random.uniform(0, 15), partial(self._restart, relay))

@@ -20,8 +20,7 @@ from lanternfish.wire import Address, Reader
 
 AS_DOWNLOADER = {Request.LOOK_UP, Request.INTRODUCE, Request.WAIT}
 
-# The simulator's addresses are 10.x.y.1.
-PACKED, SPELLED = re.compile(rb"\x0a..\x01", re.DOTALL), re.compile(rb"10\.\d+\.\d+\.1")
+PACKED, SPELLED = re.compile(rb"\x0a\xd5..", re.DOTALL), re.compile(rb"10\.213\.\d+\.\d+")
 
 
 @dataclass(frozen=True)
@@ -55,8 +54,11 @@ class Auditor:
         self.sightings: dict[bytes, Sighting] = {}  # by ephemeral key
         self._handshake: bytes | None = None
 
-    def know(self, user: Machine) -> None:
-        self.users[user.address[0]] = user
+    def follow(self, user: Machine) -> None:
+        """Moves the user to a new address, which unlike the simulator's own resembles no small integer."""
+        address = f"10.213.{100 + len(self.users) % 150}.{250 - len(self.users) // 150}"
+        user._move((address, user.address[1]))
+        self.users[address] = user
 
     @contextmanager
     def reading_everything(self) -> Iterator[None]:

@@ -23,7 +23,7 @@ class Scene:
             auditor.recruit(relay)
 
     def watch(self, victim):
-        self.auditor.know(victim.machine)
+        self.auditor.follow(victim.machine)
         self.sim.taps.append(
             lambda sender, to, *_: (sender is victim.machine and self.contacted.add(to)) or None
         )

@@ -32,7 +32,7 @@ def test_the_check_fails_if_a_user_sends_its_address_along(spell):
     with auditor.reading_everything():
         world = World(1, ROUGH, relays=8)
         user = Actor(world)
-        auditor.know(user.machine)
+        auditor.follow(user.machine)
         circuits = user.node.circuits(Side.DOWNLOAD)
         world.sim.run(3)
         assert not auditor.addresses_were_read()
