@@ -4,12 +4,14 @@ python -m tests.attackers.flooded_relay [SEED]
 """
 
 import sys
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 
 from lanternfish.directory import Relay
 from lanternfish.lab import MBIT
 from lanternfish.lab.world import Original, World
+from lanternfish.link import Kind
 from lanternfish.onion import Circuit
 from lanternfish.rendezvous import work
 from lanternfish.rendezvous.introduction import LARGEST_INTRODUCTION
@@ -87,7 +89,24 @@ def introductions(attacker: Attacker, victim: Relay) -> None:
     repeat(attacker, introduce)
 
 
-FLOODS = {flood.__name__: flood for flood in (announcements, lookups, polls, introductions)}
+def repeats(attacker: Attacker, victim: Relay) -> None:
+    """A tenth of the cells are new requests. The rest repeat recent ones, each of which would be answered."""
+    recent: deque[tuple[Circuit, bytes]] = deque(maxlen=1000)
+
+    def volley() -> None:
+        cells = round(CELLS_PER_SECOND * TICK)
+        for _ in range(cells // 10):
+            circuit = attacker.ask(victim, Request.LOOK_UP, FULL_TOPIC, hold=True)
+            circuit._timer.cancel()
+            recent.append((circuit, circuit._proposal.create))
+        admitted = [each for each in recent if each[0].is_open] or recent
+        for circuit, create in attacker.random.choices(admitted, k=cells - cells // 10):
+            circuit._lane.push(Kind.CREATE, create, attacker.sim.now)
+
+    attacker.every(TICK, volley)
+
+
+FLOODS = {flood.__name__: flood for flood in (announcements, lookups, polls, introductions, repeats)}
 
 
 def measure(flood: str, seed: int) -> tuple[float, float]:

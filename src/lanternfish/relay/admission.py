@@ -4,6 +4,7 @@ Limits apply to each source: a listed relay, or a user's address with all its li
 full, the source that holds most gives way, so that a few addresses cannot lock everyone else out.
 """
 
+import math
 from dataclasses import dataclass, field
 from enum import Enum
 
@@ -36,6 +37,10 @@ RELAY = Limits(hops=MOST_HOPS, handshakes_per_second=250, handshake_burst=1000)
 HANDSHAKES_PER_CELL = 0.08
 FEWEST_HANDSHAKES = 40.0
 
+# Acting on a repeated CREATE costs the uplink as much. Repeats have one ration, for all sources.
+REPEATS_PER_HANDSHAKE = 1.5
+REPEAT_BURST_S = 2.0
+
 
 class Refusal(Enum):
     LEAVING = "leaving"
@@ -60,6 +65,7 @@ class Admission:
         self._host = host
         self._links = links
         self._sources: dict[Address | str, Source] = {}
+        self._repeats_rested_at = -math.inf
         self._drawing = 1  # sources that were not rested at the last sweep
         self._largest: Source | None = None  # exact after a sweep, and kept up as sources grow
 
@@ -79,10 +85,16 @@ class Admission:
             return Refusal.SOURCE_HOPS
         if (source.rested_at - now) * limits.handshakes_per_second >= limits.handshake_burst:
             return Refusal.SOURCE_RATE
-        shared = max(FEWEST_HANDSHAKES, HANDSHAKES_PER_CELL * self._links.uplink.rate / WIRE_BYTES)
-        rate = min(limits.handshakes_per_second, shared / self._drawing)
+        rate = min(limits.handshakes_per_second, self._shared_rate() / self._drawing)
         source.rested_at = max(source.rested_at, now) + 1 / rate
         return source
+
+    def allows_repeat(self, now: float) -> bool:
+        if self._repeats_rested_at > now + REPEAT_BURST_S:
+            return False
+        cost = 1 / (REPEATS_PER_HANDSHAKE * self._shared_rate())
+        self._repeats_rested_at = max(self._repeats_rested_at, now) + cost
+        return True
 
     def add(self, hop: Hop, source: Source, now: float) -> None:
         if len(self.hops) >= MOST_HOPS and (largest := self._who_yields_to(source)):
@@ -101,6 +113,9 @@ class Admission:
         self._sources = {key: s for key, s in self._sources.items() if s.hops or s.rested_at > now}
         self._drawing = max(1, sum(source.rested_at > now for source in self._sources.values()))
         self._largest = max(self._sources.values(), key=lambda source: len(source.hops), default=None)
+
+    def _shared_rate(self) -> float:
+        return max(FEWEST_HANDSHAKES, HANDSHAKES_PER_CELL * self._links.uplink.rate / WIRE_BYTES)
 
     def _who_yields_to(self, source: Source) -> Source | None:
         largest = self._largest

@@ -73,6 +73,9 @@ class Forwarder:
             "draining": self._admission.leaving,
         }
 
+    def allows_repeat(self, now: float) -> bool:
+        return self._admission.allows_repeat(now)
+
     def forget(self, hop: Hop) -> None:
         self._admission.remove(hop)
 

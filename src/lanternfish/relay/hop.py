@@ -20,6 +20,8 @@ class Table(Protocol):
     host: Host
     links: Links
 
+    def allows_repeat(self, now: float) -> bool: ...
+
     def forget(self, hop: "Hop") -> None: ...
 
 
@@ -32,6 +34,7 @@ class Hop:
         "_lane",
         "_link",
         "_opener",
+        "_repeated",
         "_request",
         "_sealer",
         "_size",
@@ -47,6 +50,7 @@ class Hop:
         self._link = link
         self._circuit_id = circuit_id
         self._lane = link.lane(circuit_id)
+        self._repeated = False
         self._size = layer_size(request.depth)
         self._request: Request | None = request  # until answered
         self._answer: bytes | None = None  # until the originator must have it
@@ -64,7 +68,12 @@ class Hop:
             self._answer = None
             self._forward(inner, now)
         elif kind is Kind.CREATE:
-            self._repeat(now)
+            # Every originator sends two copies, so the second was paid for with the first.
+            if not self._repeated or self._table.allows_repeat(now):
+                self._repeated = True
+                self._repeat(now)
+            else:
+                self._table.host.drops["CREATE repeated too often"] += 1
         elif kind is Kind.DESTROY:
             self.destroy(now, tell_previous=False)
 
