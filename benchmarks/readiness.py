@@ -1,0 +1,59 @@
+"""What a daemon's circuits in reserve save at the start of a download, and what they cost while it is idle.
+
+    python benchmarks/readiness.py [--trials 40]
+
+In virtual time, on the target's links, from a hidden seeder. Idle traffic includes following the list of
+relays, which a testing network signs every few seconds; the row without a reserve shows that part.
+"""
+
+import argparse
+import statistics
+
+from lanternfish.lab import Weather
+from lanternfish.lab.world import OUT, Original, World
+from lanternfish.store import Destination
+from lanternfish.swarm import reserve
+
+IDLE_S = 120
+MONTH_S = 30 * 86400
+WEATHER = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05))
+TAPE = Original.make("tape", [3_000_000])
+
+
+def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
+    """Seconds to the manifest and to the end, and idle bytes a second. None is a command that starts cold."""
+    world = World(seed, WEATHER)
+    world.seeder(TAPE)
+    world.settle()
+    sim, idle = world.sim, 0.0
+    if of_each_kind is None:
+        user = world.downloader(TAPE)
+    else:
+        reserve.OF_EACH_KIND = of_each_kind
+        user = world.seeder()  # of nothing: merely online
+        user.wanted, machine = TAPE, user.machine
+        machine.node.stand_by(True, sim.now)
+        sim.run(10)
+        before = machine.up.bytes + machine.down.bytes
+        sim.run(IDLE_S)
+        idle = (machine.up.bytes + machine.down.bytes - before) / IDLE_S
+        machine.node.get(TAPE.link, Destination(TAPE.link, OUT, disk=user.disk), sim.now)
+    began = sim.now
+    sim.run_until(lambda: user.saved_at, 120)
+    return user.machine.reported("manifest")[0]["at"] - began, user.saved_at - began, idle
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--trials", type=int, default=40)
+    trials = parser.parse_args().trials
+    print("in reserve   manifest: median, worst   3 MB saved: median, worst   idle GB a month")
+    for of_each_kind in None, 0, 1, 2, 4:
+        manifest, saved, idle = zip(*(trial(seed, of_each_kind) for seed in range(trials)), strict=True)
+        name = "cold start" if of_each_kind is None else 2 * of_each_kind
+        times = "".join(f"{statistics.median(one):18.2f} s {max(one):5.2f} s" for one in (manifest, saved))
+        print(f"{name:>10}{times}{statistics.mean(idle) * MONTH_S / 1e9:15.1f}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
