@@ -1,6 +1,6 @@
 """What a daemon's circuits in reserve save at the start of a download, and what they cost while it is idle.
 
-    python benchmarks/readiness.py [--trials 40]
+    python benchmarks/readiness.py [--trials 20]
 
 In virtual time, on the target's links, from a hidden seeder. Idle traffic includes following the list of
 relays, which a testing network signs every few seconds; the row without a reserve shows that part.
@@ -45,10 +45,10 @@ def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--trials", type=int, default=40)
+    parser.add_argument("--trials", type=int, default=20)
     trials = parser.parse_args().trials
     print("in reserve   manifest: median, worst   3 MB saved: median, worst   idle GB a month")
-    for of_each_kind in None, 0, 1, 2, 4:
+    for of_each_kind in None, 0, 1, 2:
         manifest, saved, idle = zip(*(trial(seed, of_each_kind) for seed in range(trials)), strict=True)
         name = "cold start" if of_each_kind is None else 2 * of_each_kind
         times = "".join(f"{statistics.median(one):18.2f} s {max(one):5.2f} s" for one in (manifest, saved))

@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import threading
+import time
 
 import pytest
 
@@ -86,6 +87,28 @@ def test_timers_never_fire_early(driver):
     driver.run(Echo(driver.host))
     assert len(fired) == 1
     assert fired[0] >= due
+
+
+def test_a_datagram_is_never_stamped_before_it_was_read(driver, monkeypatch):
+    """As it would be if the process were stopped between reading the clock and reading the socket."""
+    receive, read_at, stamps = driver.udp.receive, [], []
+
+    def receive_after_a_pause(descriptor):
+        time.sleep(0.01)
+        read_at.append(driver.now())
+        return receive(descriptor)
+
+    def stamp(datagram, source, now):
+        stamps.append(now)
+        driver.stop(now)
+
+    node = Echo(driver.host)
+    monkeypatch.setattr(node, "receive", stamp)
+    monkeypatch.setattr(driver.udp, "receive", receive_after_a_pause)
+    with socket.socket(type=socket.SOCK_DGRAM) as other:
+        other.sendto(b"cell", ("127.0.0.1", port(driver, socket.AF_INET)))
+    driver.run(node)
+    assert stamps[0] >= read_at[0]
 
 
 def test_a_stuck_queue_holds_up_only_itself_and_keeps_its_order(driver):

@@ -19,7 +19,7 @@ from lanternfish.daemon.home import Home
 from lanternfish.daemon.meter import Meter
 from lanternfish.daemon.transfers import Get, Record, Share, Transfer
 from lanternfish.daemon.units import show_size
-from lanternfish.directory import Network
+from lanternfish.directory import Network, Side
 from lanternfish.host import Event
 from lanternfish.node.user import UserNode
 
@@ -60,8 +60,10 @@ class Library:
         self._writing = threading.Lock()
         self._timer = self._host.timer(self._review, now)
         driver.listeners.append(self._hear)
-        for record in _load(home.path / FILE) if lasting else ():
-            self._admit(record)
+        if lasting:
+            self._enter(Side.DOWNLOAD)
+            for record in _load(home.path / FILE):
+                self._admit(record)
 
     def add(self, record: Record, now: float) -> Transfer:
         """Asking again for what is there already resumes it, and widens it if more is asked for."""
@@ -144,8 +146,13 @@ class Library:
             self.save()
 
     def _admit(self, record: Record) -> Transfer:
+        self._enter(Side.DOWNLOAD if record.kind == "get" else Side.SEED)
         self.transfers[record.id] = transfer = (Get if record.kind == "get" else Share)(self, record)
         return transfer
+
+    def _enter(self, side: Side) -> None:
+        """Even while nothing runs: a node with no entry relays would fetch each list from a directory."""
+        self.user.circuits(side)
 
     def _share_of(self, path: str) -> Transfer | None:
         return next(

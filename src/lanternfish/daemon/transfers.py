@@ -15,7 +15,6 @@ from typing import Any, Protocol, TypeVar
 
 from lanternfish.daemon.errors import Refused, explain
 from lanternfish.daemon.home import Home
-from lanternfish.directory import Side
 from lanternfish.host import Event
 from lanternfish.manifest import Manifest, ShareLink
 from lanternfish.node.user import UserNode
@@ -121,7 +120,6 @@ class Share(Transfer):
 
     def start(self, now: float) -> None:
         super().start(now)
-        self._owner.user.circuits(Side.SEED)  # its entry relays keep the list fresh while we read
         self._host.report("reading", message=f"Reading {self.record.path}")
         self._run("hashing", self._open, self._on_open)  # one queue, since disks dislike being hurried
 
@@ -176,7 +174,6 @@ class Get(Transfer):
 
     def start(self, now: float) -> None:
         super().start(now)
-        self._owner.user.circuits(Side.DOWNLOAD)  # with no entry relays, the node would ask a directory
         self._visit_timer.cancel()
         self._run(self._queue, self._take_claim, self._on_claimed)
 

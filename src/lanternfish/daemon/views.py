@@ -92,7 +92,8 @@ class Views:
     def summary(self, transfer: Transfer, now: float) -> dict[str, Any]:
         record, activity = transfer.record, self._activity(transfer, now)
         rates = self._rates.get(record.id, _Rates()) if transfer.running else _Rates()
-        pace = rates.mean(SETTLING_S) if activity["state"] == "downloading" else 0
+        under_way = activity["state"] == "downloading" and record.verified_bytes
+        pace = rates.mean(SETTLING_S) if under_way else 0
         return {
             **{name: getattr(record, name) for name in ("id", "kind", "name", "link", "path", "saved")},
             **{name: getattr(record, name) for name in ("public", "seed", "verified_bytes", "total_bytes")},

@@ -4,11 +4,15 @@ from lanternfish.host import Host
 from lanternfish.onion import Circuits
 from lanternfish.swarm.spares import Spares
 
-OF_EACH_KIND = 2  # for public seeders, and for hidden ones
+OF_EACH_KIND = 1  # for public seeders, and for hidden ones; more gain little (journal/daemon.md)
 REVIEW_INTERVAL = 2.0
 
 # Much longer than a download keeps its spares: every idle user of the network pays this cost.
 SHELF_LIFE = 600.0
+
+# Probes are most of what an idle node sends. So they are rare, until a download relies on the circuits.
+WATCH_WHEN_IDLE = 30.0
+WATCH_WHEN_WANTED = 4.0
 
 
 class Reserve:
@@ -24,6 +28,7 @@ class Reserve:
     def hand_over(self, now: float) -> Spares:
         spares, self._spares = self._spares, Spares(self._host, self._circuits)
         spares.freshen(now)
+        spares.watch(WATCH_WHEN_WANTED, now)
         self._timer.set(now + REVIEW_INTERVAL)  # not in the way of the download's first lookups
         return spares
 
@@ -34,3 +39,4 @@ class Reserve:
     def _review(self, now: float) -> None:
         self._timer.set(now + REVIEW_INTERVAL)
         self._spares.stock(OF_EACH_KIND, OF_EACH_KIND, now, SHELF_LIFE)
+        self._spares.watch(WATCH_WHEN_IDLE, now)

@@ -54,6 +54,10 @@ class Spares:
         """Gives each spare its whole shelf life again."""
         self._ready = dict.fromkeys(self._ready, now)
 
+    def watch(self, interval: float, now: float) -> None:
+        for meeting in self._ready:
+            meeting.circuit.watch(interval, now)
+
     def take(self, peer: Peer) -> Meeting | None:
         """The spare whose relays have the most to give."""
         suitable = [meeting for meeting in self._ready if meeting.suits(peer)]

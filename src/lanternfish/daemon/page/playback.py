@@ -21,7 +21,8 @@ from lanternfish.daemon.views import media_type
 from lanternfish.manifest import PIECE, Manifest
 from lanternfish.store import Damaged, StoreError
 
-READ_AHEAD = 16  # pieces: several seconds of video
+# In pieces. One takes several seconds from its request to the disk, so a short lead would cap the bit rate.
+READ_AHEAD = 64
 POLL_S = 0.1
 
 # Even if it is opened in a tab of its own, content gets no scripts and an origin that is not the page's.
