@@ -31,6 +31,7 @@ class Bar:
         )
         self._task = self._progress.add_task("Looking", total=None, detail="")
         self._samples: deque[tuple[float, int]] = deque()
+        self._reports = 0
         self._logged_at = -math.inf
         if self._drawing:
             self._progress.start()
@@ -58,12 +59,15 @@ class Bar:
 
     def _advance(self, verified: int, total: int, now: float) -> None:
         samples = self._samples
+        self._reports += 1
+        if self._reports == 2:
+            samples.clear()  # the wait for the first piece says nothing about the rate
         samples.append((now, verified))
         while len(samples) > 2 and samples[1][0] < now - RATE_WINDOW_S:
             samples.popleft()
         since, before = samples[0]
         detail = f"{show_size(verified)} of {show_size(total)}"
-        if before < verified < total and since < now:
+        if before < verified < total and since < now - 1:
             rate = (verified - before) / (now - since)
             detail += f", {show_size(rate)}/s, {show_duration((total - verified) / rate)} left"
         self._progress.update(self._task, completed=verified, total=total, detail=detail)

@@ -4,7 +4,7 @@ from lanternfish.host import Host
 from lanternfish.onion import Circuits
 from lanternfish.swarm.spares import Spares
 
-OF_EACH_KIND = 1  # for public seeders, and for hidden ones; more gain little (journal/daemon.md)
+OF_EACH_KIND = 2  # for public seeders, and for hidden ones; more gain nothing (journal/daemon.md)
 REVIEW_INTERVAL = 2.0
 
 # Much longer than a download keeps its spares: every idle user of the network pays this cost.

@@ -23,6 +23,8 @@ from lanternfish.store import Damaged, StoreError
 
 # In pieces. One takes several seconds from its request to the disk, so a short lead would cap the bit rate.
 READ_AHEAD = 64
+FIRST_READ_AHEAD = 12
+INDEX_PIECES = 2  # many formats keep their index at the end, and a player needs it before it starts
 POLL_S = 0.1
 
 # Even if it is opened in a tab of its own, content gets no scripts and an origin that is not the page's.
@@ -56,7 +58,10 @@ class Playback:
         pieces = manifest.pieces_of(file)[start // PIECE : (stop + PIECE - 1) // PIECE]
         with contextlib.suppress(Refused, Damaged, StoreError, OSError):
             for at, piece in enumerate(pieces):
-                parcel = await self._parcel(id, pieces[at : at + READ_AHEAD])
+                coming = [*pieces[at : at + (READ_AHEAD if at else FIRST_READ_AHEAD)]]
+                if kind and start == at == 0:
+                    coming += pieces[-INDEX_PIECES:]
+                parcel = await self._parcel(id, coming)
                 for span, content in manifest.unpack(piece, parcel):
                     if span.file == file:
                         await response.write(content[max(0, start - span.offset) : stop - span.offset])
@@ -73,7 +78,7 @@ class Playback:
             raise Refused("That file is not being downloaded. Choose it first.")
         return manifest
 
-    async def _parcel(self, id: str, coming: range) -> bytes:
+    async def _parcel(self, id: str, coming: list[int]) -> bytes:
         while True:
             future: Future[bytes | None] = Future()
             future.set_running_or_notify_cancel()  # so that a player that hangs up cannot cancel it
@@ -82,7 +87,7 @@ class Playback:
                 return parcel
             await asyncio.sleep(POLL_S)
 
-    def _read(self, id: str, coming: range, future: "Future[bytes | None]", now: float) -> None:
+    def _read(self, id: str, coming: list[int], future: "Future[bytes | None]", now: float) -> None:
         """On the node's loop. The future gets the first piece's parcel, or None if it is not there yet."""
         try:
             transfer = self._find(id)
