@@ -86,7 +86,7 @@ class Download:
     def prefer(self, pieces: Iterable[int], now: float) -> None:
         """These are fetched before any others, in order."""
         if self.fetch:
-            self.fetch.prefer(bits.of(pieces))
+            self.fetch.prefer(pieces)
 
     def status(self, now: float) -> dict[str, Any]:
         feeds = self.fetch.fleet.feeds if self.fetch else []

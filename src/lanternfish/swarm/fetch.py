@@ -4,7 +4,7 @@ Nothing leaves here unless it matches the link.
 """
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from lanternfish.host import Host
@@ -72,8 +72,9 @@ class Fetch:
         self._pieces += pieces.bit_count()
         self._timer.set_by(now)
 
-    def prefer(self, pieces: int) -> None:
-        self.schedule.picker.preferred = pieces << self._parts
+    def prefer(self, pieces: Iterable[int]) -> None:
+        self.schedule.awaited = [piece + self._parts for piece in pieces]
+        self.schedule.picker.preferred = bits.of(self.schedule.awaited)
 
     def close(self, now: float) -> None:
         self._closed = True

@@ -38,6 +38,12 @@ STRAGGLERS = 6
 # When what is missing would take all feeds together this long, everyone is asked for all of it.
 LAST_GASP_SECONDS = 0.15
 
+# The first parcels that a player waits for are asked of several feeds at once, so that hardly a chunk needs
+# repair, which takes round trips. Each feed gives this much of its time to that (journal/web-page.md).
+RUSH_PARCELS = 2
+RUSH_COPIES = 4
+RUSH_SECONDS = 1.5
+
 
 class Schedule:
     def __init__(self, picker: Picker, allowance: Allowance, size_of: Callable[[int], int]) -> None:
@@ -45,6 +51,7 @@ class Schedule:
         self.only: Supplier | None = None  # if set, nobody else is asked or heard
         self.whole: list[Assembly] = []  # for the owner to take, check, and `finish` or `reopen`
         self.may_hurry = True
+        self.awaited: list[int] = []  # by a player, in the order of its need
         self.received_chunks = 0
         self.wasted_chunks = 0
         self._allowance = allowance
@@ -122,6 +129,8 @@ class Schedule:
             usual = healthy[len(healthy) // 4].horizon
             for feed in healthy:
                 self._relieve(feed, OVERDUE * min(feed.horizon, 2 * usual), now)
+            if self.awaited:
+                self._rush(healthy, now)
             for feed in healthy:
                 self._top_up(feed, now)
                 self._try_out(feed, now)
@@ -172,6 +181,27 @@ class Schedule:
             assembly.free |= chunks
             self._with_free[assembly.number] = assembly
 
+    def _rush(self, feeds: list[Feed], now: float) -> None:
+        """Acts only after a jump: in steady play, what the player needs next was started long ago."""
+        awaited, self.awaited = self.awaited, []
+        if self._allowance.rate is not None:
+            return  # the copies would use up the allowance
+        room = {feed: int(feed.rate * RUSH_SECONDS) for feed in sorted(feeds, key=Feed.finish_time)}
+        for number in awaited[:RUSH_PARCELS]:
+            if not self.picker.unstarted >> number & 1 or self._in_memory >= MOST_ASSEMBLIES:
+                return
+            self.picker.unstarted ^= 1 << number
+            self._in_memory += 1
+            self.reopen(assembly := Assembly(number, self._size_of(number)))
+            for _ in range(RUSH_COPIES):
+                left = assembly.missing
+                for feed in room:
+                    chunks = bits.head(left & ~feed.asked.get(number, 0), room[feed])
+                    if chunks and feed.supplier.has >> number & 1:
+                        self._ask(feed, assembly, chunks, now)
+                        room[feed] -= chunks.bit_count()
+                        left ^= chunks
+
     def _top_up(self, feed: Feed, now: float) -> None:
         depth = self._depth(feed, now)
         while feed.outstanding < depth and self._allowance.left(now) > 0:
@@ -213,6 +243,11 @@ class Schedule:
             for number, assembly in self._with_free.items()
             if has >> number & 1 and assembly.free & ~feed.asked.get(number, 0)
         ]
+        if preferred := self.picker.preferred & has:
+            if urgent := [assembly for assembly in begun if preferred >> assembly.number & 1]:
+                return min(urgent, key=lambda assembly: assembly.number)
+            if preferred & self.picker.unstarted and self._in_memory < MOST_ASSEMBLIES:
+                begun = []
         if begun:  # the nearest to done, or many would be half done for a long time and none whole
             return min(begun, key=lambda assembly: assembly.free.bit_count())
         if self._in_memory >= MOST_ASSEMBLIES or (picked := self.picker.take(has)) is None:

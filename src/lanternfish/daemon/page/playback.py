@@ -23,8 +23,6 @@ from lanternfish.store import Damaged, StoreError
 
 # In pieces. One takes several seconds from its request to the disk, so a short lead would cap the bit rate.
 READ_AHEAD = 64
-FIRST_READ_AHEAD = 12
-INDEX_PIECES = 2  # many formats keep their index at the end, and a player needs it before it starts
 POLL_S = 0.1
 
 # Even if it is opened in a tab of its own, content gets no scripts and an origin that is not the page's.
@@ -58,9 +56,9 @@ class Playback:
         pieces = manifest.pieces_of(file)[start // PIECE : (stop + PIECE - 1) // PIECE]
         with contextlib.suppress(Refused, Damaged, StoreError, OSError):
             for at, piece in enumerate(pieces):
-                coming = [*pieces[at : at + (READ_AHEAD if at else FIRST_READ_AHEAD)]]
+                coming = [*pieces[at : at + READ_AHEAD]]
                 if kind and start == at == 0:
-                    coming += pieces[-INDEX_PIECES:]
+                    coming.insert(1, pieces[-1])  # many formats keep an index there, which a player needs
                 parcel = await self._parcel(id, coming)
                 for span, content in manifest.unpack(piece, parcel):
                     if span.file == file:

@@ -1,0 +1,46 @@
+"""How long a player waits after a jump to a part of a recording that has not been fetched.
+
+    python benchmarks/seeking.py [--trials 10]
+
+In virtual time, on the target's links, from a hidden seeder, in the middle of a download at full speed.
+The wait ends when the two pieces at the new position are verified and on disk.
+"""
+
+import argparse
+import statistics
+
+from lanternfish.daemon.page.playback import READ_AHEAD
+from lanternfish.lab import MBIT, Weather
+from lanternfish.lab.world import Original, World
+from lanternfish.swarm import schedule
+
+WEATHER = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05))
+POSITION = 300  # a piece
+
+
+def trial(tape: Original, seed: int) -> float:
+    world = World(seed, WEATHER)
+    world.seeder(tape, up=20 * MBIT)
+    world.settle()
+    sim, reader = world.sim, world.downloader(tape)
+    sim.run(15)
+    began, download = sim.now, reader.download
+    download.prefer(range(POSITION, POSITION + READ_AHEAD), began)
+    sim.run_until(lambda: {POSITION, POSITION + 1} <= download.held, 60, step=0.05)
+    return sim.now - began
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--trials", type=int, default=10)
+    trials, tape = parser.parse_args().trials, Original.make("tape", [100_000_000])
+    for copies in 1, schedule.RUSH_COPIES:
+        schedule.RUSH_COPIES = copies
+        waits = [trial(tape, seed) for seed in range(trials)]
+        print(
+            f"{copies} copies: median {statistics.median(waits):.1f} s, worst {max(waits):.1f} s", flush=True
+        )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,61 @@
+# The driver and the daemon
+
+## Starting quickly
+
+A download from the command line pays for Python's imports before its first datagram, and a short download
+takes only seconds. So there is no asyncio in the driver (a `poll` loop does the same job), and `rich`, `aiohttp`
+and `bagit` are imported by the commands that need them. A test holds that for `get` and `relay`.
+
+`python benchmarks/startup.py`, 21 runs each, on 32 cores with a load average of 29:
+
+| launch to first datagram | median | range |
+|---|---|---|
+| as it is | 213 ms | 160-323 |
+| with those libraries imported at the start | 416 ms | 372-686 |
+
+No single module in what is left takes more than 6 ms, so we stopped there.
+
+## Circuits in reserve
+
+We expected ready circuits to be most of the daemon's advantage. They are not. A download builds its meeting
+circuits while it looks for seeders, and the lookup needs a new circuit either way, because its last relay
+depends on the link. What the daemon really saves is the relay list and the links to the entry relays.
+
+`python benchmarks/readiness.py`: virtual time, the target's links, a hidden seeder, 20 seeds. Idle traffic
+includes a testing network's very frequent lists, which is the 2.7 in the row without a reserve.
+
+| in reserve | probed every | manifest: median, worst | 3 MB saved: median, worst | idle GB a month |
+|---|---|---|---|---|
+| cold start | | 2.92 s, 3.53 s | 8.22 s, 9.59 s | 0 |
+| 0 | | 2.52 s, 3.03 s | 7.95 s, 9.01 s | 2.7 |
+| 2 | 8 s | 2.36 s, 2.84 s | 7.69 s, 8.43 s | 5.9 |
+| 4 | 8 s | 2.39 s, 2.79 s | 7.55 s, 8.33 s | 8.9 |
+| 8 | 8 s | 2.40 s, 3.06 s | 7.63 s, 8.96 s | 14.3 |
+
+The first version, four circuits probed as often as a download probes its own, cost every idle user 6 GB a month.
+Again with rarer probes, and on a later commit (`WATCH_WHEN_IDLE` in `swarm/reserve.py` sets the interval):
+
+| in reserve | probed every | manifest: median, worst | 3 MB saved: median, worst | idle GB a month |
+|---|---|---|---|---|
+| cold start | | 2.92 s, 3.54 s | 8.02 s, 9.15 s | 0 |
+| 0 | | 2.45 s, 2.91 s | 7.79 s, 8.79 s | 2.7 |
+| 2 | 30 s | 2.45 s, 3.03 s | 7.78 s, 8.81 s | 3.6 |
+| **4** | **30 s** | 2.33 s, 2.75 s | 7.60 s, 8.54 s | 4.5 |
+
+We keep four: 0.2 s for 1.8 GB a month. Two showed no gain in the second run, and eight none over four in the first.
+
+## One way to run a transfer
+
+`get` and `share` working alone use the same `Library` as the daemon, and merely do not save it. So limits, the
+choice of files and the refusals cannot differ between the two. A command that follows the daemon polls a
+summary five times a second, and makes the contract's events from it. A stream of events would need a buffer for
+each slow client, and a rule for catching up after the daemon restarts; polling needs neither.
+
+A node with no entry relays asks the directories for each list. The first daemon took its entry relays only when
+a transfer ran, so one that had reached its monthly limit would have shown itself to the directories all month.
+It now takes them at the start.
+
+## Known limits
+
+Two commands that start for the very first time in one home, at the same moment, each choose entry relays, and
+the home remembers only the later choice. That once, the user has been seen by up to six entry relays of a side.
