@@ -1,4 +1,4 @@
-"""What the daemon asks of the swarm: circuits in reserve, a late choice of files, and jumps in a recording."""
+"""What the daemon asks of the swarm: circuits in reserve, a late choice of files, and jumps in playback."""
 
 from lanternfish.lab import MBIT, Weather
 from lanternfish.lab.world import OUT, Original, World
