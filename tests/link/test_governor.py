@@ -4,6 +4,7 @@ import pytest
 
 from lanternfish.lab import MBIT
 from lanternfish.link import Kind
+from lanternfish.link.gauge import WRAP, Baseline
 from tests.link.rig import Rig, cells_per_second, delays
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
@@ -122,3 +123,15 @@ def test_a_user_tells_its_own_downlink_from_a_neighbours_uplink():
     user.down.rate = 1 * MBIT
     rig.run(0.8)
     assert user.node.links.downlink_delay(rig.now) == pytest.approx(0.25, abs=0.03)
+
+
+@pytest.mark.parametrize("seconds", [3.3, 3.9, 7.5, 15])
+def test_stamps_read_late_after_a_pause_leave_no_phantom_queue(seconds):
+    # The clocks wrap every four seconds, so a very late stamp can look early.
+    baseline = Baseline()
+    for tick in range(100):
+        baseline.queued_s(100, tick / 50)
+    for waited in range(round(seconds * 1000), 0, -20):
+        baseline.queued_s((100 + waited) % WRAP, 2 + seconds + (seconds - waited / 1000) / 300)
+    assert [baseline.queued_s(100, 3 + seconds + tick / 50) for tick in range(100)] == [0] * 100
+    assert baseline.queued_s(160, 6 + seconds) == 0.06

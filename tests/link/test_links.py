@@ -175,3 +175,14 @@ def test_a_relay_reaches_itself_without_the_network():
     rig.run(0.01)
     assert end.cells
     assert relay.up.bytes == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_saturated_uplink_does_not_hold_up_pings(seed):
+    rig = Rig(seed, rtt=0.3, loss=0.05, burst=2)
+    relay, other = rig.relay(5), rig.relay(100)
+    other.node.links.on_stray = lambda *_: None  # so nothing comes back but answers to pings
+    ends = [rig.bulk(relay, other) for _ in range(200)]
+    rig.run(40)
+    assert ends[0].lost_at is None
+    assert not relay.host.drops["stale in queue"]

@@ -21,25 +21,36 @@ MOST_MARKS = 48  # awaiting an echo. Beyond it the oldest is forgotten
 # The least delay is remembered for one to two of these, so that a new route or a drifting clock is learnt.
 BASE_PERIOD_S = 60
 
+# A delay counts as the least only if none was higher for this long. Otherwise stamps that waited out a pause
+# of ours, and so seem early on a clock that wraps, would make all later cells look queued.
+HOLD_S = 0.2
+
 
 class Baseline:
-    __slots__ = ("_least", "_least_before", "_origin", "_until")
+    __slots__ = ("_held", "_held_since", "_least", "_least_before", "_origin", "_until")
 
     def __init__(self) -> None:
         self._origin: int | None = None  # the first delay, around which later ones are unwrapped
-        self._least = self._least_before = self._until = -math.inf
+        self._least = self._least_before = 0
+        self._held = 0  # the highest delay since `_held_since`
+        self._held_since = self._until = math.inf
 
     def queued_s(self, delay: int, now: float) -> float | None:
         """None the first time, when there is nothing to compare with."""
         if self._origin is None:
-            self._origin, self._least, self._least_before, self._until = delay, 0, 0, now + BASE_PERIOD_S
+            self._origin, self._until = delay, now + BASE_PERIOD_S
             return None
         delay = (delay - self._origin + WRAP // 4) % WRAP - WRAP // 4
-        if now > self._until:
-            self._least_before, self._least, self._until = self._least, delay, now + BASE_PERIOD_S
-        elif delay < self._least:
-            self._least = delay
-        return (delay - min(self._least, self._least_before)) / TICKS_PER_S
+        if self._held_since == math.inf:
+            self._held, self._held_since = delay, now
+        elif delay > self._held:
+            self._held = delay
+        if now >= self._held_since + HOLD_S:
+            self._held_since = math.inf
+            if now > self._until:
+                self._least_before, self._least, self._until = self._least, self._held, now + BASE_PERIOD_S
+            self._least = min(self._least, self._held)
+        return max(0, delay - min(self._least, self._least_before)) / TICKS_PER_S
 
 
 class Gauge:

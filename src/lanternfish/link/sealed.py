@@ -8,13 +8,14 @@ import math
 from abc import abstractmethod
 from typing import Protocol
 
+from lanternfish.link.allowance import Allowance
 from lanternfish.link.cell import CIRCUIT_MASK, DATA, HEADER, KIND_SHIFT, STAMPED, Kind
 from lanternfish.link.gate import origin
 from lanternfish.link.gauge import Gauge
 from lanternfish.link.governor import Sample
 from lanternfish.link.link import Link, Switchboard
 from lanternfish.link.session import Session
-from lanternfish.link.uplink import Uplink
+from lanternfish.link.uplink import CREDIT, Uplink
 from lanternfish.wire import Address
 from lanternfish.wire.sizes import BODY
 
@@ -27,6 +28,10 @@ LIVELY_CELLS = 128
 # runs averaging three, 24 in a row are lost once in 10,000 runs.
 PING_ROUNDS = (1, 2, 2, 3, 3, 4, 4, 5)
 ROUND_S = 0.25
+
+# Among thousands of lanes, an equal share would not carry those pings in time, or their answers.
+CONTROL_WEIGHT = 16
+PONGS_PER_S = 12  # so that a neighbour gains little by that weight
 
 # A flow with nothing coming back still needs delay reports.
 UNREPORTED_CELLS = 64
@@ -60,6 +65,8 @@ class SealedLink(Link):
         self._table = table
         self._sessions: list[Session] = []  # the current one, and one beside it at most
         self._control = self.lane(0)
+        self._control.weight, self._control.head_start = CONTROL_WEIGHT, CREDIT
+        self._pongs = Allowance(sum(PING_ROUNDS))
         self.gauge = Gauge(self._host.random)
         self._their_report = 0
         self._attend_at = self._stamped_at = self._pinged_at = -math.inf
@@ -124,7 +131,8 @@ class SealedLink(Link):
     def _on_control(self, kind: int, body: bytes, now: float) -> None: ...
 
     def _answer_ping(self, now: float) -> None:
-        self._control.push(Kind.PONG, b"", now)
+        if self._pongs.take(PONGS_PER_S, now):
+            self._control.push(Kind.PONG, b"", now)
 
     def _seal(self, head: int, body: bytes) -> bytes:
         session = self._session

@@ -69,6 +69,7 @@ class Lane:
         "_scheduled",
         "_tag",
         "_uplink",
+        "head_start",
         "source",
         "weight",
     )
@@ -76,6 +77,7 @@ class Lane:
     def __init__(self, uplink: "Uplink", link: Outlet, circuit_id: int) -> None:
         self.source: Callable[[float], bytes | None] | None = None
         self.weight = 1.0
+        self.head_start = 0  # credit that it keeps whatever it sends
         self._uplink = uplink
         self._link = link
         self._circuit = circuit_id
@@ -199,7 +201,7 @@ class Uplink:
 
     def _schedule(self, lane: Lane, now: float) -> None:
         lane._scheduled = True
-        lane._tag = max(lane._tag, self._virtual - lane._credit)
+        lane._tag = max(lane._tag, self._virtual - lane._credit - lane.head_start)
         heapq.heappush(self._heap, (lane._tag, next(self._order), lane))
         self._start(now)
         if lane._tag < self._virtual - QUIET_CREDIT:
@@ -278,6 +280,6 @@ class Uplink:
         share = self.share(now) or CROWDED_SHARE
         for lane in self._active:
             lane._habit += (lane._recent / CENSUS_S - lane._habit) / HABIT_CENSUSES
-            lane._credit = CREDIT - (CREDIT - LEAST_CREDIT) * min(1, lane._habit / share)
+            lane._credit = CREDIT - (CREDIT - LEAST_CREDIT) * min(1, lane._habit / share / lane.weight)
         if self._active:
             self._census.set(now + CENSUS_S)
