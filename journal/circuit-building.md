@@ -32,7 +32,7 @@ At most 3 builds in 1,000 failed in any row, and at most 1 with the chosen repea
 it: a request to the last hop would cost it one more round trip, where one pass carries it in the CREATE.
 
 Repeating every 0.2 s is quicker still in the tail. We stayed at 0.4 s because a crowded relay lets a new circuit
-send only eight cells ahead of the bulk, and six copies of CREATED would use up most of that before any data.
+send only sixteen cells ahead of the bulk, and six copies of CREATED would use up much of that before any data.
 That is an argument, not a measurement.
 
 ## What one pass costs

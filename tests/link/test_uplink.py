@@ -43,6 +43,16 @@ def test_quiet_and_new_lanes_go_ahead_of_two_hundred_bulk_ones():
     assert max(delays(quiet, other)) < 0.095 + 0.02
 
 
+def test_a_quiet_lane_goes_ahead_of_lanes_that_never_use_up_their_credit():
+    rig, relay, other = pair()
+    for _ in range(200):  # together, just under the uplink's rate, and all at the same moment
+        rig.steady(relay, other, 2.1).timer.set(rig.now + 1)
+    rig.run(15)
+    quiet = rig.steady(relay, other, 0.9)
+    rig.run(20)
+    assert max(delays(quiet, other)) < 0.095 + 0.02
+
+
 def test_acknowledgements_with_weight_do_not_wait_for_the_same_users_seeding():
     rig = Rig()
     user, relays = rig.user(up=2 * MBIT), [rig.relay(100) for _ in range(3)]

@@ -67,6 +67,14 @@ def test_every_message_arrives_through_heavy_loss(seed, copies):
     assert not path.deaths
 
 
+@pytest.mark.parametrize(("copies", "sprints"), [(1, False), (2, True)])
+def test_only_a_transfer_that_is_ending_outruns_a_low_hint(copies, sprints):
+    path = Path(stock=12, share=2)
+    path.sender.copies = copies
+    path.run(1)
+    assert (len(path.channel.arrivals) == 12) == sprints
+
+
 @pytest.mark.parametrize(
     ("rate", "rtt", "loss", "seconds"),
     [(0.5, 2, 0.1, 600), (2, 1, 0.1, 200), (300, 1.8, 0.26, 30), (1000, 0.3, 0.04, 6), (30_000, 0.004, 0, 1)],

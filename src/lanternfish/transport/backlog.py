@@ -39,7 +39,7 @@ FASTEST_START = 100.0
 FAST_AT_START = 4.0  # but no faster than the relays' hint
 SLOWEST = 0.05
 
-# The least that a rate is measured over. A relay lets a quiet circuit's first eight cells jump the queue,
+# The least that a rate is measured over. A relay lets a quiet circuit's first 8-16 cells jump the queue,
 # so a spurt must be several times that. A standing queue's rate must hold for a whole round trip.
 SPURT_SPAN = 0.05
 SPURT_SPAN_CELLS = (16, 48)
