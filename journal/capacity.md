@@ -31,4 +31,4 @@ relay at the same moment, their trains halve each other, and they all retried in
 relays on the worst links came out 4% low. With four attempts and a doubling pause, none of 160 did.
 
 **What it does not stop.** A relay can borrow a fast machine to send its trains, or serve directories well and users
-badly. Users' own hints only ever lower a relay's weight, which limits the harm to speed, but not what it sees.
+badly. Users steer away from relays that serve them badly, which limits the harm to speed, but not what it sees.

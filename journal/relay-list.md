@@ -71,6 +71,8 @@ it is at both ends of some transfers. Nothing here prevents that; the directorie
 - **One behind for ever.** A directory that missed a list voted on the old one, fetched the new one while the others
   signed the next, and so missed that too. The fault tests had hidden it by killing a second directory, which made the
   others wait. A run with 3,000 real relays showed 38 such periods in a row. It now fetches again before the next vote.
+- **Blaming the relays.** Flooded by 165 new users a second, real directories lost most answers to their probes, retried
+  faster, and stopped vouching for 2,060 of 3,000 live relays. They now slow their probes down when most fail at once.
 - **Crying wolf.** Relays asked whichever directory said that it had a newer list. One that said so constantly would
   have been the only one asked. Found by reading; such hints are now rationed.
 - **Founding twice.** Two directories that lost their disks while the third was away would have signed an empty list.

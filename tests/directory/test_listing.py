@@ -5,7 +5,8 @@ import pytest
 from lanternfish.directory import Network, Side
 from lanternfish.directory.follower import MEMORY
 from lanternfish.lab import MBIT, Weather
-from tests.directory.rig import Federation, follower, listing, saturate
+from lanternfish.lab.world import Original, World
+from tests.directory.rig import ROUGH, Federation, follower, listing, saturate
 
 WORST = Weather(rtt=0.3, loss=0.05, jitter=0.005, burst=2)
 
@@ -281,3 +282,33 @@ def test_a_user_without_ipv4_gets_its_lists_and_paths_over_ipv6():
     )
     sim.run_until(lambda: outcome)
     assert outcome[0].name == "REFUSED"  # by the third hop, which knows no such service
+
+
+def test_overloaded_directories_do_not_take_their_own_losses_for_dead_relays():
+    federation = Federation(relays=60).settled()
+    sim, directories = federation.sim, (federation.a, federation.b, federation.c)
+    addresses = [directory.address for directory in directories]
+    sim.taps.append(lambda sender, to, *_: to not in addresses or sim.random.random() < 0.03)
+    federation.periods(8)
+    assert all(directory.node.status(sim.now)["vouched_for"] >= 55 for directory in directories)
+    sim.taps.clear()
+    federation.periods(6)
+    dead = federation.relays[0]
+    dead.kill()
+    assert sim.run_until(lambda: not listing(dead, federation.a)) < 20
+
+
+def test_with_every_directory_down_a_download_survives_restarts_and_a_dead_entry():
+    world, talk = World(1, ROUGH), Original.make("talk", [3_000_000])
+    seeder = world.seeder(talk, up=2 * MBIT)
+    world.settle()
+    reader = world.downloader(talk)
+    world.sim.run_until(lambda: reader.verified)
+    entry = reader.machine.node.circuits(Side.DOWNLOAD).paths.entries(world.sim.now)[0]
+    for directory in world.directories:
+        directory.kill()
+    for machine in [*world.relays, seeder.machine, reader.machine]:
+        machine.restart()
+    next(relay for relay in world.relays if relay.address == entry.address).kill()
+    assert not reader.saved_at
+    world.sim.run_until(lambda: reader.saved_at, 120)

@@ -34,6 +34,8 @@ MOST_CANDIDATES = 4096
 MOST_CANDIDATES_PER_MACHINE = 4
 CANDIDATE_MISSES = 6
 MOST_VERDICTS = 4096  # then the oldest is forgotten
+RECENT_PROBES = 32
+BUSY_LOAD = 0.9
 IPV6_MISSES = 5  # the second address gets one try with each routine probe
 
 
@@ -65,6 +67,7 @@ class Census:
         now: float,
     ) -> None:
         self._heard_at = -math.inf
+        self._answer_rate = 1.0
         self._host, self._links, self._follower, self._secret = host, links, follower, secret
         self._periods, self._testing = follower.periods, follower.network.testing
         self._roll = Roll(self._testing)
@@ -158,8 +161,17 @@ class Census:
                 watch.link6 = self._links.connect(watch.address6, watch.key, now)
                 watch.link6.send_message(Topic.PROBE, probe, now)
                 watch.misses6 += 1
+            self._note_outcome(watch, answered=False)
             watch.misses += watch.candidate or now - self._heard_at < self._periods.edition
-        watch.timer.set(now + (self._interval() if dead else self._periods.retry))
+        watch.timer.set(now + (self._interval() if dead or self._strained() else self._periods.retry))
+
+    def _note_outcome(self, watch: Watch, answered: bool) -> None:
+        if watch.misses == 1 and not watch.candidate:  # so it was well until this probe
+            self._answer_rate += (answered - self._answer_rate) / RECENT_PROBES
+
+    def _strained(self) -> bool:
+        """When most relays seem to fail at once the trouble is likely ours, and asking faster adds to it."""
+        return self._answer_rate < 0.5 or self._host.load > BUSY_LOAD
 
     def _interval(self) -> float:
         return self._periods.probe * self._periods.stretch(len(self._watches))
@@ -173,6 +185,7 @@ class Census:
         if link is not watch.link:
             watch.misses6 = 0
             return
+        self._note_outcome(watch, answered=True)
         watch.misses = 0
         watch.timer.set(now + self._interval() * self._host.random.uniform(0.9, 1))
         if not reader.remaining:
