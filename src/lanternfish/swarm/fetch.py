@@ -106,8 +106,8 @@ class Fetch:
         self._timer.set(now + ASSIGN_INTERVAL)
         if now >= self._review_at:
             self._review_at = now + REVIEW_INTERVAL
-            if self._pieces and not self.fleet.fixed:
-                self.fleet.resize(self._pieces, self.schedule.parcels_left, now)
+            if not self.fleet.fixed:
+                self.fleet.resize(self._pieces or None, self.schedule.parcels_left, now)
             suppliers, picker = self.fleet.suppliers, self.schedule.picker
             picker.survey([s.has for s in suppliers], [s.taken for s in suppliers])
             for supplier in suppliers:

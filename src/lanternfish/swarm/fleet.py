@@ -110,7 +110,7 @@ class Fleet:
     def suppliers(self) -> list[Supplier]:
         return [supplier for supplier in self._suppliers.values() if supplier.feeds]
 
-    def resize(self, pieces: int, pieces_left: int, now: float) -> None:
+    def resize(self, pieces: int | None, pieces_left: int, now: float) -> None:
         others = sum(not s.peer.complete and not s.failures for s in self._suppliers.values())
         self.size = sizing.fleet_size(pieces, pieces_left, others, self._spares.rivals)
         if self._downlink and self._downlink.budget < math.inf:
@@ -119,7 +119,9 @@ class Fleet:
             self.size = min(self.size, sizing.through_a_full_downlink(sum(s.rate for s in self.suppliers)))
 
     def _allowed(self, supplier: Supplier, now: float) -> int:
-        return sizing.channels_to_one(supplier.rate, self._answering, now < supplier.full_until)
+        return sizing.channels_to_one(
+            supplier.rate, self._answering, self._spares.rivals, now < supplier.full_until
+        )
 
     def waiting(self) -> tuple[str, str]:
         """The stage and the cause, for when nothing arrives."""
@@ -261,7 +263,10 @@ class Fleet:
     def _step(self, supplier: Supplier) -> int:
         """Channels to one peer are added by halves, each time seeing what the last ones brought."""
         proven = sum(feed.measured_for > PROVEN_AFTER for feed in supplier.feeds)
-        return max(sizing.channels_to_one(0, self._answering, False), proven + max(1, proven // 2))
+        return max(
+            sizing.channels_to_one(0, self._answering, self._spares.rivals, False),
+            proven + max(1, proven // 2),
+        )
 
     def _promise(self, supplier: Supplier, typical: float) -> float:
         """What one more channel to this supplier should bring, with some luck mixed in."""

@@ -11,7 +11,8 @@ import math
 MOST_CIRCUITS = 24
 FEWEST_CIRCUITS = 4
 FIRST_CIRCUITS = 6  # until there is something to go by
-PIECES_PER_CIRCUIT = 2
+FIRST_CIRCUITS_WHEN_BUSY = 15
+PIECES_PER_CIRCUIT = 1
 
 SWARM_CIRCUITS = 96
 
@@ -28,11 +29,18 @@ THIN_CHANNEL = 25.0
 THICK_CHANNEL = 250.0
 
 
-def fleet_size(pieces: int, pieces_left: int, others_downloading: int, rivals: float) -> int:
+def first_circuits(rivals: float) -> int:
+    """Most fetches are small, and over before more channels could be added."""
+    return FIRST_CIRCUITS if rivals < QUIET_RIVALS else FIRST_CIRCUITS_WHEN_BUSY
+
+
+def fleet_size(pieces: int | None, pieces_left: int, others_downloading: int, rivals: float) -> int:
+    """`pieces` is None until the manifest has come."""
+    useful = first_circuits(rivals) if pieces is None else pieces / PIECES_PER_CIRCUIT
     urgency = max(PATIENT_CIRCUITS, MOST_CIRCUITS * math.sqrt(HOME_STRETCH / max(1, pieces_left)))
     when_busy = min(urgency, SWARM_CIRCUITS / (1 + others_downloading))
     when_quiet = MOST_CIRCUITS * QUIET_RIVALS / max(1, rivals)
-    size = min(max(when_busy, when_quiet), MOST_CIRCUITS, pieces / PIECES_PER_CIRCUIT)
+    size = min(max(when_busy, when_quiet), MOST_CIRCUITS, useful)
     return max(FEWEST_CIRCUITS, round(size))
 
 
@@ -40,8 +48,7 @@ def through_a_full_downlink(rate: float) -> int:
     return FEWEST_CIRCUITS + int(rate / THICK_CHANNEL)
 
 
-def channels_to_one(rate: float, peers: int, its_uplink_is_full: bool) -> int:
-    fewest = max(2, FIRST_CIRCUITS // max(1, peers))
+def channels_to_one(rate: float, peers: int, rivals: float, its_uplink_is_full: bool) -> int:
     if its_uplink_is_full:
-        return max(fewest, 1 + int(rate / THICK_CHANNEL))
-    return fewest + int(rate / THIN_CHANNEL)
+        return max(2, FIRST_CIRCUITS // max(1, peers), 1 + int(rate / THICK_CHANNEL))
+    return max(2, first_circuits(rivals) // max(1, peers)) + int(rate / THIN_CHANNEL)

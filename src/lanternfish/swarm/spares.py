@@ -28,6 +28,7 @@ class Spares:
         self._seed_side: dict[Meeting, bool] = {}  # every spare, ready or not
         self._ready: dict[Meeting, float] = {}  # since when
         self._resume_at = 0.0
+        self._built = 0
         self.rivals = 1.0  # how many bulk circuits a new one shares its narrowest relay with, lately
 
     def __len__(self) -> int:
@@ -84,7 +85,8 @@ class Spares:
         self._ready[meeting] = now
         narrowest = min(relay.capacity for relay in meeting.circuit.path) / CELL
         rivals = max(1, narrowest / max(1, meeting.circuit.share))
-        self.rivals *= (rivals / self.rivals) ** NEWS_WEIGHT
+        self._built += 1
+        self.rivals *= (rivals / self.rivals) ** max(NEWS_WEIGHT, 1 / self._built)
         self.on_ready(now)
 
     def _failed(self, meeting: Meeting, now: float) -> None:
