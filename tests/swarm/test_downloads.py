@@ -99,3 +99,15 @@ def test_a_crowd_costs_the_origin_little_more_than_one_copy():
     crowd = [world.downloader(film, seed=True) for _ in range(6)]
     world.sim.run_until(lambda: all(reader.saved_at for reader in crowd), 200, step=0.5)
     assert origin.seedings[0].status(world.sim.now)["sent_bytes"] < 1.5 * 25_000_000
+
+
+def test_a_feed_that_finishes_its_work_at_once_is_given_more():
+    world, line = World(1, Weather(rtt=0.001), relays=0), {"up": 1000 * MBIT, "down": 1000 * MBIT}
+    for _ in range(3):
+        world.relay(**line)
+    world.settle()
+    film = Original.make("film", [15_000_000])
+    world.seeder(film, public=True, **line)
+    world.settle()
+    reader = world.downloader(film, circuits=1, **line)
+    assert world.sim.run_until(lambda: reader.saved_at) < 3.5  # a piece for each assignment would take 6 s

@@ -127,8 +127,11 @@ class Feed:
     def measure(self, now: float) -> None:
         elapsed, arrived = now - self._counted_at, self.delivered - self._counted
         self._counted, self._counted_at = self.delivered, now
-        # Time in which it could not have delivered says nothing about it.
-        if elapsed <= 0 or not self.outstanding or now < self._expected_since:
+        if elapsed <= 0:
+            return
+        if not self.outstanding or now < self._expected_since:
+            # It lacked work for some of the time, so it is at least this fast, and may be faster.
+            self.rate = max(self.rate, arrived / elapsed)
             return
         self.measured_for += elapsed
         memory = min(max(RATE_SECONDS, RATE_CHUNKS / self.rate), HOPE_SECONDS + self.measured_for / 2)
