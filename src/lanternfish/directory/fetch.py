@@ -1,11 +1,10 @@
 """Fetches one document from one mirror, in parts, asking again for those that were lost."""
 
 from lanternfish.directory.editions import Edition
-from lanternfish.directory.messages import MOST_PARTS_ASKED, NO_NAME, Ask, Part, Topic
+from lanternfish.directory.messages import FIRST_PARTS, MOST_PARTS_ASKED, NO_NAME, Ask, Part, Topic
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address
 
-FIRST_PARTS = 4  # enough for a hundred relays, yet cheap to ask of every directory at once
 ANSWER_TIME = 0.5  # beyond the link's round trip
 MOST_SILENT_ASKS = 5
 

@@ -27,6 +27,7 @@ LONGEST_ROUND = MINUTE
 SHORTEST_PAUSE = 0.5  # between rounds, however often we are hurried
 UNHURRIED = 3  # relays and directories hear of each new list, so their own rounds are only a backstop
 LONGEST_RETRY = 8.0
+LONGEST_WAIT_FOR_A_TURN = MINUTE
 SILENT_ROUNDS_BEFORE_DIRECTORIES = 2
 STALE = 3 * HOUR  # a first list this old is used only once the other directories have had their say
 LONG_ABSENCE = DAY
@@ -67,8 +68,11 @@ class Follower:
         self._in_round = self._thorough = False
         self._began = self._ended = self._next_source_at = -math.inf
         self._answers = self._source_count = self._silent_rounds = 0
+        self._turned_away = False  # in this round
+        self._busy_rounds = 0
         self._timer = host.timer(self._advance, now)
         listen(host, links, Topic.PART, self._on_part)
+        listen(host, links, Topic.BUSY, self._on_busy)
         self._restore()
 
     @property
@@ -82,6 +86,8 @@ class Follower:
             return None
         if not self._ever_answered:
             return "no directory has answered: check the network file, and that UDP can leave this machine"
+        if self._busy_rounds:
+            return "the directories are busy with other newcomers: waiting for a turn"
         return "the directories have not signed a list yet: a majority of them must be running"
 
     def status(self, now: float) -> dict[str, Any]:
@@ -164,6 +170,7 @@ class Follower:
         self._host.random.shuffle(self._standby)
         self._standby.sort(key=lambda source: source[0] == self._preferred)
         self._in_round, self._began, self._preferred = True, now, None
+        self._turned_away = False
         self._thorough = not (self.caught_up and self.current)
         self._answers, self._source_count = 0, len(self._standby)
 
@@ -202,6 +209,12 @@ class Follower:
         if 2 * self._answers > self._source_count:
             self._catch_up(now)
 
+    def _on_busy(self, link: Link, reader: Reader, now: float) -> None:
+        if fetch := next((fetch for fetch in self._fetches if fetch.link is link), None):
+            self._ever_answered = self._turned_away = True
+            self._finish(fetch, answered=False)
+            self._timer.set(now)
+
     def _on_document(self, fetch: Fetch, document: bytes, now: float) -> None:
         self._finish(fetch, answered=False)
         edition = self.edition.read_next(document)
@@ -228,11 +241,15 @@ class Follower:
         self._in_round, self._ended = False, now
         self.all_answered = self._answers == self._source_count
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
+        self._busy_rounds = self._busy_rounds + 1 if self._turned_away and not self._answers else 0
         pause = self._pause()
         self._timer.set(now + pause * self._host.random.uniform(0.9, 1.1))
         self._catch_up(now)
 
     def _pause(self) -> float:
+        if self._busy_rounds:  # widely spread, so that those turned away together do not return together
+            longest = min(2.0 ** min(self._busy_rounds + 1, 16), LONGEST_WAIT_FOR_A_TURN)
+            return longest * self._host.random.uniform(0.25, 1)
         retry = 2.0 ** min(self._silent_rounds - 1, 16)
         if not self.edition.serial:
             return min(retry, LONGEST_RETRY) if self._silent_rounds else self.periods.step

@@ -12,6 +12,7 @@ from lanternfish.wire import Malformed, Reader
 PART_SIZE = 1280
 MOST_PARTS = 1024  # of one document: the largest list that the format allows, with its handovers
 MOST_PARTS_ASKED = 32
+FIRST_PARTS = 4  # enough for a hundred relays, yet cheap to ask of every directory at once
 NAME_SIZE = 8
 NO_NAME = bytes(NAME_SIZE)
 
@@ -25,6 +26,7 @@ class Topic(IntEnum):
     DESCRIPTION = 6  # and the answer
     GAUGE = 7  # a directory to a relay: show me your speed
     GOSSIP = 8  # between directories: votes and signatures
+    BUSY = 9  # a directory to a stranger who asked for a whole list: come back later
 
 
 def listen(host: Host, links: Links, topic: Topic, handler: Callable[[Link, Reader, float], None]) -> None:

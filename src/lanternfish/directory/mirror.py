@@ -6,6 +6,7 @@ Askers keep track of what they lack, so a mirror holds nothing for them but a ca
 from lanternfish.directory.editions import Edition
 from lanternfish.directory.follower import Follower
 from lanternfish.directory.messages import (
+    FIRST_PARTS,
     NAME_SIZE,
     NO_NAME,
     PART_SIZE,
@@ -18,17 +19,20 @@ from lanternfish.directory.messages import (
 )
 from lanternfish.directory.records import Records
 from lanternfish.host import Host
-from lanternfish.link import Link, Links
+from lanternfish.link import WIRE_BYTES, Link, Links
 from lanternfish.wire import Reader
 
 # Both tables forget their oldest. Editions share their records, so each costs 8 bytes a relay.
 KEPT_EDITIONS = 48
 KEPT_DOCUMENTS = KEPT_EDITIONS + 16  # more than strangers can make us build for one edition
 
+BUSY_ABOVE_S = 0.15  # of queue in the uplink. Well below an asker's patience, or it would ask for all twice
+
 
 class Mirror:
-    def __init__(self, host: Host, links: Links, follower: Follower) -> None:
-        self._follower = follower
+    def __init__(self, host: Host, links: Links, follower: Follower, *, rationed: bool = False) -> None:
+        """A `rationed` mirror finishes the transfers that it has begun before it takes on more."""
+        self._host, self._links, self._follower, self._rationed = host, links, follower, rationed
         self._history: dict[bytes, Records] = {}  # by the header's digest
         self._documents: dict[bytes, tuple[int, list[bytes]]] = {}  # serial and parts, by name
         self._names: dict[tuple[bytes | None, int], bytes] = {}  # of the newest edition's documents
@@ -53,10 +57,22 @@ class Mirror:
         # A transfer under way keeps its document, or a slow one would start again with every edition.
         name = ask.name if ask.name in self._documents else self._prepare(edition, ask)
         serial, parts = self._documents[name]
-        for number in ask.parts if ask.name in (name, NO_NAME) else (0,):
+        begins = len(parts) > FIRST_PARTS and (ask.name != name or FIRST_PARTS in ask.parts)
+        if begins and self._rationed and self._is_swamped() and not self._links.is_relay(link.address):
+            self._host.drops["too busy for a whole list"] += 1
+            link.send_message(Topic.BUSY, b"", now)
+            return
+        numbers = ask.parts if ask.name in (name, NO_NAME) else (0,)
+        if begins and ask.name != name:
+            numbers = numbers[-1:]  # enough to make the offer: the asker takes the rest from one mirror only
+        for number in numbers:
             if number < len(parts):
                 part = Part(echo, serial, name, len(parts), number, parts[number])
                 link.send_message(Topic.PART, part.encode(), now)
+
+    def _is_swamped(self) -> bool:
+        uplink = self._links.uplink
+        return uplink.queued * WIRE_BYTES > BUSY_ABOVE_S * uplink.rate
 
     def _prepare(self, edition: Edition, ask: Ask) -> bytes:
         base = self._history.get(ask.digest)

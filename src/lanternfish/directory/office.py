@@ -32,7 +32,7 @@ class Office:
     ) -> None:
         self._wanted, self._key = network, secret.public
         self.follower = Follower(host, links, self._first(host), now, mirrors=None, directories=self._others)
-        self.mirror = Mirror(host, links, self.follower)
+        self.mirror = Mirror(host, links, self.follower, rationed=True)
         self.census = Census(host, links, self.follower, secret, bandwidth, now)
         self.gossip = Gossip(host, links, self.follower, secret, self._locate)
         self.council = Council(

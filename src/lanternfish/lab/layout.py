@@ -17,7 +17,7 @@ ARRIVALS: dict[Role, tuple[float, float]] = {
     "directory": (1, 1),
     "relay": (0.8, 1),
     "seeder": (0.4, 0.7),
-    "idler": (0, 0.7),
+    "idler": (0, 0.78),
 }
 
 
