@@ -48,6 +48,7 @@ class Life:
     role: str
     starts: list[float] = field(default_factory=list)
     ready_s: float | None = None  # when it was listed, or its collection could be found
+    online_s: float | None = None  # when a user first had the relay list
     peak_mib: float = 0
     most_circuits: int = 0
     verified: int = 0
@@ -124,6 +125,8 @@ class _Summary:
                 life.verified, life.saved_s = 0, None
             case "ready" | "sharing" if life.ready_s is None:
                 life.ready_s = t
+            case "online" if life.online_s is None:
+                life.online_s = t
             case "sample":
                 self._sample(life, event)
             case "progress":

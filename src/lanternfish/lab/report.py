@@ -89,6 +89,9 @@ class Report:
             for member in self.judged
             if member.name in self.lives
         ]
+        list_waits = [
+            life.online_s - life.starts[0] for life in self.lives.values() if life.online_s is not None
+        ]
         resumed = [pair for life in downloads for pair in life.resumed]
         roles = "relay", "seeder", "downloader"
         violations = self._violations()
@@ -99,7 +102,8 @@ class Report:
             "machines": self.machines,
             "relays": len(relays),
             "relays_listed": sum(life.ready_s is not None for life in relays),
-            "users": sum(bool(life.starts) for life in self._lives("seeder", "downloader", "idler")),
+            "users_online": len(list_waits),
+            **{f"first_list_s_p{p}": percentile(list_waits, p) for p in (50, 95)},
             "most_downloads_at_once": max((count for _, count in self.under_way()), default=0),
             "downloads_surviving": len(self.survivors),
             "downloads_judged": len(self.judged),

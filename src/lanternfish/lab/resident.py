@@ -70,6 +70,12 @@ class Resident:
                 host, site.network, identity, address, member.up_mbit * MBIT, Side(member.side), now
             )
         user = UserNode(host, site.network, now)
+
+        def note_first_list(now: float) -> None:
+            user.follower.listeners.remove(note_first_list)
+            host.report("online")
+
+        user.follower.listeners.append(note_first_list)
         if member.role == "idler":
             user.circuits(Side.DOWNLOAD)  # gives it entry relays, through which it follows the list
         for name in member.collections:
