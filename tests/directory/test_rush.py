@@ -38,7 +38,8 @@ def rush(users, mbit, over_s, seed=1):
     document = edition_of([made_up(n) for n in range(1500)], network=network).document()
     directories = [federation.machines[name] for name in "abc"]
     for machine in directories:
-        machine.up.rate, machine.memory = mbit * MBIT, {MEMORY: document}
+        machine.up.rate = machine.down.rate = mbit * MBIT
+        machine.memory = {MEMORY: document}
         machine.start(partial(Kiosk, machine.name, network, mbit * MBIT))
     served, queues = [], []
 

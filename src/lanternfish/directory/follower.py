@@ -27,7 +27,7 @@ LONGEST_ROUND = MINUTE
 SHORTEST_PAUSE = 0.5  # between rounds, however often we are hurried
 UNHURRIED = 3  # relays and directories hear of each new list, so their own rounds are only a backstop
 LONGEST_RETRY = 8.0
-LONGEST_WAIT_FOR_A_TURN = MINUTE
+LONGEST_WAIT_FOR_A_TURN = 2 * MINUTE
 SILENT_ROUNDS_BEFORE_DIRECTORIES = 2
 STALE = 3 * HOUR  # a first list this old is used only once the other directories have had their say
 LONG_ABSENCE = DAY
@@ -68,7 +68,7 @@ class Follower:
         self._in_round = self._thorough = False
         self._began = self._ended = self._next_source_at = -math.inf
         self._answers = self._source_count = self._silent_rounds = 0
-        self._turned_away = False  # in this round
+        self._turned_away = False  # since the last answer
         self._busy_rounds = 0
         self._timer = host.timer(self._advance, now)
         listen(host, links, Topic.PART, self._on_part)
@@ -169,8 +169,9 @@ class Follower:
         self._standby = self._sources(now)
         self._host.random.shuffle(self._standby)
         self._standby.sort(key=lambda source: source[0] == self._preferred)
+        if self._turned_away and not self.current:
+            del self._standby[1:]  # the handshakes of a waiting crowd can swamp a directory by themselves
         self._in_round, self._began, self._preferred = True, now, None
-        self._turned_away = False
         self._thorough = not (self.caught_up and self.current)
         self._answers, self._source_count = 0, len(self._standby)
 
@@ -241,14 +242,15 @@ class Follower:
         self._in_round, self._ended = False, now
         self.all_answered = self._answers == self._source_count
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
-        self._busy_rounds = self._busy_rounds + 1 if self._turned_away and not self._answers else 0
+        self._turned_away &= not self._answers
+        self._busy_rounds = self._busy_rounds + 1 if self._turned_away else 0
         pause = self._pause()
         self._timer.set(now + pause * self._host.random.uniform(0.9, 1.1))
         self._catch_up(now)
 
     def _pause(self) -> float:
         if self._busy_rounds:  # widely spread, so that those turned away together do not return together
-            longest = min(2.0 ** min(self._busy_rounds + 1, 16), LONGEST_WAIT_FOR_A_TURN)
+            longest = min(2.0 ** min(self._busy_rounds + 2, 16), LONGEST_WAIT_FOR_A_TURN)
             return longest * self._host.random.uniform(0.25, 1)
         retry = 2.0 ** min(self._silent_rounds - 1, 16)
         if not self.edition.serial:

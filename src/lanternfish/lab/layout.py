@@ -16,8 +16,8 @@ PORTS = range(FIRST_PORT, 16_000)  # well below those that the system hands to o
 ARRIVALS: dict[Role, tuple[float, float]] = {
     "directory": (1, 1),
     "relay": (0.8, 1),
-    "seeder": (0.4, 0.7),
-    "idler": (0, 0.78),
+    "seeder": (0.2, 0.45),
+    "idler": (0, 0.45),
 }
 
 
@@ -25,14 +25,16 @@ class Layout:
     def __init__(self, cast: Cast, machines: int, warmup_s: float = 0) -> None:
         self.cast = cast
         self.machines: list[list[Member]] = [[] for _ in range(machines)]
+        random = Random(f"{cast.seed} layout")
+        seeders = cast.of("seeder")
+        random.shuffle(seeders)  # or one collection's would be on neighbouring machines, and fail together
         # Dealt in order of speed, so that each machine gets much the same work.
         dealt = cast.of("directory") + sorted(cast.of("relay"), key=lambda relay: -relay.up_mbit)
-        dealt += cast.of("seeder") + cast.of("downloader") + cast.of("idler")
+        dealt += seeders + cast.of("downloader") + cast.of("idler")
         for machine, member in zip(itertools.cycle(self.machines), dealt):
             machine.append(member)
         if len(self.machines[0]) > len(PORTS):
             raise ValueError(f"one machine can run {len(PORTS)} nodes at most: use more machines")
-        random = Random(f"{cast.seed} layout")
         for member in dealt:
             if member.role in ARRIVALS:
                 member.start_s = -warmup_s * random.uniform(*ARRIVALS[member.role])

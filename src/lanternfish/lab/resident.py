@@ -11,6 +11,7 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.daemon.driver import Driver
 from lanternfish.daemon.memory import Memory
 from lanternfish.directory import Network, Side
+from lanternfish.directory.follower import MEMORY as RELAY_LIST
 from lanternfish.host import Event, Node
 from lanternfish.lab.access import EmulatedUdp
 from lanternfish.lab.internet import MBIT, Weather
@@ -24,6 +25,7 @@ from lanternfish.node.user import UserNode
 from lanternfish.store import Destination, Shelf
 from lanternfish.wire import Address
 
+MEMORY_FILE = "memory.sqlite"
 FAREWELL_S = 1.0  # a downloader that does not stay lives this long after saving, to close its circuits
 
 
@@ -49,7 +51,11 @@ class Resident:
         self._home = site.homes / member.name
         self._home.mkdir(parents=True, exist_ok=True)
         self._udp = EmulatedUdp(address, member, site.weather, site.seed)
-        self._driver = Driver(self._udp, Memory(self._home / "memory.sqlite"))
+        memory = Memory(self._home / MEMORY_FILE)
+        if member.role == "idler" and not memory.load():
+            memory.note(_borrowed_list(site.homes))
+            memory.save()
+        self._driver = Driver(self._udp, memory)
         self._driver.listeners.append(self._hear)
         self._node = self._assemble(address, self._driver.now())
         self._sample_timer = self._driver.host.timer(self._sample, self._driver.now())
@@ -76,6 +82,8 @@ class Resident:
             host.report("online")
 
         user.follower.listeners.append(note_first_list)
+        if user.follower.current:
+            note_first_list(now)
         if member.role == "idler":
             user.circuits(Side.DOWNLOAD)  # gives it entry relays, through which it follows the list
         for name in member.collections:
@@ -116,3 +124,11 @@ class Resident:
             status=self._node.status(now) if self._member.role != "idler" else {},
         )
         self._sample_timer.set(now + self._site.sample_s * (3 if self._member.role == "idler" else 1))
+
+
+def _borrowed_list(homes: Path) -> dict[str, bytes]:
+    """Idle users are not newcomers. Each begins with a recent list, as if from its last visit."""
+    for home in homes.glob("relay*"):
+        if edition := Memory(home / MEMORY_FILE).load().get(RELAY_LIST):
+            return {RELAY_LIST: edition}
+    return {}
