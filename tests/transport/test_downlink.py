@@ -68,7 +68,7 @@ def test_we_give_way_to_another_download_and_come_back():
     assert home.run(5)[0] > 0.85 * LINE
 
 
-def test_a_line_that_slows_down_is_followed():
+def test_a_line_is_followed_down_and_up():
     home = Household()
     home.run(15)
     home.line.rate = LINE / 8
@@ -76,3 +76,6 @@ def test_a_line_that_slows_down_is_followed():
     rate, queue = home.run(30)
     assert rate > 0.85 * LINE / 8
     assert queue < 0.1
+    home.line.rate = LINE
+    home.run(12)
+    assert home.run(5)[0] > 0.8 * LINE

@@ -23,7 +23,7 @@ RATE_TICKS = 8
 # Times below are in loops: how long an allowance takes to show in the arrivals.
 LOOP_RTTS = 1.3
 SHORTEST_LOOP = 0.5
-DRAIN_LOOPS = 2.0
+DRAIN_LOOPS = 2.5
 
 # A queue that outlasts our draining is someone else's download, to which we give way by this much a loop.
 GIVE_WAY = 0.15
@@ -31,14 +31,14 @@ DEEPEST_CUT = 0.5
 
 # When a queue that lasted this long ends, its owner has finished, and we come back this much sooner.
 FOREIGN_LOOPS = 5
-COMEBACK = 4
+COMEBACK = 3
 
 # Afterwards the budget starts just under the line's rate, creeps past it, and then speeds up until it is
 # gone.
 MARGIN = 0.98
-CREEP = 0.03
-DOUBLING_LOOPS = 12
-FORGET_LOOPS = 14
+CREEP = 0.02
+DOUBLING_LOOPS = 7
+FORGET_LOOPS = 6
 
 # This part of the budget is shared equally, so that new channels grow. The rest goes by what each delivers.
 EQUAL_PART = 0.25
