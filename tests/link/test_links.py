@@ -108,6 +108,24 @@ def test_a_restart_ends_old_circuits_at_once_and_spares_one_being_built():
     assert new.lost_at is None
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_restarted_neighbours_new_clock_is_not_taken_for_a_queue(seed):
+    rig = Rig(seed)
+    user, relay = rig.user(), rig.relay()
+    rig.circuit(user, relay).lane.push(Kind.CREATE, b"", rig.now)
+    rig.run(5)
+    relay.restart()
+    new = rig.circuit(user, relay)
+    for _ in range(2):
+        new.lane.push(Kind.CREATE, b"", rig.now)
+        rig.run(1)
+    for _ in range(10):
+        new.link.ping(rig.now)
+        rig.run(0.2)
+    assert new.link.is_open
+    assert user.node.links.downlink_delay(rig.now) < 0.02
+
+
 def test_new_keys_lose_no_cell(monkeypatch):
     monkeypatch.setattr(outgoing, "REKEY_AFTER_S", 40)
     rig, user, relay = pair()

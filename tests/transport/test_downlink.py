@@ -58,6 +58,16 @@ def test_nothing_is_rationed_while_the_line_has_room():
         assert home.downlink.budget == math.inf
 
 
+def test_a_delay_reported_while_nothing_arrives_stops_nothing():
+    home = Household((60,))
+    home.channels[0].stock = 0
+    home.line.idle_at = 1.0
+    home.run(2)
+    home.channels[0].restock(1000, home.world.now)
+    home.run(2)
+    assert home.run(2)[0] > 45
+
+
 def test_we_give_way_to_another_download_and_come_back():
     home = Household()
     home.run(15)

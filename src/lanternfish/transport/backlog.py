@@ -61,7 +61,7 @@ SAMPLE_INTERVAL = 0.005  # closer ones are passed over, so the history spans a s
 
 class BacklogController:
     def __init__(self, share: float, rtt: float) -> None:
-        self.rate = min(FASTEST_START, max(1.0, share / 2))
+        self.rate = self._first_rate = min(FASTEST_START, max(1.0, share / 2))
         self._hint = share  # zero once the path has shown its limit
         self._rtt = rtt
         self._allowance = math.inf
@@ -93,6 +93,8 @@ class BacklogController:
         self._pauses.append(self._sent)
 
     def allow(self, rate: float) -> None:
+        if rate == math.inf and self.rate >= 0.9 * self._allowance:
+            self.rate = max(self.rate, self._first_rate)  # set free, it does as well as a new channel
         self._allowance = max(SLOWEST, rate)
         self._plan()
 

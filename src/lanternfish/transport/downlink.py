@@ -98,6 +98,8 @@ class Downlink:
         self._delays.append(self._delay(now))
         self._counts.append((now, self.arrived))
         standing = len(self._delays) == STANDING_TICKS and min(self._delays) > STANDING
+        # A queue with nothing of ours coming out of it says nothing of the line.
+        standing = standing and self.arrived > self._counts[-STANDING_TICKS][1]
         if not standing and self.budget == math.inf:
             return
         self._active, self._active_rate = len(active), sum(member.rate for member in active)
