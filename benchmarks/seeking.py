@@ -12,7 +12,7 @@ import statistics
 from lanternfish.daemon.page.playback import READ_AHEAD
 from lanternfish.lab import MBIT, Weather
 from lanternfish.lab.world import Original, World
-from lanternfish.swarm import schedule
+from lanternfish.swarm import hurry
 
 WEATHER = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05))
 POSITION = 300  # a piece
@@ -34,8 +34,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--trials", type=int, default=10)
     trials, tape = parser.parse_args().trials, Original.make("tape", [100_000_000])
-    for copies in 1, schedule.RUSH_COPIES:
-        schedule.RUSH_COPIES = copies
+    for copies in 1, hurry.RUSH_COPIES:
+        hurry.RUSH_COPIES = copies
         waits = [trial(tape, seed) for seed in range(trials)]
         print(
             f"{copies} copies: median {statistics.median(waits):.1f} s, worst {max(waits):.1f} s", flush=True

@@ -33,8 +33,8 @@ def timeline(rehearsal: Rehearsal) -> None:
         verified += gained
         fetches = [user.download.fetch for user in users if user.download.fetch and user.machine.running]
         feeds = [feed for fetch in fetches for feed in fetch.fleet.feeds]
-        wasted = sum(fetch.schedule.wasted_chunks for fetch in fetches)
-        received = sum(fetch.schedule.received_chunks for fetch in fetches)
+        wasted = sum(fetch.table.wasted_chunks for fetch in fetches)
+        received = sum(fetch.table.received_chunks for fetch in fetches)
         carried = sum(lately[relay] for relay in relays)
         print(
             f"{rehearsal.now:4.0f} {len(fetches):6} {len(feeds):5} {sum(not f.outstanding for f in feeds):4}",

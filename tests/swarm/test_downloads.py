@@ -35,9 +35,9 @@ def test_a_restart_fetches_only_what_is_missing():
     reader.machine.kill()
     reader.disk.cut_power(world.sim.random)
     reader.machine.restart()
-    schedule = reader.download.fetch.schedule
+    table = reader.download.fetch.table
     world.sim.run_until(lambda: reader.saved_at)
-    assert schedule.received_chunks * 1250 < 1.02 * (reader.download.total_bytes - kept)
+    assert table.received_chunks * 1250 < 1.02 * (reader.download.total_bytes - kept)
 
 
 def test_pieces_damaged_while_it_was_down_are_fetched_again():

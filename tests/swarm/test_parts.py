@@ -78,7 +78,10 @@ def test_the_rarest_piece_comes_first_unless_one_is_preferred(seed):
     picker.unstarted = bits.first(4)
     picker.survey([messages.EVERYTHING, bits.of([0, 1, 3]), bits.of([0, 3]), bits.of([3])])
     picker.preferred = bits.of([3])
-    assert [picker.take(messages.EVERYTHING) for _ in range(5)] == [3, 2, 1, 0, None]
+    for expected in 3, 2, 1, 0:
+        assert picker.choose(messages.EVERYTHING) == expected
+        picker.unstarted ^= 1 << expected
+    assert picker.choose(messages.EVERYTHING) is None
 
 
 def test_a_crowd_takes_fewer_circuits_each_but_only_on_busy_relays():

@@ -36,10 +36,10 @@ def test_a_jump_is_served_before_what_lies_between_and_wastes_little():
     world.settle()
     sim, reader = world.sim, world.downloader(tape)
     sim.run_until(lambda: reader.verified)
-    download, schedule = reader.download, reader.download.fetch.schedule
+    download, table = reader.download, reader.download.fetch.table
     while missing := [piece for piece in range(27, 31) if piece not in download.held]:
         download.prefer(missing, sim.now)  # again and again, as a player does while it waits
         sim.run(0.1)
     assert len(download.held) < 22  # of 31
     sim.run_until(lambda: reader.saved_at, 120)
-    assert schedule.wasted_chunks < 0.2 * schedule.received_chunks
+    assert table.wasted_chunks < 0.2 * table.received_chunks

@@ -95,7 +95,7 @@ class Paths:
             del self._shunned[next(iter(self._shunned))]
 
     def doubt(self, relay: Relay, now: float) -> None:
-        """It may be what spoilt a circuit. This shifts circuits among the entries, but never brings a new one."""
+        """It may be what spoilt a circuit. This shifts circuits among the entries, and adds none."""
         self._load.doubt(relay, now)
 
     def entry_failed(self, relay: Relay, now: float) -> None:

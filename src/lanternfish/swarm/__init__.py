@@ -1,6 +1,6 @@
 """Downloading and seeding: pieces, peers, and the channels between them.
 
-A block's way from disk to disk: `stock` reads it, `outlet` cuts it into chunks, `schedule` puts them
+A block's way from disk to disk: `stock` reads it, `outlet` cuts it into chunks, `worktable` puts them
 together again, `fetch` has it checked, and `keeper` commits it.
 """
 

@@ -168,7 +168,7 @@ class Download:
         self.held.update(pieces)
         self._progress(self._size(pieces))
         if self.fetch:
-            self.fetch.schedule.finish(len(pieces))
+            self.fetch.table.finish(len(pieces))
         if self.seeding:
             self.seeding.gain(bits.of(pieces), now)
 
@@ -207,7 +207,7 @@ class Download:
     def _watch(self, now: float) -> None:
         """Keeps the rate up to date, and explains any wait when its cause changes."""
         self._timer.set(now + WATCH_INTERVAL)
-        chunks = self.fetch.schedule.received_chunks if self.fetch else 0
+        chunks = self.fetch.table.received_chunks if self.fetch else 0
         self._rate += ((chunks - self._chunks_seen) * CHUNK / WATCH_INTERVAL - self._rate) / 2
         if chunks != self._chunks_seen:
             self._chunks_seen, self._moved_at = chunks, now

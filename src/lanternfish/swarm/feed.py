@@ -27,6 +27,8 @@ HOPE_SECONDS = 0.5  # it weighs as much as this much measuring
 # An idle channel carries a keepalive every ten seconds, and loses one in three on a bad path.
 IDLE_SILENCE = 45.0
 
+STARVED_AFTER = 1.0
+
 # In our own uplink, so that our seeding does not hold up our downloading.
 ACKNOWLEDGEMENT_WEIGHT = 16
 
@@ -112,6 +114,13 @@ class Feed:
         acknowledgement, which may be lost. The rest lets the rate grow.
         """
         return 2.2 * self.receiver.rtt + 0.3 + CHUNKS_PER_ACK / self.rate
+
+    def starved(self, now: float) -> bool:
+        """Its supplier has nothing that we need."""
+        return now > self.fed_at + STARVED_AFTER
+
+    def demote(self) -> None:
+        self.rate = max(LEAST_RATE, self.rate / 2)
 
     def finish_time(self, more: int = 0) -> float:
         """Seconds until what it has been asked for, and `more` chunks asked for now, should be here."""

@@ -17,6 +17,7 @@ from lanternfish.swarm.fleet import Customer, Fleet
 from lanternfish.swarm.messages import manifest_parts
 from lanternfish.swarm.picker import Picker
 from lanternfish.swarm.schedule import Schedule
+from lanternfish.swarm.worktable import Worktable
 from lanternfish.wire.sizes import CHUNK, LARGEST_PARCEL
 
 ASSIGN_INTERVAL = 0.1
@@ -45,6 +46,7 @@ class Fetch:
     ) -> None:
         self._host = host
         self._link = link
+        self._circuits = circuits
         self._on_manifest = on_manifest
         self._on_piece = on_piece
         self._parts = manifest_parts(link)
@@ -55,26 +57,26 @@ class Fetch:
         self._turn_ends = now
         self._closed = False
         self._review_at = now
-        self.schedule = Schedule(Picker(host.random, seeding), allowance, self._size_of)
+        self.table = Worktable(Picker(host.random, seeding), allowance, self._size_of)
+        self._schedule = Schedule(self.table)
         self.fleet = new_fleet(self, now)
         self.fleet.seeds = seeding
-        self.fleet.fixed = circuits is not None
         self.fleet.size = circuits or sizing.FIRST_CIRCUITS
         self._timer = host.timer(self._tick, now)
 
     def want_manifest(self) -> None:
         self._manifest_parts = {}
-        self.schedule.start_over(bits.first(self._parts))
+        self.table.start_over(bits.first(self._parts))
 
     def want(self, manifest: Manifest, pieces: int, now: float) -> None:
         self._manifest = manifest
-        self.schedule.picker.unstarted |= pieces << self._parts
+        self.table.picker.unstarted |= pieces << self._parts
         self._pieces += pieces.bit_count()
         self._timer.set_by(now)
 
     def prefer(self, pieces: Iterable[int]) -> None:
-        self.schedule.awaited = [piece + self._parts for piece in pieces]
-        self.schedule.picker.preferred = bits.of(self.schedule.awaited)
+        self._schedule.awaited = [piece + self._parts for piece in pieces]
+        self.table.picker.preferred = bits.of(self._schedule.awaited)
 
     def close(self, now: float) -> None:
         self._closed = True
@@ -85,17 +87,20 @@ class Fetch:
         return self._manifest_parts is not None and self._link.manifest_size <= SMALL_MANIFEST
 
     def on_chunk(self, feed: Feed, number: int, index: int, chunk: bytes, now: float) -> None:
-        self.schedule.receive(feed, number, index, chunk)
-        if self.schedule.whole:
-            self._check_whole(now)
+        if whole := self.table.receive(feed, number, index, chunk):
+            self._on_whole(whole)
 
     def on_holdings(self, feed: Feed, now: float) -> None:
-        feed.supplier.has |= bits.first(self._parts)
-        self.schedule.release(feed, ~feed.supplier.has)
+        supplier = feed.supplier
+        supplier.has |= bits.first(self._parts)
+        if self._manifest:  # a peer that claims millions of pieces would make every operation on them slow
+            real = bits.first(self._parts + self._manifest.piece_count)
+            supplier.has, supplier.taken = supplier.has & real, supplier.taken & real
+        self.table.release(feed, ~supplier.has)
         self._timer.set_by(now)
 
     def on_lost(self, feed: Feed, now: float) -> None:
-        self.schedule.release(feed)
+        self.table.release(feed)
 
     def _size_of(self, number: int) -> int:
         if self._manifest is None:
@@ -106,9 +111,9 @@ class Fetch:
         self._timer.set(now + ASSIGN_INTERVAL)
         if now >= self._review_at:
             self._review_at = now + REVIEW_INTERVAL
-            if not self.fleet.fixed:
-                self.fleet.resize(self._pieces or None, self.schedule.parcels_left, now)
-            suppliers, picker = self.fleet.suppliers, self.schedule.picker
+            if self._circuits is None:
+                self.fleet.resize(self._pieces or None, self.table.parcels_left, now)
+            suppliers, picker = self.fleet.suppliers, self.table.picker
             picker.survey([s.has for s in suppliers], [s.taken for s in suppliers])
             for supplier in suppliers:
                 supplier.irreplaceable = picker.has_rarities(supplier.has)
@@ -116,14 +121,13 @@ class Fetch:
         if self._turn and self._manifest_parts is not None:
             self._give_turns(now)
         # Every channel brings a small manifest anyway, and more copies would use up its relays' credit.
-        self.schedule.may_hurry = not self.wants_manifest()
-        self.schedule.assign(self.fleet.feeds, now)
+        self._schedule.may_hurry = not self.wants_manifest()
+        self._schedule.assign(self.fleet.feeds, now)
 
-    def _check_whole(self, now: float) -> None:
-        assembly = self.schedule.whole.pop()
+    def _on_whole(self, assembly: Assembly) -> None:
         if self._manifest_parts is not None:
             self._manifest_parts[assembly.number] = assembly
-            self.schedule.finish()
+            self.table.finish()
             if len(self._manifest_parts) == self._parts:
                 parts = [self._manifest_parts[number] for number in range(self._parts)]
                 self._manifest_parts = None
@@ -143,7 +147,7 @@ class Fetch:
         if wrong:
             self._host.drops["wrong block"] += len(wrong)
             liars = assembly.reject(wrong)
-            self.schedule.reopen(assembly)
+            self.table.reopen(assembly)
         else:
             liars = assembly.liars()
             self._on_piece(assembly.number - self._parts, parcel, now)
@@ -157,7 +161,7 @@ class Fetch:
     def _on_joined(self, parts: list[Assembly], encoded: bytes | None, now: float) -> None:
         if self._closed:
             return
-        self.schedule.only = None
+        self.table.only = None
         if encoded is not None:
             self._on_manifest(encoded, now)
             return
@@ -171,14 +175,14 @@ class Fetch:
         self._give_turns(now)
 
     def _give_turns(self, now: float) -> None:
-        current = self.schedule.only
+        current = self.table.only
         if current and current.feeds and now < self._turn_ends:
             return
         if current and current.feeds:
             self._turn *= 2
         suppliers = self.fleet.suppliers
         if others := [supplier for supplier in suppliers if supplier is not current] or suppliers:
-            self.schedule.only = self._host.random.choice(others)
+            self.table.only = self._host.random.choice(others)
             self._turn_ends = now + self._turn
-            if self.schedule.only is not current:
+            if self.table.only is not current:
                 self.want_manifest()

@@ -85,7 +85,7 @@ class Keeper:
         self._wanted = wanted
         self._lacking = wanted - held
         self._owner = owner
-        self._checked: dict[int, bytes] = {}  # bounded by the schedule, which counts these as in memory
+        self._checked: dict[int, bytes] = {}  # bounded by the worktable, which counts these as in memory
         self._suspected: list[int] = []
         self._audited = False
         self._saved = False

@@ -96,7 +96,7 @@ class Outlet:
         return self._sender.copies > 1 and not self.busy
 
     def waited_for_uplink(self) -> bool:
-        """Since the last call: it had a cell ready at nearly every turn, so it was not its path's pace it kept."""
+        """Since the last call, it had a cell ready at nearly every turn: its path was not the limit."""
         turns, passed, self._turns, self._turns_passed = self._turns, self._turns_passed, 0, 0
         return passed < turns * HARDLY_EVER
 

@@ -36,14 +36,9 @@ class Picker:
         """Whether there is a swarm, and these holdings include something we need that it lacks."""
         return bool(self.in_swarm and self.unstarted & has & ~self.in_swarm)
 
-    def take(self, has: int) -> int | None:
+    def choose(self, has: int) -> int | None:
         if not (candidates := self.unstarted & has):
             return None
-        number = self._choose(candidates)
-        self.unstarted ^= 1 << number
-        return number
-
-    def _choose(self, candidates: int) -> int:
         if urgent := candidates & self.preferred:
             return bits.lowest(urgent)
         if not self._seeding and not self._held_by_more_than[0]:
