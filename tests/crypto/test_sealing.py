@@ -1,3 +1,4 @@
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -21,6 +22,23 @@ def test_each_cell_within_the_window_opens_exactly_once(numbers):
         if fresh:
             assert opener.number == number
             seen.add(number)
+
+
+@pytest.mark.parametrize("run", [1, REPLAY_WINDOW - 2, REPLAY_WINDOW - 1, REPLAY_WINDOW, 3 * REPLAY_WINDOW])
+def test_the_window_also_moves_with_cells_that_come_in_order(run):
+    opener, sealer = Opener(KEY), Sealer(KEY)
+    late, *others = (sealer.seal(b"cell") for _ in range(1 + run))
+    assert all(map(opener.open, others))
+    assert not any(map(opener.open, others))
+    assert bool(opener.open(late)) == (run < REPLAY_WINDOW)
+    assert opener.open(late) is None
+
+
+def test_cells_in_order_cross_the_counters_wrap():
+    opener, last = Opener(KEY), 2**32 - 1 - int.from_bytes(cell(0)[:4])
+    for number in (last // 3, 2 * last // 3, last - 1, last, last + 1, last + 2):
+        assert opener.open(cell(number)) == b"%d" % number
+        assert opener.open(cell(number)) is None
 
 
 def test_no_damaged_cell_opens_or_moves_the_window():

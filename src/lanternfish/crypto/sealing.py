@@ -52,40 +52,46 @@ class Sealer:
 
 
 class Opener:
-    __slots__ = ("_decrypt", "_missing", "_next", "_offset", "number")
+    __slots__ = ("_counter", "_decrypt", "_missing", "_missing_from", "_next", "number")
 
     def __init__(self, key: bytes) -> None:
         self._decrypt = AESGCM(key).decrypt
-        self._offset = _offset(key)
         self._next = 0  # one above the highest number opened
-        self._missing = 0  # bit i: cell `_next - 1 - i` has yet to come
+        self._counter = _offset(key)  # that cell's, but for wrapping
+        # Bit i: cell `_missing_from - i` has yet to come. Cells that come in order leave both alone.
+        self._missing = self._missing_from = 0
         self.number = -1  # of the cell last opened
 
     def open(self, sealed: bytes) -> bytes | None:
         """The plaintext, or None if the cell is forged, repeated or older than the window."""
-        ahead = _read_integer(sealed[:COUNTER]) - self._offset - self._next & _COUNTER_MASK
-        if ahead >= _HALF_RANGE:
-            return self._open_late(sealed, _COUNTER_MASK - ahead)
-        number = self._next + ahead
+        if _read_integer(sealed[:COUNTER]) != self._counter:
+            return self._open_out_of_order(sealed)
         try:
-            plaintext = self._decrypt(number.to_bytes(12), sealed[COUNTER:], None)
+            plaintext = self._decrypt(self._next.to_bytes(12), sealed[COUNTER:], None)
         except InvalidTag:
             return None
-        if ahead or self._missing:
-            gap = min(ahead, REPLAY_WINDOW)
-            self._missing = ((self._missing + 1 << gap) - 1 << 1) & _WINDOW_MASK
-        self._next = number + 1
-        self.number = number
+        self.number = self._next
+        self._next += 1
+        self._counter += 1
         return plaintext
 
-    def _open_late(self, sealed: bytes, age: int) -> bytes | None:
-        if not self._missing >> age & 1:
+    def _open_out_of_order(self, sealed: bytes) -> bytes | None:
+        counter = _read_integer(sealed[:COUNTER])
+        ahead = (counter - self._counter + _HALF_RANGE & _COUNTER_MASK) - _HALF_RANGE
+        number = self._next + ahead
+        bit = self._missing_from - number
+        if ahead < 0 and not (ahead >= -REPLAY_WINDOW and bit >= 0 and self._missing >> bit & 1):
             return None
-        number = self._next - 1 - age
         try:
             plaintext = self._decrypt(number.to_bytes(12), sealed[COUNTER:], None)
         except InvalidTag:
             return None
-        self._missing ^= 1 << age
+        if ahead < 0:
+            self._missing ^= 1 << bit
+        else:
+            skipped = (1 << min(ahead, REPLAY_WINDOW)) - 1 << 1
+            self._missing = (self._missing << min(-bit, REPLAY_WINDOW) | skipped) & _WINDOW_MASK
+            self._missing_from = number
+            self._next, self._counter = number + 1, counter + 1
         self.number = number
         return plaintext
