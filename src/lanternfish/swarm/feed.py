@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 from lanternfish.host import Host
@@ -98,7 +99,7 @@ class Feed:
             channel.keys,
             now,
             wake=self.circuit.wake,
-            on_message=lambda message, now: on_message(self, message, now),
+            on_message=partial(on_message, self),
             rtt=self.circuit.rtt * (1.4 if supplier.peer.public else 2),
             downlink=downlink,
         )
