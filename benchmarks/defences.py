@@ -1,0 +1,77 @@
+"""What a defence costs the main job: a workload in the simulator, with that defence taken away.
+
+python -m benchmarks.defences yardstick/workloads/storm.json --scale 0.1 --seeds 1 2 3 [--without NAME]
+"""
+
+import argparse
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
+from pathlib import Path
+from unittest.mock import patch
+
+from lanternfish.directory import Paths
+from lanternfish.lab.rehearsal import Rehearsal
+from lanternfish.lab.workload import Cast, Workload
+from lanternfish.relay import admission
+from tests.attackers.one_relay import without_sides
+
+
+@contextmanager
+def without_lasting_middles() -> Iterator[None]:
+    def any_middle(self, others, busy, now):
+        return self._draw(self._weights.others[None], others, busy, now)
+
+    with patch.object(Paths, "_middle", any_middle):
+        yield
+
+
+@contextmanager
+def without_lasting_entries() -> Iterator[None]:
+    """Every relay of the side that is fit to be an entry is one."""
+    choose, towards, entries = Paths.choose, Paths.towards, Paths.entries
+
+    def every_entry(self, now):
+        entries(self, now)
+        return self._weights.entries[self.side].relays
+
+    def freely(method):
+        def chosen(self, *arguments, **options):
+            with patch.object(Paths, "entries", every_entry):
+                return method(self, *arguments, **options)
+
+        return chosen
+
+    with patch.object(Paths, "choose", freely(choose)), patch.object(Paths, "towards", freely(towards)):
+        yield
+
+
+WITHOUT = {
+    "nothing": nullcontext,
+    "sides": without_sides,
+    "middles": without_lasting_middles,
+    "entries": without_lasting_entries,
+    "rations": lambda: patch.object(admission, "FEWEST_HANDSHAKES", 1e9),
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("workload", type=Path)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1])
+    parser.add_argument("--scale", type=float, default=0.1, help="of link speeds and of sizes")
+    parser.add_argument("--without", nargs="+", choices=WITHOUT, default=list(WITHOUT))
+    options = parser.parse_args()
+    for seed in options.seeds:
+        for name in options.without:
+            with WITHOUT[name]():
+                rehearsal = Rehearsal(Cast(Workload.load(options.workload), seed, options.scale))
+                rehearsal.play()
+            figures = rehearsal.figures()
+            print(
+                f"seed {seed} without {name:8} p50 {figures['ratio_p50']} p95 {figures['ratio_p95']}",
+                flush=True,
+            )
+
+
+if __name__ == "__main__":
+    main()
