@@ -1,0 +1,72 @@
+# Finding a seeder in few round trips
+
+**The problem.** A cold download needs a lookup, a meeting, an introduction and the seeder's circuit before its first
+byte. Each is about a second on our links, and a cell that crosses six of them is lost up to one time in four. In a swarm,
+fifty seeders come and go, and each should be in use within seconds of having something to give.
+
+All figures are virtual seconds, with production code on 30 relays, 80-300 ms and 1-5% loss a link.
+
+    python -m benchmarks.rendezvous steps | faults | crowd | budget
+
+## Everything rides in a CREATE
+
+An announcement, a lookup and an introduction are each the request of a circuit of their own, and the answer is its reply.
+So they take one round trip, and get the circuit's repeats for nothing. The channel's handshake rides along too: its first
+message is the introduction, and its second is in the seeder's CREATE. A seeder announces its mailboxes while it is still
+building them.
+
+@STEPS@
+
+The other way is to keep circuits open to ring relays and send requests down them. That is cheaper for a seeder of many
+collections, but it tells a ring relay which topics share a seeder, and needs retries of its own. It was not built.
+
+## Telling readers, not only polling
+
+At first three readers each polled every 2.5 s. A new hidden seeder was then found after 3.3 s at the median and 6.0 s at
+the 95th percentile, though its announcement was stored after 1.0. The readers polled in step, and after five seconds of empty
+answers two of them moved to stand-in relays that no seeder had any reason to use. Now a ring relay sends its readers each
+change, and only one reader roams: 0.9 and 1.2 s, with fewer polls. The two changes were measured together.
+
+A reader keeps a serial number, so fifty seeders cost eleven cells once, and a poll with no news costs one each way.
+
+## Faults
+
+From the fault, through a downloader's cold start, to an open channel (about 3.7 s without a fault):
+
+@FAULTS@
+
+Ring relays keep nothing on disk. Seeders repeat themselves every 30 s, which bounds the wait when all four replicas restart at
+once. Mailbox circuits are pinged after 5 s of silence.
+
+## A crowd at one mailbox
+
+A mailbox's circuit may get two cells a second, so its relay packs about ten introductions into each cell and sends four cells a
+second. Further channels to the same seeder are introduced over the first, and skip the mailbox. Even without that, 40 users who
+open 2,000 channels in 30 s through the two mailboxes of a three-relay network get @CROWD@
+
+**A wrong first version.** A full mailbox quoted its *highest* bid, and users doubled that. Scores have a long tail, so an honest
+crowd bid itself up to the limit within seconds. The run above had not got past its 400th channel after three minutes of
+processor time; it now takes half a minute. The price is now the best bid that a cell had no room for, and nobody bids for a second copy.
+
+## A hot link
+
+A topic with more than five lookups a second answers with three random records and sends its readers on to 28 further relays, where
+seeders follow. With 5,000 users asking within a minute for a link that has one hidden seeder, and one in ten then seeding:
+
+    python -m benchmarks.population crowd [--relays 300 --users 5000]
+
+| relays | first seeder known, p50 / max | channel open, p50 / p99 / max | without a channel | fullest uplink |
+|---|---|---|---|---|
+| 3,000 | 0.9 / 1.5 | 3.7 / 5.0 / 8.4 | 0 | 42% |
+| 300 | 0.7 / 1.3 | 3.0 / 5.0 / 7.2 | 0 | 45% |
+
+One seed each; the first row is from before topics were cut from 96 slots to 64. Each user's first lookups still go to the four
+replicas, 62 a second at each. Several times as many users would fill a slow one.
+
+## At rest
+
+@BUDGET@
+
+A large seeder spaces its repeats out. At one a second it cost 165 kbit/s on a steady network, but 203 over six hours of churn in
+`benchmarks.population steady`, which is over the budget of 200. Hence 0.75. The price is that a restarted ring relay may wait
+nearly two hours for such a seeder, and the other three replicas have to carry it meanwhile.
