@@ -6,7 +6,7 @@ python -m tests.attackers.flooded_relay [SEED]
 import sys
 from collections import deque
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 
 from lanternfish.directory import Relay
 from lanternfish.lab import MBIT
@@ -109,8 +109,9 @@ def repeats(attacker: Attacker, victim: Relay) -> None:
 FLOODS = {flood.__name__: flood for flood in (announcements, lookups, polls, introductions, repeats)}
 
 
-def measure(flood: str, seed: int) -> tuple[float, float]:
-    """The running download's speed as a share of what it was, and the seconds that a new one takes."""
+@cache
+def run(flood: str | None, seed: int) -> tuple[int, float]:
+    """The bytes that the running download gains in a window, and the seconds that a new one then takes."""
     with modelled_work():
         world = World(seed, ROUGH, relays=0)
         for _ in range(3):  # so that every circuit of every download crosses the victim
@@ -120,24 +121,27 @@ def measure(flood: str, seed: int) -> tuple[float, float]:
         world.settle()
         attacker, sim = Attacker(world), world.sim
         running = world.downloader(film)
-
-        def speed() -> float:
-            before = running.verified
-            sim.run(WINDOW)
-            return running.verified - before
-
-        sim.run(15)
-        calm = speed()
-        FLOODS[flood](
-            attacker, next(r for r in attacker.listed.relays if r.address == world.relays[0].address)
-        )
+        sim.run(27)
+        if flood:
+            address = world.relays[0].address
+            FLOODS[flood](
+                attacker, next(relay for relay in attacker.listed.relays if relay.address == address)
+            )
         sim.run(5)
-        flooded = speed()
+        before = running.verified
+        sim.run(WINDOW)
+        gained = running.verified - before
         newcomer = world.downloader(TALK)
         try:
-            return flooded / calm, sim.run_until(lambda: newcomer.saved_at, 30, step=0.1)
+            return gained, sim.run_until(lambda: newcomer.saved_at, 30, step=0.1)
         except TimeoutError:
-            return flooded / calm, float("inf")
+            return gained, float("inf")
+
+
+def measure(flood: str, seed: int) -> tuple[float, float]:
+    """The running download's speed as a share of the same run's without the flood, and the new one's time."""
+    gained, wait = run(flood, seed)
+    return gained / run(None, seed)[0], wait
 
 
 if __name__ == "__main__":

@@ -36,6 +36,7 @@ RELAY = Limits(hops=MOST_HOPS, handshakes_per_second=250, handshake_burst=1000)
 # are drawing on their allowances share this many between them, for each cell that the uplink can send.
 HANDSHAKES_PER_CELL = 0.08
 FEWEST_HANDSHAKES = 40.0
+FAR_FROM_RESTED_S = 0.5  # such a source counts at once, or a flood would have its way until the next sweep
 
 # Acting on a repeated CREATE costs the uplink as much. Repeats have one ration, for all sources.
 REPEATS_PER_HANDSHAKE = 1.5
@@ -51,7 +52,7 @@ class Refusal(Enum):
     SOURCE_RATE = "too fast from one source"
 
 
-@dataclass(slots=True, repr=False)
+@dataclass(slots=True, repr=False, eq=False)
 class Source:
     limits: Limits
     rested_at: float  # when its whole burst of handshakes is available again
@@ -66,7 +67,7 @@ class Admission:
         self._links = links
         self._sources: dict[Address | str, Source] = {}
         self._repeats_rested_at = -math.inf
-        self._drawing = 1  # sources that were not rested at the last sweep
+        self._drawing: set[Source] = set()  # not rested at the last sweep, or far from it since
         self._largest: Source | None = None  # exact after a sweep, and kept up as sources grow
 
     def consider(self, link: Link, now: float) -> Source | Refusal:
@@ -85,8 +86,10 @@ class Admission:
             return Refusal.SOURCE_HOPS
         if (source.rested_at - now) * limits.handshakes_per_second >= limits.handshake_burst:
             return Refusal.SOURCE_RATE
-        rate = min(limits.handshakes_per_second, self._shared_rate() / self._drawing)
+        rate = min(limits.handshakes_per_second, self._shared_rate() / max(1, len(self._drawing)))
         source.rested_at = max(source.rested_at, now) + 1 / rate
+        if source.rested_at > now + FAR_FROM_RESTED_S:
+            self._drawing.add(source)
         return source
 
     def allows_repeat(self, now: float) -> bool:
@@ -111,7 +114,7 @@ class Admission:
 
     def sweep(self, now: float) -> None:
         self._sources = {key: s for key, s in self._sources.items() if s.hops or s.rested_at > now}
-        self._drawing = max(1, sum(source.rested_at > now for source in self._sources.values()))
+        self._drawing = {source for source in self._sources.values() if source.rested_at > now}
         self._largest = max(self._sources.values(), key=lambda source: len(source.hops), default=None)
 
     def _shared_rate(self) -> float:
