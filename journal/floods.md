@@ -29,6 +29,8 @@ first 96. Only four stay now, and that alone defeats an attacker who comes late.
 | fakes that greet and send nothing | 36, 50, 97 s and never; with scouts, 1 of 4 never | the real seeder was reached, but fakes held all the requests | feeds that have delivered get work first, and each new one gets a trial |
 | introductions with high bids, at just the mailbox's rate | no channel after 24 s, when we stopped looking | the queue was never full, so the newcomer was "accepted", waited behind every bid and never learned to bid | every reply carries the price |
 | requests at half a relay's downlink | download at 8-10% of its speed, and no new one in 30 s | each answer is a new lane, and new lanes go ahead of bulk; ten addresses were allowed 400 a second | sources share a number of handshakes in proportion to the uplink |
+| the same, as introductions | 44% in one seed of three, after that fix | the sources were counted only every 3 s, and 1,800 requests got in first | they count from half a second of debt |
+| repeats of requests already admitted | download at 9% | every repeat was answered | copies after the second share a ration |
 | 400 readers polling a full topic | download at 13% | each reader had a circuit's fair share | all pages together get 100 cells a second |
 | crowding one relay with meetings | the seeder used it as entry for 0 of 30 circuits, instead of a third | it spread its circuits by how many it had through each relay, meetings included. That is a test for "is this your entry?" | a seeder does not count third hops |
 
@@ -43,7 +45,9 @@ that said "busy" extended an invitation's patience fourfold, which would have sl
 - The first fakes all called themselves public, so meetings on the `download` side suited only the real, hidden seeder. It was found in 18 s,
   and the defence looked sound. With half of the fakes hidden, it was never found.
 - The first flood of requests repeated each unanswered CREATE for eight seconds, and so sent far more than half the victim's downlink. It left
-  the download 0%, and 8-10% after the fix. That is beyond what is promised, and we do not withstand it. The flood now sends each CREATE twice.
+  the download 0%, and 8-10% after the first fix. It now sends each CREATE twice, and repeats are a flood of their own, at the stated rate.
+- Speed under a flood was first compared with the seconds before it. The download was still speeding up then, so some floods seemed to help,
+  by up to 23%. It is now compared with the same seconds of a run without the flood.
 - The search for addresses in plaintext raised the alarm in two of 40 worlds. The simulator's addresses are 10.n.0.1, and the last two bytes
   of a hash followed by a count of 1 spell one; a directory message with such a hash was sent 14 and 19 times. Users now get addresses
   without small bytes, the threshold is unchanged, and all 40 worlds were run again.

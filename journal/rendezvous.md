@@ -15,7 +15,17 @@ So they take one round trip, and get the circuit's repeats for nothing. The chan
 message is the introduction, and its second is in the seeder's CREATE. A seeder announces its mailboxes while it is still
 building them.
 
-@STEPS@
+| step | p50 | p95 | max |
+|---|---|---|---|
+| cold start to relay list | 0.27 | 0.45 | 0.57 |
+| relay list to first peer | 0.90 | 1.20 | 1.33 |
+| meeting circuit (built alongside the lookup) | 0.91 | 1.31 | 1.38 |
+| invitation to channel, public seeder | 1.04 | 1.47 | 2.61 |
+| invitation to channel, hidden seeder | 1.68 | 2.29 | 4.89 |
+| a public seeder's offer, until a running search has it | 0.61 | 1.03 | 1.29 |
+| a hidden seeder's | 0.90 | 1.23 | 1.56 |
+
+None of the 120 meetings failed.
 
 The other way is to keep circuits open to ring relays and send requests down them. That is cheaper for a seeder of many
 collections, but it tells a ring relay which topics share a seeder, and needs retries of its own. It was not built.
@@ -33,7 +43,17 @@ A reader keeps a serial number, so fifty seeders cost eleven cells once, and a p
 
 From the fault, through a downloader's cold start, to an open channel (about 3.7 s without a fault):
 
-@FAULTS@
+| ten seeds each | p50 | max |
+|---|---|---|
+| one introduction point dies | 4.0 | 10.0 |
+| all three die | 14.1 | 16.8 |
+| one ring relay dies | 4.1 | 5.2 |
+| all four die | 12.7 | 19.9 |
+| all four restart | 11.3 | 29.0 |
+| the seeder restarts | 4.2 | 14.4 |
+
+The 14.4 s is an invitation that went to the old mailboxes and waited out its ten seconds. A download avoids that with
+`Meeting.follow`, which this benchmark does not use.
 
 Ring relays keep nothing on disk. Seeders repeat themselves every 30 s, which bounds the wait when all four replicas restart at
 once. Mailbox circuits are pinged after 5 s of silence.
@@ -42,7 +62,8 @@ once. Mailbox circuits are pinged after 5 s of silence.
 
 A mailbox's circuit may get two cells a second, so its relay packs about ten introductions into each cell and sends four cells a
 second. Further channels to the same seeder are introduced over the first, and skip the mailbox. Even without that, 40 users who
-open 2,000 channels in 30 s through the two mailboxes of a three-relay network get @CROWD@
+open 2,000 channels in 30 s through the two mailboxes of a three-relay network get all of them, the last 4 s after it began.
+While the pricing and the relays' rations were changing, three runs got 1,986, 1,989 and 1,999. These channels carry no data.
 
 **A wrong first version.** A full mailbox quoted its *highest* bid, and users doubled that. Scores have a long tail, so an honest
 crowd bid itself up to the limit within seconds. The run above had not got past its 400th channel after three minutes of
@@ -65,7 +86,12 @@ replicas, 62 a second at each. Several times as many users would fill a slow one
 
 ## At rest
 
-@BUDGET@
+| hidden seeder | all findable after | up, kbit/s | down |
+|---|---|---|---|
+| 1 collection | 2 s | 23 | 18 |
+| 1,000 collections, over the next 90 minutes | 84 s | 66 | 54 |
+
+Both include asking for the relay list every 3 s, as a testing network does.
 
 A large seeder spaces its repeats out. At one a second it cost 165 kbit/s on a steady network, but 203 over six hours of churn in
 `benchmarks.population steady`, which is over the budget of 200. Hence 0.75. The price is that a restarted ring relay may wait

@@ -29,7 +29,7 @@ from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
 from tests.rendezvous.cast import ROUGH, Actor, ring_of, topic_of
 
-TRIES_PER_SECOND = 11_500  # python -m timeit -s 'from lanternfish.rendezvous.work import score' ...
+TRIES_PER_SECOND = 11_500  # one core of the machine that we measured on: 87 us a try
 CORES = 10
 ADDRESSES = 10
 TALK = Original.make("talk", [300_000])
