@@ -61,10 +61,10 @@ class LossWatch:
     __slots__ = (
         "_growth",
         "_normal",
-        "_overflowed",
         "_start",
         "_suspect",
         "_valid_from",
+        "_warned",
         "_weight",
         "ceiling",
     )
@@ -75,7 +75,7 @@ class LossWatch:
         self._weight = 100.0  # how many cells `_normal` rests on
         self._start: Sample | None = None
         self._valid_from = 0
-        self._overflowed = False
+        self._warned = False  # the last round lost too much
         self._suspect = 0.0  # the loss that brought the cap, until the next round has judged it
         self._growth = 0.0
 
@@ -106,9 +106,13 @@ class LossWatch:
         loss = 1 - received / cells
         suspect, self._suspect = self._suspect, 0.0
         margin = self._margin(cells)
+        excessive = loss > min(self._normal + margin, WORST_LOSS + 3 / math.sqrt(cells))
+        warned, self._warned = self._warned, excessive
         if suspect and (suspect + self._normal) / 2 < loss <= WORST_LOSS:
             self._normal, self._weight, self.ceiling = loss, cells, math.inf
-        elif loss > min(self._normal + margin, WORST_LOSS + 3 / math.sqrt(cells)):
+        elif excessive and not warned and self.ceiling == math.inf:
+            pass  # one long run of losses is bad luck, and a needless cap takes many rounds to outgrow
+        elif excessive:
             self._suspect, self._valid_from, self._growth = loss, sent, FIRST_GROWTH
             # The round may have had time without supply in it, so no one cut is deeper than this.
             self.ceiling = max(rate / 3, 0.9 * received / (1 - self._normal) / seconds)
