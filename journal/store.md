@@ -43,6 +43,7 @@ Whole clients, each killed once on the way (`yardstick/judge.py run yardstick/wo
 | | 2 | 45.4 | 222 | 5.0 | 5.7 |
 | many-files, at most 24 pieces a commit (kept) | 1 | 38.8 | 226 | 2.1 | 2.4 |
 | | 2 | 39.0 | 227 | 1.9 | 2.4 |
+| | 3 (commit 6a0ad58) | 37.0 | 209 | 2.3 | 2.9 |
 | twenty-gigabytes (commit 062ee96) | 1 | 592.4 | 110 | 0.4 | 0.7 |
 
 None had violations. With many files the client is limited by making files, some 3,000 a second beside a busy
