@@ -18,10 +18,11 @@ SWARM_CIRCUITS = 96
 
 # With this many pieces to go, a download takes the most circuits; with four times as many, half of that.
 HOME_STRETCH = 100
-PATIENT_CIRCUITS = 10
+PATIENT_CIRCUITS = 16
 
 # Relays are quiet while a new circuit would have to share the narrowest with no more than this many.
 QUIET_RIVALS = 4.0
+QUIET_CIRCUITS = 36  # divided among those rivals
 
 # Chunks a second. Thin channels need more acknowledgements, and finish pieces later. That is worth paying
 # to get round a slow relay, but not where the limit is a line that all the channels share.
@@ -39,7 +40,7 @@ def fleet_size(pieces: int | None, pieces_left: int, others_downloading: int, ri
     useful = first_circuits(rivals) if pieces is None else pieces / PIECES_PER_CIRCUIT
     urgency = max(PATIENT_CIRCUITS, MOST_CIRCUITS * math.sqrt(HOME_STRETCH / max(1, pieces_left)))
     when_busy = min(urgency, SWARM_CIRCUITS / (1 + others_downloading))
-    when_quiet = MOST_CIRCUITS * QUIET_RIVALS / max(1, rivals)
+    when_quiet = QUIET_CIRCUITS / max(1, rivals)
     size = min(max(when_busy, when_quiet), MOST_CIRCUITS, useful)
     return max(FEWEST_CIRCUITS, round(size))
 

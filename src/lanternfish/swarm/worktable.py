@@ -13,7 +13,7 @@ from lanternfish.wire.sizes import CHUNK
 
 # Parcels in memory at once, from their first request until they are on disk. At the limit nothing new is
 # started, which is also how a slow disk slows the download.
-MOST_ASSEMBLIES = 448
+MOST_ASSEMBLIES = 640
 
 
 class Worktable:
