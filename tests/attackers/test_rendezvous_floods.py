@@ -20,7 +20,7 @@ from tests.attackers.floods import ATTACKS, modelled_work, newcomer_waits
 from tests.rendezvous.cast import ROUGH, Seeder, ring_of
 from tests.rendezvous.counter import Counter
 
-QUICK = ("late announcements", "replica that names nobody", "replica that invents")
+QUICK = ("replica that names nobody", "replica that invents")
 
 
 @pytest.mark.parametrize(

@@ -89,7 +89,7 @@ class Downloader(Actor):
 
     def meet(
         self, peer: Peer, hello: bytes = b"hello", via: Callable[[bytes, float], None] | None = None
-    ) -> None:
+    ) -> Meeting:
         def ready(meeting: Meeting, now: float) -> None:
             self.invited += 1
             meeting.invite(
@@ -104,7 +104,7 @@ class Downloader(Actor):
         def failed(meeting: Meeting, now: float) -> None:
             self.failures.append(meeting.cause)
 
-        Meeting(
+        return Meeting(
             self.host, self.circuits, self.sim.now, seed_side=peer.public, on_ready=ready, on_failed=failed
         )
 

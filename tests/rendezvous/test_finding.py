@@ -3,8 +3,12 @@
 import pytest
 
 from lanternfish.lab.world import World
+from lanternfish.rendezvous import Peer, courier, ring_store
+from lanternfish.rendezvous.messages import Page, Request
 from lanternfish.rendezvous.topic import DAY, day_of
-from tests.rendezvous.cast import LINK, ROUGH, Downloader, Seeder, link_for, machine_of, ring_of
+from lanternfish.wire import Reader
+from tests.rendezvous.cast import LINK, ROUGH, Downloader, Seeder, link_for, machine_of, ring_of, topic_of
+from tests.rendezvous.counter import End
 
 
 def seeded(seed, relays=12, public=False):
@@ -79,6 +83,63 @@ def test_a_restarted_seeder_replaces_its_record():
     assert seeder.offer().key == offer.key
     downloader.reach(offer.key, 20)
     assert len(downloader.peers) == 1
+
+
+def test_an_invitation_follows_a_seeder_to_its_new_mailboxes():
+    world, seeder, offer = seeded(7)
+    downloader = Downloader(world).search()
+    world.sim.run_until(lambda: downloader.peers)
+    seeder.restart()
+    meeting = downloader.meet(offer.peer)
+    world.sim.run_until(lambda: downloader.invited)
+    renewed = seeder.offer()
+    world.sim.run_until(lambda: renewed.peer)
+    world.sim.run(1)
+    meeting.follow(renewed.peer, world.sim.now)
+    world.sim.run_until(lambda: downloader.channels, 5)
+
+
+def test_a_hot_topic_sends_readers_on_and_its_origin_follows(monkeypatch):
+    monkeypatch.setattr(ring_store, "HOT_READERS", 1)
+    world, _, offer = seeded(14, relays=16)
+    readers = [Downloader(world).search() for _ in range(4)]
+    world.sim.run_until(lambda: all(reader.peers for reader in readers), 10)
+    assert any(sum(reader.circuits.busy.values()) < 9 for reader in readers)  # some were sent away
+    monkeypatch.setattr(ring_store, "HOT_READERS", -1)
+    world.sim.run(45)
+    further = ring_of(world, 16)[4:]
+    stores = [machine.node.forwarder._services[Request.LOOK_UP] for machine in further]
+    pages = [Page.read(Reader(look_up(End(), topic_of(world).position, world.sim.now))) for look_up in stores]
+    assert all(Peer.decode(topic_of(world).open(page.records[0])) == offer.peer for page in pages)
+
+
+def test_relays_that_answer_with_noise_harm_nobody(monkeypatch):
+    monkeypatch.setattr(courier, "HIGHEST_BID", 16)  # noise quotes enormous prices
+    world = World(15, ROUGH, relays=8)
+    random = world.sim.random
+
+    def noise():
+        return bytes(random.choice([0, 1, 2, random.randrange(256)]) for _ in range(random.randrange(600)))
+
+    def rave(terminus, request, now):
+        for delay in range(1, 4):
+            world.sim.after(
+                delay / 2, lambda: terminus.send(random.randrange(16, 20), noise(), world.sim.now)
+            )
+        return noise()
+
+    for relay in world.relays:
+        relay.node.forwarder._services.update(dict.fromkeys(Request, rave))
+    seeder, downloader = Seeder(world), Downloader(world).search()
+    offer = seeder.offer(complete=False)
+    world.sim.run(3)
+    for _ in range(20):
+        downloader.meet(offer.peer)
+        world.sim.run(0.5)
+    assert not downloader.peers and not downloader.channels and not seeder.hellos
+    for relay in world.relays:
+        relay.restart()
+    downloader.reach(offer.key, 90)
 
 
 def test_a_seeder_that_left_is_forgotten():
