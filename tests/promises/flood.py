@@ -1,0 +1,63 @@
+"""Loads one relay in every way at once: cells at several times its uplink, circuits, handshakes and junk."""
+
+import json
+import os
+from pathlib import Path
+
+from lanternfish.daemon.driver import Driver
+from lanternfish.daemon.memory import Memory
+from lanternfish.daemon.udp import Udp
+from lanternfish.directory import Network, Relay, Side
+from lanternfish.link import Links
+from lanternfish.link.cell import KIND_SHIFT, Kind
+from lanternfish.node.user import UserNode
+from lanternfish.onion import CARRY, Circuit
+from lanternfish.onion.inlet import ignore
+from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
+from lanternfish.wire import Address, sizes
+
+TURN_S = 0.02
+CELLS, JUNK = 100, 5  # in each turn, with one circuit and one handshake
+CARRIERS = 8
+
+
+class Flooder(UserNode):
+    def aim(self, port: int, now: float) -> None:
+        self._port = port
+        self._carriers: list[Circuit] = []
+        self._cells = 0
+        self._timer = self.host.timer(self._turn, now)
+
+    def _turn(self, now: float) -> None:
+        self._timer.set(now + TURN_S)
+        relays = list(self.follower.current.relays) if self.follower.current else []
+        for victim in [relay for relay in relays if relay.address[1] == self._port]:
+            others = self.host.random.sample([relay for relay in relays if relay != victim], 2)
+            self._flood(victim, self._build([victim, *others], now), now)
+
+    def _build(self, path: list[Relay], now: float) -> Circuit:
+        request = bytes([Request.WAIT]) + os.urandom(COOKIE_SIZE)
+        circuits = self.circuits(Side.DOWNLOAD)
+        return circuits.build(path, request, now, on_open=ignore, on_cell=ignore, on_close=ignore)
+
+    def _flood(self, victim: Relay, newest: Circuit, now: float) -> None:
+        self._carriers = [each for each in [*self._carriers, newest] if not each.closed]
+        carriers = [each for each in self._carriers if each.is_open][:CARRIERS]
+        for turn in range(CELLS if carriers else 0):
+            circuit = carriers[turn % len(carriers)]
+            body = circuit._wrap(CARRY, b"", now)
+            circuit._link.transmit(Kind.DATA << KIND_SHIFT | circuit._id, body, now)  # past our own queue
+            self._cells += 1
+            if not self._cells % 10_000:
+                print(json.dumps({"event": "flooded", "cells": self._cells}), flush=True)
+        self.host.outbox += [(os.urandom(sizes.CELL), victim.address) for _ in range(JUNK)]
+        Links(self.host, testing=True).connect(victim.address, victim.key, now)
+
+
+def run(address: Address, victims_port: int) -> None:
+    network = Network.parse(Path(os.environ["LANTERNFISH_NETWORK"]).read_text())
+    driver = Driver(Udp(address), Memory(Path(os.environ["LANTERNFISH_HOME"] + ".db")))
+    flooder = Flooder(driver.host, network, driver.now())
+    flooder.aim(victims_port, driver.now())
+    driver.udp.attach = lambda node, ports: node  # its own line has no limit
+    driver.run(flooder)

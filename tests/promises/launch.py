@@ -1,0 +1,87 @@
+"""The `lanternfish` command on an emulated line, with what an outsider needs to watch it.
+
+    python -m tests.promises.launch FOLDER ARGUMENT...
+
+FOLDER/part.json says who this is. It is cut off while FOLDER/cut exists. It notes in FOLDER/sent each new
+address and size that it sends to, and in FOLDER/writes each write and sync, for staging a power cut.
+"""
+
+import json
+import os
+import sys
+from pathlib import Path
+
+from lanternfish import cli
+from lanternfish.cli import process
+from lanternfish.daemon.driver import Driver
+from lanternfish.daemon.udp import Udp
+from lanternfish.lab.access import EmulatedUdp
+from lanternfish.lab.internet import Weather
+from lanternfish.lab.layout import PORTS
+from lanternfish.lab.workload import Member
+from tests.promises import bugs, flood
+
+WEATHER = Weather(rtt=(0.08, 0.2), loss=(0.01, 0.03))
+
+
+def notebook(path: Path):
+    """Unbuffered, so that SIGKILL loses nothing."""
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    return lambda *words: os.write(descriptor, json.dumps(words).encode() + b"\n")
+
+
+def watch_datagrams(folder: Path):
+    note, seen = notebook(folder / "sent"), set()
+
+    def send(real, udp, outbox, drops):
+        for new in {(*address, len(datagram)) for datagram, address in outbox} - seen:
+            seen.add(new)
+            note(*new)
+        real(udp, outbox, drops)
+
+    return bugs.around(Udp, "send", send)
+
+
+def watch_writes(folder: Path) -> None:
+    note, pwrite, fsync = notebook(folder / "writes"), os.pwrite, os.fsync
+
+    def write(descriptor, content, offset):
+        note(os.fstat(descriptor).st_ino, offset, len(content))
+        return pwrite(descriptor, content, offset)
+
+    def sync(descriptor):
+        fsync(descriptor)
+        note(os.fstat(descriptor).st_ino)
+
+    os.pwrite, os.fsync = write, sync
+
+
+def emulate_the_line(folder: Path, part: dict):
+    member = Member(part["name"], part["role"], part["up_mbit"], part["down_mbit"])
+    process.Udp = lambda *_: EmulatedUdp(tuple(part["address"]), member, WEATHER, part["seed"])
+    parent = os.getppid()
+
+    def run(real, driver, node):
+        def obey(now):
+            if os.getppid() != parent:
+                os._exit(1)
+            driver.udp.is_cut = (folder / "cut").exists()
+            timer.set(now + 0.1)
+
+        timer = driver.host.timer(obey, driver.now())
+        real(driver, driver.udp.attach(node, PORTS))
+
+    return bugs.around(Driver, "run", run)
+
+
+if __name__ == "__main__":
+    folder = Path(sys.argv.pop(1))
+    part = json.loads((folder / "part.json").read_text())
+    watch_writes(folder)
+    with watch_datagrams(folder), emulate_the_line(folder, part):
+        if part["bug"]:
+            getattr(bugs, part["bug"])().__enter__()
+        if part["role"] == "flooder":
+            flood.run(tuple(part["address"]), int(sys.argv[1]))
+        else:
+            cli.main()

@@ -1,0 +1,52 @@
+"""The promises, in the simulator. A failing test's name holds its seed."""
+
+from contextlib import nullcontext
+from random import Random
+
+import pytest
+
+from lanternfish.lab import Weather
+from tests.promises import bugs, crowding
+from tests.promises.record import Part
+from tests.promises.simulated import PATIENCE_S, Simulated, weather_a_storm
+from tests.promises.storm import usual_cast
+
+pytestmark = pytest.mark.slow
+
+STALL_BOUND_MS = 50
+
+BUGS = {
+    "downloads_finish": bugs.never_replaces_a_channel,
+    "entry_relays_are_kept": bugs.keeps_no_entries,
+    "directories_never_sign_twice": bugs.signs_twice,
+}
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_every_promise_holds_through_a_storm(seed):
+    assert weather_a_storm(seed).broken() == {}
+
+
+@pytest.mark.parametrize("check", [None, *BUGS])
+def test_a_planted_bug_is_caught_by_its_check_alone(check):
+    cast = [part for part in usual_cast(24, 0, Random(1)) if part.role in ("directory", "relay")]
+    cast += [Part("seeder", "seeder", public=True), Part("downloader", "downloader")]
+    with BUGS.get(check, nullcontext)():
+        stage = Simulated(cast, Weather(), [2_000_000], seed=1)
+        stage.nodes["downloader"].start()
+        stage.sim.run_until(lambda: stage.record.find("manifest"))
+        stage.nodes["seeder"].start()
+        stage.wait(PATIENCE_S)
+    assert {name for name, _ in stage.record.broken()} == {check} - {None}
+
+
+def test_a_crowd_in_trouble_stalls_nobody_else():
+    figures = crowding.measure(1)
+    assert figures["added_p99_ms"] <= STALL_BOUND_MS
+    assert figures["impaired_gap_p99_ms"] <= figures["loaded_gap_p99_ms"]
+    assert figures["impaired_cells_each"] >= figures["loaded_cells_each"]
+
+
+def test_the_stall_bound_is_broken_by_plain_round_robin():
+    with bugs.serves_round_robin():
+        assert crowding.measure(1)["added_p99_ms"] > STALL_BOUND_MS
