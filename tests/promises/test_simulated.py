@@ -35,6 +35,8 @@ def test_a_planted_bug_is_caught_by_its_check_alone(check):
         stage = Simulated(cast, Weather(), [2_000_000], seed=1)
         stage.nodes["downloader"].start()
         stage.sim.run_until(lambda: stage.record.find("manifest"))
+        stage.nodes["seeder"].kill()
+        stage.wait(30)
         stage.nodes["seeder"].start()
         stage.wait(PATIENCE_S)
     assert {name for name, _ in stage.record.broken()} == {check} - {None}
