@@ -222,7 +222,7 @@ class Fleet:
     def _send_invitation(self, meeting: Meeting, supplier: Supplier, now: float) -> None:
         hello = Hello(
             token=derive(self._secret, supplier.peer.key, messages.TOKEN),
-            share=int(meeting.circuit.share),
+            share=messages.coarse(meeting.circuit.share),
             rtt=meeting.circuit.rtt,
             watch=not supplier.feeds and not supplier.invitations,
             wants_manifest=self._customer.wants_manifest(),

@@ -19,6 +19,7 @@ SPANS_IN_MESSAGE = 160
 WORDS_IN_MESSAGE = 110
 WORDS_IN_GREETING = 50
 TOKEN = 8
+SHARE_STEPS = (2, 6, 20, 60, 200, 600, 2000)
 
 
 class Up(IntEnum):
@@ -92,6 +93,11 @@ def read_set(reader: Reader) -> int:
     for index, word in words:
         packed[8 * index : 8 * index + 8] = word[::-1]
     return int.from_bytes(packed, "little")
+
+
+def coarse(share: float) -> int:
+    """One of seven values. A seeder that also runs a relay would recognise an exact hint as its own."""
+    return max((step for step in SHARE_STEPS if step <= share), default=SHARE_STEPS[0])
 
 
 @dataclass(frozen=True, slots=True)
