@@ -26,7 +26,7 @@ T = TypeVar("T")
 
 # Waking up costs as much as handling several cells, so a node with steady traffic lets some gather.
 CELLS_PER_TURN = 8
-SHORTEST_TURN_S = 0.001
+SHORTEST_TURN_S = 0.002
 LONGEST_TURN_S = 0.005
 
 LOAD_PERIOD_S = 0.25

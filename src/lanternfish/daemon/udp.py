@@ -17,8 +17,8 @@ from lanternfish.wire import Address, sizes
 # Carries a node over a pause of about 200 ms at 150 Mbit/s. The kernel may grant less.
 BUFFER_BYTES = 4 << 20
 
-# The most that is read from a socket before timers get their turn (research/hot-path.md).
-BATCH = 64
+# The most that is read from a socket before timers get their turn: a few milliseconds of work.
+BATCH = 192
 
 # One byte more than a cell, so that a longer datagram is not mistaken for one.
 _READ_BYTES = sizes.CELL + 1

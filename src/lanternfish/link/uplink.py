@@ -32,7 +32,7 @@ MOST_QUEUED_CELLS = 16384  # about 25 MB. Beyond it the longest lanes are halved
 MOST_QUEUED_HANDSHAKES = 256  # beyond it new ones are dropped
 
 WAKE_S = 0.002  # a backlog is served in batches this long, to save wake-ups
-CELLS_PER_TURN = 128  # then the loop gets to read its socket
+CELLS_PER_TURN = 192  # then the loop gets to read its socket
 
 CENSUS_S = 1.0
 PACE_CENSUSES = 8

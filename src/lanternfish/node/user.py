@@ -12,7 +12,6 @@ from lanternfish.rendezvous import Listener
 from lanternfish.store import Destination, Source
 from lanternfish.swarm import Allowance, Customer, Download, Fleet, Pinger, Reserve, Seeder, Seeding, bits
 from lanternfish.transport import Downlink
-from lanternfish.wire import Address
 
 SECRET = "seeder secret"
 
@@ -21,6 +20,7 @@ class UserNode:
     def __init__(self, host: Host, network: Network, now: float) -> None:
         self.host = host
         self.links = Links(host, testing=network.testing)
+        self.receive = self.links.receive
         self._circuits: dict[Side, Circuits] = {}
         self.follower = Follower(host, self.links, network, now, mirrors=self._entries)
         self._listeners: dict[bool, Listener] = {}  # by whether it is public
@@ -30,9 +30,6 @@ class UserNode:
         self._reserve: Reserve | None = None
         self._downloads: list[Download] = []
         self._shares: list[Seeding] = []
-
-    def receive(self, datagram: bytes, source: Address, now: float) -> None:
-        self.links.receive(datagram, source, now)
 
     def circuits(self, side: Side) -> Circuits:
         """Made on first use: someone who only downloads must never contact the other side's relays."""

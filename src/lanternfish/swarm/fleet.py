@@ -39,6 +39,8 @@ MOST_DOUBTFUL = 4  # channels to one peer that are being replaced before they ha
 
 FULL_FOR = 10.0  # how long a line is taken to be full, after the last sign of it
 
+_CHUNK = int(Down.CHUNK)  # looked up once, not for every chunk
+
 
 class Customer(Protocol):
     """What a fleet works for."""
@@ -277,8 +279,9 @@ class Fleet:
         self._customer.on_holdings(feed, now)
 
     def _on_message(self, feed: Feed, message: bytes, now: float) -> None:
-        if message[0] == Down.CHUNK:
-            self._customer.on_chunk(feed, int.from_bytes(message[1:4]), message[4], message[5:], now)
+        if message[0] == _CHUNK:
+            number = message[1] << 16 | message[2] << 8 | message[3]
+            self._customer.on_chunk(feed, number, message[4], message[5:], now)
             return
         try:
             parcels = messages.read_set(Reader(message[1:]))
