@@ -76,7 +76,8 @@ class Feed:
         self.supplier = supplier
         self.circuit = channel.circuit
         self.opened_at = now
-        self.watching = messages.Hello.decode(channel.hello).watch
+        hello = messages.Hello.decode(channel.hello)
+        self.watching = hello.watch
         self.hurried = False
         self.asked: dict[int, int] = {}  # chunks by parcel, oldest request first
         self.asked_at: dict[int, float] = {}
@@ -85,7 +86,7 @@ class Feed:
         self.outstanding = 0
         self.delivered = 0
         siblings = [feed.rate for feed in supplier.feeds if feed.measured_for > RATE_SECONDS]
-        hope = min(self.circuit.share / 2, HOPEFUL_RATE, max(siblings, default=HOPEFUL_RATE))
+        hope = min(hello.share / 2, HOPEFUL_RATE, max(siblings, default=HOPEFUL_RATE))
         self.rate: float = max(LEAST_RATE, hope)  # chunks a second, while it has work
         self.measured_for: float = 0
         self.fed_at = now  # when its supplier last had work for it

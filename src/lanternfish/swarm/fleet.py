@@ -224,7 +224,8 @@ class Fleet:
     def _send_invitation(self, meeting: Meeting, supplier: Supplier, now: float) -> None:
         hello = Hello(
             token=derive(self._secret, supplier.peer.key, messages.TOKEN),
-            share=messages.coarse(meeting.circuit.share),
+            # A fixed fleet opens all at once, and each circuit was told what just one more would get.
+            share=messages.coarse(meeting.circuit.share / (self.size if self._roster.fixed else 1)),
             rtt=meeting.circuit.rtt,
             watch=not supplier.feeds and not supplier.invitations,
             wants_manifest=self._customer.wants_manifest(),
