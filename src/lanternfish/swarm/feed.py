@@ -89,6 +89,8 @@ class Feed:
         hope = min(hello.share / 2, HOPEFUL_RATE, max(siblings, default=HOPEFUL_RATE))
         self.rate: float = max(LEAST_RATE, hope)  # chunks a second, while it has work
         self.measured_for: float = 0
+        self.loss = 0.0  # of its path, over its whole life
+        self.retires_at: float | None = None  # if set, it only finishes what it has been asked for
         self.fed_at = now  # when its supplier last had work for it
         self._counted, self._counted_at = 0, now
         self._rate_when_heard = self.rate
@@ -121,6 +123,13 @@ class Feed:
         """Its supplier has nothing that we need."""
         return now > self.fed_at + STARVED_AFTER
 
+    def retire(self, now: float) -> None:
+        """Closing it at once would throw away a round trip of cells that relays have already carried."""
+        self.retires_at = now + 2 * self.horizon
+
+    def has_retired(self, now: float) -> bool:
+        return self.retires_at is not None and (not self.outstanding or now > self.retires_at)
+
     def demote(self) -> None:
         self.rate = max(LEAST_RATE, self.rate / 2)
 
@@ -140,6 +149,8 @@ class Feed:
         self._counted, self._counted_at = self.delivered, now
         if elapsed <= 0:
             return
+        if arrived:
+            self.loss += (self.receiver.loss - self.loss) * arrived / self.delivered
         if not self.outstanding or now < self._expected_since:
             # It lacked work for some of the time, so it is at least this fast, and may be faster.
             self.rate = max(self.rate, arrived / elapsed)

@@ -8,7 +8,7 @@ from typing import Protocol
 from lanternfish.crypto import derive
 from lanternfish.directory import Follower
 from lanternfish.host import Host
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import PIECE, ShareLink
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous import Channel, Finder, Meeting, Peer
 from lanternfish.swarm import messages, sizing
@@ -19,6 +19,7 @@ from lanternfish.swarm.scouts import Scouts
 from lanternfish.swarm.spares import Spares
 from lanternfish.transport import Downlink
 from lanternfish.wire import Malformed, Reader
+from lanternfish.wire.sizes import CHUNK
 
 MOST_INVITATIONS = 16
 SPARE_MEETINGS = 2
@@ -33,6 +34,8 @@ DEAD_SILENCE = 2.0
 # Slow channels are replaced one by one. But a relay that has slowed to a crawl spoils several at once.
 REPLACE_INTERVAL = 1.5
 CRAWLING = 0.08
+
+WORTH_A_BETTER_PATH = 20.0  # seconds still to go
 
 LATE = 3.5  # for an invitation, of which 95% are answered in 2.1 s
 MOST_DOUBTFUL = 4  # channels to one peer that are being replaced before they have failed
@@ -80,6 +83,7 @@ class Fleet:
         self._roster = Roster(host.random)
         self._invited: dict[Meeting, Supplier] = {}
         self._doubtful = 0
+        self._seconds_left = 0.0
         self._replace_at = self._downlink_full_until = now
         self._spares = Spares(host, circuits) if spares is None else spares
         self._spares.on_ready = self._invite
@@ -104,10 +108,12 @@ class Fleet:
         self.size = sizing.fleet_size(
             pieces, pieces_left, self._roster.others_downloading, self._spares.rivals
         )
+        rate = sum(supplier.rate for supplier in self.suppliers)
+        self._seconds_left = pieces_left * PIECE / CHUNK / rate if rate else 0
         if self._downlink and self._downlink.budget < math.inf:
             self._downlink_full_until = now + FULL_FOR
         if now < self._downlink_full_until:
-            self.size = min(self.size, sizing.through_a_full_downlink(sum(s.rate for s in self.suppliers)))
+            self.size = min(self.size, sizing.through_a_full_downlink(rate))
 
     def waiting(self) -> tuple[str, str]:
         """The stage and the cause, for when nothing arrives."""
@@ -126,9 +132,11 @@ class Fleet:
             if feed.silence(now) > DEAD_SILENCE:
                 self._doubt_path(feed, now)
                 self.drop(feed, now)
-        self._count_doubtful(now)
+            elif feed.has_retired(now):
+                self.drop(feed, now)
         if now >= self._replace_at:
             self._replace_one(now)
+        self._count_doubtful(now)
         self._scouts.review(self._roster.suppliers.values(), self.feeds, self.size, now)
         self._invite(now)
 
@@ -172,7 +180,7 @@ class Fleet:
     def _count_doubtful(self, now: float) -> None:
         """Their replacements are invited at once, without waiting to be sure."""
         late = [supplier for meeting, supplier in self._invited.items() if now > meeting.invited_at + LATE]
-        late += [feed.supplier for feed in self.feeds if feed.silence(now) > 1]
+        late += [feed.supplier for feed in self.feeds if feed.retires_at or feed.silence(now) > 1]
         self._doubtful = 0 if self._roster.fixed else min(len(late), self.size)
         for supplier in self._roster.suppliers.values():
             has_answered = supplier.feeds or supplier.worth is not None
@@ -187,13 +195,20 @@ class Fleet:
                 self._spares.avoid(relay, now)
 
     def _replace_one(self, now: float) -> None:
-        if worst := self._roster.to_replace(self.feeds, self.size, self._vacancies(now) <= 0, now):
-            best = max((feed.rate for feed in self.feeds if feed.delivered), default=0)
-            if worst.rate >= CRAWLING * best:
-                self._replace_at = now + REPLACE_INTERVAL
-            elif worst.outstanding:
-                self._doubt_path(worst, now)
+        feeds = [feed for feed in self.feeds if not feed.retires_at]
+        worst = self._roster.to_replace(feeds, self.size, self._vacancies(now) <= 0, now)
+        if worst is None and self._seconds_left > WORTH_A_BETTER_PATH and len(feeds) == len(self.feeds):
+            worst = self._roster.lossiest(feeds)
+        if worst is None:
+            return
+        if worst.outstanding and worst.rate < CRAWLING * max(
+            feed.rate for feed in feeds if feed.delivered or feed is worst
+        ):
+            self._doubt_path(worst, now)
             self.drop(worst, now)
+        else:
+            self._replace_at = now + REPLACE_INTERVAL
+            worst.retire(now)
 
     def _vacancies(self, now: float) -> int:
         starved = 0 if self._roster.fixed else sum(feed.starved(now) for feed in self.feeds)

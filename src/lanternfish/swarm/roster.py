@@ -1,6 +1,7 @@
 """The peers that one download knows of: which to invite next, and which channel to give up."""
 
 import math
+import statistics
 from random import Random
 
 from lanternfish.rendezvous import Peer
@@ -22,6 +23,10 @@ PROVEN_AFTER = 2.5
 # A channel that has had time to show its pace, and is this far below the mean, makes way for another.
 TRIAL_SECONDS = 8.0
 LAGGARD = 0.4
+
+# This many chunks tell a path's loss to about one point. Paths differ by three.
+LOSS_SAMPLE = 1000
+LOSS_MARGIN = 0.02
 
 # Channels beyond the number wanted that are let be, since that number wavers.
 SURPLUS = 1
@@ -107,6 +112,15 @@ class Roster:
                 or feed.rate < LAGGARD * supplier.rate / channels  # the path is slow, not the peer
                 or (full and feed.rate < LAGGARD * mean and not supplier.irreplaceable)
             ):
+                return feed
+        return None
+
+    def lossiest(self, feeds: list[Feed]) -> Feed | None:
+        """A feed that loses clearly more than its like. A lost cell has used the seeder's uplink for nothing."""
+        known = [feed for feed in feeds if feed.delivered > LOSS_SAMPLE and feed.outstanding]
+        for feed in sorted(known, key=lambda feed: -feed.loss):
+            alike = [other.loss for other in known if other.supplier is feed.supplier]
+            if feed.loss > statistics.median_low(alike) + LOSS_MARGIN:
                 return feed
         return None
 

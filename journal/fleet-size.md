@@ -1,0 +1,67 @@
+# How many channels a download takes
+
+## The problem
+
+The first version gave every download twelve channels. On `swarm.json` its median download beat the ideal
+(0.80) and its slowest did not (1.39). Listing the ideal times showed why. The popular collection has few
+complete seeders, so its 45 downloads are *expected* to take about 300 s, and passing pieces on makes them
+faster. The small swarms are expected to take 45-200 s. But the crowd fills the relays, relays are fair to
+circuits, and so everybody gets the crowd's rate. **The slowest 5% were the people who were not in the crowd.**
+
+That is unfair in its own right: one new film should not take the network from a reader of something rare.
+The number of channels is the only priority that we have, since relays must not be able to tell downloads apart.
+It is also work-conserving, because on idle relays four channels fill most lines.
+
+## What we tried
+
+`ratio_p95 / ratio_p100` on seeds 1, 2, 3, in the simulator with links and sizes scaled by 0.2:
+`python benchmarks/swarm.py yardstick/workloads/swarm.json --scale 0.2 --seed N --set swarm.sizing.NAME=VALUE`.
+Setting `MOST_CIRCUITS` and `FEWEST_CIRCUITS` to one number gives the fixed fleets.
+
+| fleet | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| 6 for everybody | 1.33 / 1.47 | 1.45 / 2.08 | 1.63 / 3.12 |
+| 12 for everybody | 1.24 / 1.51 | 1.43 / 2.21 | not finished |
+| **96 for a swarm, 4 to 24 each** | 1.01 / 1.38 | 1.01 / 1.32 | 1.07 / 1.32 |
+| 48 for a swarm, 3 to 16 each | 1.06 / 2.45 | 1.03 / 1.42 | 1.05 / 1.07 |
+| 96, and slow channels never replaced | 1.09 / 1.36 | 0.98 / 1.21 | 1.08 / 1.36 |
+
+Under the judge at full size, seed 1, the swarm's budget took 1.16 / 1.39 to 0.92 / 0.95. The 2.45 was one user
+with a very slow line, whose many channels flooded it; see the next list.
+
+**More channels are not more speed.** A lone download opened 20 channels to one seeder whose uplink was full
+with six. Each then ran at 40 cells a second, which doubles the share of acknowledgements, and pieces took
+three times as long to finish. So a download now asks what the limit is:
+
+- *The seeder's uplink.* It says so (FULL), and gets few, thick channels.
+- *Our own downlink.* `transport.Downlink` knows, and the fleet shrinks.
+- *The relays.* Only then are channels added, by halves, each time waiting to see what the last ones brought.
+
+That took relay bytes per verified byte from 7.2-7.3 to 6.9 on `few-sources.json`, and from 7.9-8.4 to 6.8-7.0
+on `mobile.json`. Five hops with their losses cost 6.35 at the least.
+
+**A bonus on quiet relays** lets a crowd use an empty network: `flash-crowd.json` (scale 0.5) went from 0.17-0.19
+of the ideal to 0.12-0.13. Our first bonus, 96 circuits divided by the rivals at the narrowest relay, was a
+mistake. It still paid out on full relays, and `swarm.json` (judge, scale 0.4, on machines that the extra
+circuits also ran out of CPU) went from 1.10-1.12 to 1.36-1.63. With 36 it was 1.06-1.11.
+
+**Small fetches** are over before channels can be added, so on busy relays a download starts with 15 instead
+of 6. On `small-beside-large.json` the median went from 1.07-1.17 to 0.81-0.87 (two seeds).
+
+**Letting nearly finished downloads go first** should help when relays are scarce, as shortest-remaining-time
+does in any queue. It helps less than we expected. `scarce-relays.json`, `ratio_p95`:
+
+| | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| no preference | 3.41 | 3.78 | 4.22 |
+| up to 2.4 times the channels | 3.30 | 2.86 | 4.39 |
+| up to 6 times | 3.33 | 3.25 | 3.91 |
+| 2.4 times, and slow channels replaced sooner | 3.40 | 3.46 | 4.44 |
+
+These differences are within the noise between versions, so we kept only a mild preference (1.5 times).
+
+## What remains
+
+When relay capacity is the limit, the ratio cannot go below about 1.8: the ideal charges three relays for a
+byte, and a hidden seeder's path has five, with more losses. Downloads that overlap then queue behind each other
+as well, which is how `scarce-relays.json` reaches 3-4.4 with the relays 85-93% busy while all are alive.
