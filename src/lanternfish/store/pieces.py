@@ -14,7 +14,7 @@ from lanternfish.manifest import PIECE, Manifest, Tree, merkle
 from lanternfish.store.disk import Disk
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.places import Places
-from lanternfish.store.saved import note_saved
+from lanternfish.store.saved import note_saved, saved_at
 from lanternfish.store.source import Damaged, hash_pieces, read_or_nothing, read_parcel, require
 
 
@@ -111,6 +111,7 @@ class PieceStore:
         if not pieces:
             return
         require(self._disk, self._workshop)
+        self._refuse_if_superseded()
         files = {span.file for piece in pieces for span in self.manifest.spans(piece)}
         with self._moving:
             # First, because a file in view that the ledger does not vouch for is taken for somebody else's.
@@ -122,6 +123,12 @@ class PieceStore:
         self._ledger.remove(pieces)
         self._held.difference_update(pieces)
         self._unaudited.difference_update(pieces)
+
+    def _refuse_if_superseded(self) -> None:
+        """What looks like damage to our files may be another edition, saved under the same name since."""
+        latest = saved_at(self.path, self._disk) if self._disk.stat(self.path) else None
+        if latest and latest.manifest.link != self.manifest.link:
+            raise self._places.occupied(self.path)
 
     def _small_and_sound(self, index: int) -> bool:
         """Files that merely share a piece with a damaged one stay where they are."""
@@ -174,8 +181,10 @@ class PieceStore:
             and self._held.issuperset(self.manifest.pieces_of(file))
         }
         # People and their file managers may add things to a folder that we saved.
-        if stranger and not ours:
-            raise places.occupied(stranger)
+        if stranger:
+            if not ours:
+                raise places.occupied(stranger)
+            self._refuse_if_superseded()
         for file, size in found.items():
             if size != files[file].size:
                 if not (self._repair and file in ours):
