@@ -60,7 +60,7 @@ class Lookup(Generic[R]):
         self._closed = False
         self._answered = False
         self._versions: dict[bytes, int] = {}
-        self._records: dict[bytes, None] = {}  # those whose signatures need no second look
+        self._records: dict[bytes, bytes] = {}  # the signers of those that need no second look
         self._shunned_until: dict[bytes, float] = {}
         self._allowances: dict[bytes, tuple[float, float]] = {}  # by ring relay: how many, and as of when
         self._readers = [_Reader(self, now, roams=number == 0) for number in range(READERS)]
@@ -86,6 +86,11 @@ class Lookup(Generic[R]):
         if not self._answered:
             return "no relay that would know of seeders has answered yet"
         return "the seeders that were announced do not answer" if self._versions else "nobody is seeding this"
+
+    def forget(self, key: bytes) -> None:
+        """The signer's next record is reported whatever its version, for its clock may have been set back."""
+        if self._versions.pop(key, None) is not None:
+            self._records = {record: signer for record, signer in self._records.items() if signer != key}
 
     def close(self, now: float) -> None:
         if not self._closed:
@@ -126,7 +131,7 @@ class Lookup(Generic[R]):
         if allowance < 1:
             return False
         signed = self._decode(record)
-        self._records[record] = None
+        self._records[record] = signed.key
         _trim(self._records, MAX_PEERS)
         if signed.version > self._versions.get(signed.key, -1):
             self._versions.pop(signed.key, None)

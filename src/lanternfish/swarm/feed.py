@@ -25,6 +25,9 @@ CHUNKS_PER_ACK = 16
 HOPEFUL_RATE = 100.0
 HOPE_SECONDS = 0.5  # it weighs as much as this much measuring
 
+# Measuring starts a round trip after the first request. That figure is the seeder's word, so it has a limit.
+LONGEST_GRACE = 5.0
+
 # An idle channel carries a keepalive every ten seconds, and loses one in three on a bad path.
 IDLE_SILENCE = 45.0
 
@@ -164,7 +167,7 @@ class Feed:
 
     def ask(self, number: int, chunks: int, now: float) -> None:
         if not self.outstanding:
-            self._expected_since = now + self.receiver.rtt
+            self._expected_since = now + min(self.receiver.rtt, LONGEST_GRACE)
         before = self.asked.get(number, 0)
         self.asked[number] = before | chunks
         self.asked_at[number] = now

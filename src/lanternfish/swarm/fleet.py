@@ -40,6 +40,11 @@ WORTH_A_BETTER_PATH = 20.0  # seconds still to go
 LATE = 3.5  # for an invitation, of which 95% are answered in 2.1 s
 MOST_DOUBTFUL = 4  # channels to one peer that are being replaced before they have failed
 
+FAILURES_WHEN_OUTDATED = 4  # then any record of the peer's is as likely to work as the one we have
+
+# News of holdings can cross on its way, and leave us believing for good that a peer lacks what we need.
+RECOUNT_WHEN_STARVED = 15.0
+
 FULL_FOR = 10.0  # how long a line is taken to be full, after the last sign of it
 
 _CHUNK = int(Down.CHUNK)  # looked up once, not for every chunk
@@ -84,7 +89,7 @@ class Fleet:
         self._invited: dict[Meeting, Supplier] = {}
         self._doubtful = 0
         self._seconds_left = 0.0
-        self._replace_at = self._downlink_full_until = now
+        self._replace_at = self._recount_at = self._downlink_full_until = now
         self._spares = Spares(host, circuits) if spares is None else spares
         self._spares.on_ready = self._invite
         self._spares.on_failed = self._on_unanswered
@@ -137,6 +142,7 @@ class Fleet:
         if now >= self._replace_at:
             self._replace_one(now)
         self._count_doubtful(now)
+        self._recount_if_starved(now)
         self._scouts.review(self._roster.suppliers.values(), self.feeds, self.size, now)
         self._invite(now)
 
@@ -210,6 +216,15 @@ class Fleet:
             self._replace_at = now + REPLACE_INTERVAL
             worst.retire(now)
 
+    def _recount_if_starved(self, now: float) -> None:
+        if not all(feed.starved(now) for feed in self.feeds):
+            self._recount_at = now + RECOUNT_WHEN_STARVED
+        elif now >= self._recount_at:
+            self._recount_at = now + RECOUNT_WHEN_STARVED
+            for feed in self.feeds:
+                if feed.watching:
+                    feed.tell(Up.WATCH, now)
+
     def _vacancies(self, now: float) -> int:
         starved = 0 if self._roster.fixed else sum(feed.starved(now) for feed in self.feeds)
         return self.size + min(starved, MOST_STARVED) + self._doubtful - len(self.feeds) - len(self._invited)
@@ -265,6 +280,8 @@ class Fleet:
             supplier.invitations -= 1
             supplier.doubtful = 0
             self._roster.unanswered(supplier, now)
+            if supplier.failures >= FAILURES_WHEN_OUTDATED:
+                self._finder.forget(supplier.peer.key)
 
     def _on_open(self, meeting: Meeting, channel: Channel, now: float) -> None:
         supplier = self._invited.pop(meeting)

@@ -137,8 +137,10 @@ class Outlet:
                     self._want(messages.read_spans(reader))
                 case Up.CANCEL:
                     self._cancel(messages.read_spans(reader), now)
-                case Up.WATCH:
+                case Up.WATCH if not self._watched:
                     self._watched = self._news_due = True
+                case Up.WATCH if not self._news_due:
+                    self._told &= ~self._stock.held  # other channels may have said otherwise
                 case Up.HURRY:
                     self._sender.copies = COPIES_IN_A_HURRY
                 case Up.INTRODUCE:

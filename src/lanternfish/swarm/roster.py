@@ -46,7 +46,8 @@ class Roster:
 
     def learn(self, peer: Peer) -> Supplier | None:
         if supplier := self.suppliers.get(peer.key):
-            supplier.peer, supplier.rest_until = peer, 0
+            if peer != supplier.peer:
+                supplier.peer, supplier.rest_until = peer, 0
             return supplier
         if len(self.suppliers) >= MOST_SUPPLIERS:
             if not (unused := [s for s in self.suppliers.values() if not s.feeds and not s.invitations]):
