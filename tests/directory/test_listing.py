@@ -42,6 +42,19 @@ def test_a_dead_relay_leaves_the_list_and_keeps_no_one_else_from_its_place(seed)
     assert listing(dead, federation.b)
 
 
+def test_a_small_saturated_relay_keeps_its_rating_when_the_directories_restart():
+    federation = Federation(1, WORST, relays=2).settled()
+    busy, sink = federation.relays
+    saturate(federation, busy, sink)
+    for directory in federation.a, federation.b, federation.c:
+        directory.restart()  # so that they measure it again
+        federation.periods(2)
+    for _ in range(30):
+        federation.periods(1)
+        assert listing(busy, federation.a).capacity == 2 * MBIT
+    assert busy.node.links.uplink.utilisation > 0.9
+
+
 def test_a_saturated_relay_on_the_worst_link_is_neither_dropped_nor_under_rated():
     federation = Federation(1, WORST, relays=0)
     busy, sink = federation.relay(5 * MBIT), federation.relay()

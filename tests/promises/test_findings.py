@@ -1,0 +1,110 @@
+"""Ways to break a promise that were found by reading the code (journal/checking-promises.md)."""
+
+import errno
+
+import pytest
+
+from lanternfish.lab import MBIT, Weather
+from lanternfish.lab.world import OUT, SHELF, Original, World
+from lanternfish.store import Destination, MemoryDisk, Shelf, StoreError
+from lanternfish.swarm import stock
+from lanternfish.swarm.messages import Down
+from lanternfish.swarm.outlet import Outlet
+from lanternfish.transport import Receiver
+from tests.promises.bugs import around
+
+LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
+FILM = Original.make("film", [6_000_000])
+TALK = Original.make("talk", [1_500_000])
+
+
+def save(files: dict[str, bytes], disk: MemoryDisk) -> None:
+    source = MemoryDisk()
+    source.put(SHELF / "letters", files)
+    shelf = Shelf.open(SHELF / "letters", disk=source)
+    destination = Destination(shelf.manifest.link, OUT, disk=disk)
+    try:
+        store = destination.open(shelf.manifest)
+        store.audit(store.unaudited())
+        store.commit({piece: shelf.read(piece) for piece in store.wanted() - store.pieces()})
+        store.publish()
+    finally:
+        destination.close()
+
+
+FIRST_EDITION = {"a": b"a" * 300_000, "b": b"born 1931"}
+
+
+@pytest.mark.parametrize(
+    "second",
+    [
+        FIRST_EDITION | {"b": b"born 1913"},
+        {"a": FIRST_EDITION["a"], "c": b"new"},
+        FIRST_EDITION | {"c": b"new"},
+    ],
+    ids=["corrected", "replaced", "added"],
+)
+def test_getting_an_old_edition_again_leaves_the_new_one_alone(second):
+    disk = MemoryDisk()
+    save(FIRST_EDITION, disk)
+    disk.rename(OUT / "letters", OUT / "old letters")
+    save(second, disk)
+    with pytest.raises(StoreError, match="other data"):
+        save(FIRST_EDITION, disk)
+    assert disk.contents(OUT / "letters") == second
+    save(second, disk)
+
+
+def test_a_seeder_that_restarts_with_its_clock_set_back_is_found_again():
+    world = World(1, LOSSY)
+    seeder = world.seeder(TALK, up=MBIT)
+    world.settle()
+    reader = world.downloader(TALK)
+    world.sim.run_until(lambda: reader.verified)
+    seeder.machine.clock_error = -1200
+    seeder.machine.restart()
+    world.sim.run_until(lambda: reader.saved_at, 150, step=0.5)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(8))
+def test_a_piece_that_was_unreadable_for_a_moment_is_asked_for_again(seed):
+    """The second failure comes just before the seeder tries its disk again. Only one channel hears of it."""
+    failures = []
+
+    def read(real, shelf, piece):
+        if not failures or -3 < world.sim.now - failures[0] - stock.UNREADABLE_RETRY < 0:
+            failures.append(world.sim.now)
+            raise OSError(errno.ESTALE, "Stale file handle")
+        return real(shelf, piece)
+
+    world = World(seed, LOSSY)
+    world.seeder(FILM, up=MBIT)
+    world.settle()
+    reader = world.downloader(FILM)
+    with around(Shelf, "read", read):
+        world.sim.run_until(lambda: reader.saved_at, 200, step=0.5)
+    assert len(failures) > 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(8))
+def test_a_seeder_that_claims_a_long_round_trip_holds_nothing_hostage(seed):
+    def withhold(real, outlet, now):
+        message = real(outlet, now)
+        if outlet._host is liar.machine.host and message and message[0] == Down.CHUNK and message[4] % 8 == 3:
+            return message[:4] + b"\xff" + message[5:]
+        return message
+
+    def exaggerate(real, receiver, header, now):
+        real(receiver, header, now)
+        if any(f.receiver is receiver and f.supplier.peer.public for f in reader.download.fetch.fleet.feeds):
+            receiver.rtt = 60
+
+    world = World(seed, LOSSY)
+    liar = world.seeder(FILM, public=True)
+    world.seeder(FILM, up=4 * MBIT)
+    world.settle()
+    with around(Outlet, "_supply", withhold), around(Receiver, "_obey", exaggerate):
+        reader = world.downloader(FILM)
+        world.sim.run_until(lambda: reader.saved_at, 23, step=0.5)  # the honest seeder alone needs 15 s
