@@ -2,7 +2,8 @@
 
     python benchmarks/one_circuit.py single-hidden --seed 1
 
-The path's limit is what its narrowest uplink carries as content, less the loss on the links. The download is
+The path's limit is what its narrowest uplink carries as content, less the loss on the links. A hidden
+seeder picks its relays blindly, so a path may cross one twice, which lowers the limit. The download is
 timed from its first verified piece, and also from a cold start.
 """
 
@@ -36,8 +37,13 @@ def measure(net: Network, workload: dict) -> dict:
     survives = (1 - statistics.mean(workload["links"]["loss_pct"]) / 100) ** (4 if seeder["public"] else 6)
     limit = min(n.shape[0] for n in net.of("relay") + net.of("seeder")) * CHUNK / WIRE_BYTES * survives
     mbit = (node.verified - first["verified_bytes"]) * 8e-6 / (end - first["t"])
+    seeded = net.of("seeder")[0].host.stats()["up"]["bytes"]
+    busiest = max(relay.host.stats()["up"]["bytes"] for relay in net.of("relay")) / seeded
+    limit /= max(1, busiest)
     figures = net.finish()
     return {
+        "mbit": round(mbit, 2),
+        "busiest_relay_sent_per_seeded_byte": round(busiest, 2),
         "limit_mbit": round(limit, 2),
         "share_of_limit": round(mbit / limit, 3),
         "share_from_cold": round(node.verified * 8e-6 / end / limit, 3),
