@@ -23,9 +23,8 @@ from wan import Wan
 
 from benchmarks.crowd import AMPLE, resident_mib
 from lanternfish.directory import Network, Side
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore
 from lanternfish.node.user import UserNode
-from lanternfish.onion.inlet import ignore
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
 
 HOSTS = 10

@@ -10,6 +10,7 @@ from functools import lru_cache
 from lanternfish.directory import follower, paths
 from lanternfish.directory.editions import Edition
 from lanternfish.directory.weights import Weights
+from lanternfish.host import trim
 
 KEPT = 512
 
@@ -21,8 +22,7 @@ def _cached(function: Callable, key: Callable) -> Callable:
         name = key(*arguments)
         if name not in results:
             results[name] = function(*arguments), arguments  # kept alive, so that no `id` is used again
-            if len(results) > KEPT:
-                del results[next(iter(results))]
+            trim(results, KEPT)
         return results[name][0]
 
     return wrapper

@@ -8,11 +8,11 @@ from lanternfish.daemon.driver import Driver
 from lanternfish.daemon.memory import Memory
 from lanternfish.daemon.udp import Udp
 from lanternfish.directory import Network, Relay, Side
+from lanternfish.host import ignore
 from lanternfish.link import Links
 from lanternfish.link.cell import KIND_SHIFT, Kind
 from lanternfish.node.user import UserNode
 from lanternfish.onion import CARRY, Circuit
-from lanternfish.onion.inlet import ignore
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
 from lanternfish.wire import Address, sizes
 

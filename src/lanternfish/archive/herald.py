@@ -42,8 +42,7 @@ class Herald:
         self, user: UserNode, pointer: Pointer, now: float, on_findable: Callable[[float], object]
     ) -> None:
         host, self._follower = user.host, user.follower
-        if (secret := host.recall(SECRET)) is None:
-            host.remember(SECRET, secret := host.random.randbytes(32))
+        secret = host.secret(SECRET)
         self._on_findable = on_findable
         self._findable = False
         announcer = Announcer(host, user.circuits(Side.SEED), user.follower, public=False)

@@ -13,6 +13,7 @@ from lanternfish.archive.order import Order
 from lanternfish.archive.pointer import CatalogueLink, Pointer
 from lanternfish.archive.subscriber import Subscriber, place_for
 from lanternfish.archive.subscriptions import Subscriptions
+from lanternfish.host import ignore
 from lanternfish.manifest import ShareLink
 from lanternfish.node.user import UserNode
 from lanternfish.store import Destination
@@ -48,7 +49,7 @@ class Mirror:
     def _on_edition(self, pointer: Pointer, catalogue: Catalogue, now: float) -> None:
         if self._herald:
             self._herald.close(now)
-        self._herald = Herald(self._user, pointer, now, lambda now: None)
+        self._herald = Herald(self._user, pointer, now, ignore)
         self._follow(pointer.version, catalogue, now)
         self._review(now)
 

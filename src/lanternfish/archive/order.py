@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection
 from pathlib import Path
 
+from lanternfish.host import ignore
 from lanternfish.manifest import ShareLink
 from lanternfish.node.user import UserNode
 from lanternfish.store import Destination, StoreError
@@ -48,7 +49,7 @@ class Order:
 
     def _on_claimed(self, destination: Destination, now: float) -> None:
         if self._closed:
-            self._user.host.run(QUEUE, destination.close, lambda *_: None)
+            self._user.host.run(QUEUE, destination.close, ignore)
             return
         self._download = self._user.get(self._link, destination, now, seed=self._seed, files=self._files)
         self._timer.set(now)

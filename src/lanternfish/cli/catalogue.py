@@ -15,7 +15,7 @@ from lanternfish.cli.output import emit, printable, remark, result
 from lanternfish.cli.preservation import DURATION, describe_size
 from lanternfish.cli.process import Process
 from lanternfish.daemon import Refused
-from lanternfish.host import Event
+from lanternfish.host import Event, ignore
 
 if TYPE_CHECKING:
     from lanternfish.archive.catalogue import Entry
@@ -232,7 +232,7 @@ def _refresh(common: Common, links: list["CatalogueLink"], patience: float) -> N
         Process(common, "catalogue") as process,
         tempfile.TemporaryDirectory(dir=common.home.folder("edition"), ignore_cleanup_errors=True) as scratch,
     ):
-        show, process.show = process.show, lambda *_: None  # how editions travel is of no interest
+        show, process.show = process.show, ignore  # how editions travel is of no interest
         began, subscriptions = process.driver.now(), _subscriptions(common)
         user = UserNode(process.host, process.network, began)
         subscribers = [Subscriber(user, link, subscriptions, Path(scratch), began) for link in links]

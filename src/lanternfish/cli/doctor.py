@@ -19,6 +19,7 @@ from lanternfish.cli.process import Process
 from lanternfish.daemon import Refused, Udp, explain
 from lanternfish.daemon.units import show_duration, show_size
 from lanternfish.directory import RelayList, Side
+from lanternfish.host import ignore
 
 LOOK_INTERVAL_S = 0.1
 LITTLE_SPACE = 1_000_000_000
@@ -110,7 +111,7 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
             timer.set(now + LOOK_INTERVAL_S)
 
     with Process(common, "doctor") as process:
-        process.show = lambda event, now: None
+        process.show = ignore
         began = process.driver.now()
         user = UserNode(process.host, process.network, began)
         user.follower.on_answer.append(lambda address, now: answered.add(address))

@@ -12,7 +12,7 @@ from lanternfish.cli.output import Narrator, emit_event
 from lanternfish.daemon import ControlServer, Driver, Refused, Udp
 from lanternfish.daemon.control import Answerer
 from lanternfish.daemon.udp import has_route
-from lanternfish.host import Event, Node
+from lanternfish.host import Event, Node, ignore
 from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
@@ -87,7 +87,7 @@ class Process(contextlib.ExitStack):
         self.host.run(
             "memory",
             lambda: self._common.remember(self.network),
-            lambda *_: None,
+            ignore,
             lambda error, _: log.warning("Cannot remember the network file: %s", error),
         )
         self.driver.run(node)

@@ -20,7 +20,7 @@ from lanternfish.daemon.meter import Meter
 from lanternfish.daemon.transfers import Get, Record, Share, Transfer
 from lanternfish.daemon.units import show_size
 from lanternfish.directory import Network, Side
-from lanternfish.host import Event
+from lanternfish.host import Event, ignore
 from lanternfish.node.user import UserNode
 
 log = logging.getLogger(__name__)
@@ -117,9 +117,7 @@ class Library:
             self.user.stand_by(not wait, now)
             self._note_records()
             if self._text != self._written:
-                self._host.run(
-                    "library", self.save, lambda *_: None, lambda error, _: log.warning("%s", error)
-                )
+                self._host.run("library", self.save, ignore, lambda error, _: log.warning("%s", error))
 
     def save(self) -> None:
         """Blocks until the records, as they last changed, are safely on disk."""

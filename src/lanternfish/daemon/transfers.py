@@ -15,7 +15,7 @@ from typing import Any, Protocol, TypeVar
 
 from lanternfish.daemon.errors import Refused, explain
 from lanternfish.daemon.home import Home
-from lanternfish.host import Event
+from lanternfish.host import Event, ignore
 from lanternfish.manifest import Manifest, ShareLink
 from lanternfish.node.user import UserNode
 from lanternfish.store import Destination, PieceStore, Shelf, StoreError
@@ -188,7 +188,7 @@ class Get(Transfer):
 
     def discard(self) -> None:
         """Once stopped: deletes the unfinished data."""
-        self._host.run(self._queue, lambda: self._take_claim().discard(), _ignore, _ignore)
+        self._host.run(self._queue, lambda: self._take_claim().discard(), ignore, ignore)
 
     def choose(self, files: Iterable[int] | None, now: float) -> None:
         """Adds to the choice of files. None is all of them."""
@@ -219,7 +219,7 @@ class Get(Transfer):
 
         if not (self._looked or self.running or self.manifest):
             self._looked = True
-            self._host.run(self._queue, look, found, _ignore)
+            self._host.run(self._queue, look, found, ignore)
             self._release(now)
 
     def hear(self, event: Event, now: float) -> None:
@@ -269,7 +269,7 @@ class Get(Transfer):
 
     def _on_claimed(self, destination: Destination, now: float) -> None:
         record = self.record
-        self._host.run(self._queue, self._hand_over, _ignore)
+        self._host.run(self._queue, self._hand_over, ignore)
         self._download = self._owner.user.get(
             self._link, destination, now, seed=record.seed, circuits=record.circuits, files=record.files
         )
@@ -282,7 +282,7 @@ class Get(Transfer):
             self.choose([file for files in matches.values() for file in files], now)
 
     def _release(self, now: float) -> None:
-        self._host.run(self._queue, self._drop_claim, _ignore, _ignore)
+        self._host.run(self._queue, self._drop_claim, ignore, ignore)
 
     # The rest runs on the queue.
 
@@ -323,7 +323,3 @@ def _match(manifest: Manifest, patterns: list[str]) -> dict[str, list[int]]:
         ]
         for pattern in patterns
     }
-
-
-def _ignore(outcome: object, now: float) -> None:
-    pass

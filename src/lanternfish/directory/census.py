@@ -25,7 +25,7 @@ from lanternfish.directory.messages import Topic, listen
 from lanternfish.directory.records import Records, encode_relay
 from lanternfish.directory.relays import Relay, relay_id
 from lanternfish.directory.roll import Roll
-from lanternfish.host import Host, Timer
+from lanternfish.host import Host, Timer, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
@@ -243,8 +243,7 @@ class Census:
             self._gauge.remove(watch.rating)
             watch.rating = None
         self._verdicts[name] = verdict
-        if len(self._verdicts) > MOST_VERDICTS:
-            del self._verdicts[next(iter(self._verdicts))]
+        trim(self._verdicts, MOST_VERDICTS)
         self._end_candidacy(watch)
         if not listed or listed.address != watch.address:
             watch.timer.cancel()

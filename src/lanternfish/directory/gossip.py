@@ -14,7 +14,7 @@ from lanternfish.directory.follower import Follower
 from lanternfish.directory.keys import SIGNATURE_SIZE, DirectorySecret
 from lanternfish.directory.messages import Topic, listen, split
 from lanternfish.directory.network import Directory, Network
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
@@ -50,8 +50,8 @@ class Gossip:
         secret: DirectorySecret,
         locate: Callable[[Directory], Address],
     ) -> None:
-        self.on_testimony: Callable[[Testimony, int, float], None] = lambda testimony, sender, now: None
-        self.on_heard: Callable[[float], None] = lambda now: None
+        self.on_testimony: Callable[[Testimony, int, float], None] = ignore
+        self.on_heard: Callable[[float], None] = ignore
         self._host, self._links, self._follower, self._secret = host, links, follower, secret
         self._locate = locate
         self._pieces: dict[int, dict[bytes, dict[int, bytes]]] = {}  # by sender, label and number
@@ -115,8 +115,7 @@ class Gossip:
         self.on_heard(now)
         pieces = unfinished.setdefault(label, {})
         pieces[number] = piece
-        if len(unfinished) > MOST_UNFINISHED:
-            del unfinished[next(iter(unfinished))]
+        trim(unfinished, MOST_UNFINISHED)
         if len(pieces) == count:
             body = b"".join(pieces[number] for number in range(count))
             self.on_testimony(_checked(label, body, network), sender, now)

@@ -18,7 +18,7 @@ from lanternfish.directory.messages import (
     split,
 )
 from lanternfish.directory.records import Records
-from lanternfish.host import Host
+from lanternfish.host import Host, trim
 from lanternfish.link import WIRE_BYTES, Link, Links
 from lanternfish.wire import Reader
 
@@ -43,8 +43,7 @@ class Mirror:
     def _keep(self, edition: Edition, now: float) -> None:
         self._names.clear()
         self._history[edition.header.digest] = edition.records
-        if len(self._history) > KEPT_EDITIONS:
-            del self._history[next(iter(self._history))]
+        trim(self._history, KEPT_EDITIONS)
 
     def _on_ask(self, link: Link, reader: Reader, now: float) -> None:
         ask, edition = Ask.read(reader), self._follower.edition
@@ -83,6 +82,5 @@ class Mirror:
             document = edition.document(ask.serial, base)
             name = self._names[audience] = name_of(document)
             self._documents[name] = edition.serial, split(document, PART_SIZE)
-            if len(self._documents) > KEPT_DOCUMENTS:
-                del self._documents[next(iter(self._documents))]
+            trim(self._documents, KEPT_DOCUMENTS)
         return name

@@ -19,7 +19,7 @@ from lanternfish.directory.periods import DAY
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.directory.sample import Sample
 from lanternfish.directory.weights import Load, Pool, Weights
-from lanternfish.host import Host
+from lanternfish.host import Host, trim
 
 ENTRIES, ENTRY_TERM = 6, 120 * DAY
 MIDDLES, MIDDLE_TERM = 8, 12 * DAY
@@ -91,8 +91,7 @@ class Paths:
     def failed(self, relay: Relay, now: float) -> None:
         self._shunned.pop(relay.id, None)
         self._shunned[relay.id] = now + SHUN_FOR
-        if len(self._shunned) > MOST_SHUNNED:
-            del self._shunned[next(iter(self._shunned))]
+        trim(self._shunned, MOST_SHUNNED)
 
     def doubt(self, relay: Relay, now: float) -> None:
         """It may be what spoilt a circuit. This shifts circuits among the entries, and adds none."""

@@ -8,6 +8,7 @@ from lanternfish.directory.periods import DAY
 from lanternfish.directory.records import MOST_RELAYS
 from lanternfish.directory.relays import Relay, Side
 from lanternfish.directory.votes import owners
+from lanternfish.host import trim
 
 MOST_PER_MACHINE = 2
 # Each admission draws a new place on the ring, so this is how often an address can try its luck.
@@ -48,8 +49,7 @@ class Roll:
             self._by_owner.setdefault(owner, {})[relay.key] = relay
         self._sides.pop(relay.key, None)
         self._sides[relay.key] = relay.side
-        if len(self._sides) > MOST_REMEMBERED:
-            del self._sides[next(iter(self._sides))]
+        trim(self._sides, MOST_REMEMBERED)
 
     def remove(self, key: bytes) -> None:
         relay = self.relays.pop(key, None)
@@ -91,5 +91,4 @@ class Roll:
             return  # this is a minimum uptime in disguise
         where = machine(relay.address, self._testing)
         self._admissions.setdefault(where, deque(maxlen=MOST_ADMISSIONS_PER_DAY)).append(now)
-        if len(self._admissions) > MOST_REMEMBERED:
-            del self._admissions[next(iter(self._admissions))]
+        trim(self._admissions, MOST_REMEMBERED)

@@ -11,6 +11,7 @@ from itertools import accumulate
 from random import Random
 
 from lanternfish.directory.relays import Relay, RelayList, Side
+from lanternfish.host import trim
 from lanternfish.wire import sizes
 
 ENTRY_DUTY = 1 / 5  # of all relayed bytes, for each side: a hidden seeder's path has five relays
@@ -128,5 +129,4 @@ class Load:
     def _note(self, relay: Relay, part: float, now: float) -> None:
         self._hints.pop(relay.id, None)
         self._hints[relay.id] = part, now
-        if len(self._hints) > MOST_HINTS:
-            del self._hints[next(iter(self._hints))]
+        trim(self._hints, MOST_HINTS)

@@ -4,7 +4,8 @@ Protocol objects never touch a socket, clock or disk. They are told the time, an
 on their `Host`. A driver carries it out: `daemon` on a real machine, `lab` in virtual time.
 """
 
-from lanternfish.host.host import Event, Host, Job, Node
+from lanternfish.host.bounds import Allowance, trim
+from lanternfish.host.host import Event, Host, Job, Node, ignore
 from lanternfish.host.timers import Timer, Timers
 
-__all__ = ["Event", "Host", "Job", "Node", "Timer", "Timers"]
+__all__ = ["Allowance", "Event", "Host", "Job", "Node", "Timer", "Timers", "ignore", "trim"]

@@ -11,6 +11,11 @@ from lanternfish.wire import Address
 
 T = TypeVar("T")
 Event = dict[str, Any]
+SECRET_SIZE = 32
+
+
+def ignore(*_: object) -> None:
+    """A callback for what is of no interest. Put in another's place, it also lets go of that one's owner."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,6 +75,12 @@ class Host:
     def remember(self, key: str, value: bytes) -> None:
         """Keeps a value across restarts. A crash may lose the newest values, but never tears one."""
         self._memory[key] = self.unsaved[key] = value
+
+    def secret(self, key: str) -> bytes:
+        """Drawn on first use, and then remembered."""
+        if (secret := self.recall(key)) is None:
+            self.remember(key, secret := self.random.randbytes(SECRET_SIZE))
+        return secret
 
 
 class Node(Protocol):

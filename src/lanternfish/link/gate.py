@@ -11,9 +11,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from lanternfish.crypto import PrivateKey, Responder, derive
-from lanternfish.host import Host
+from lanternfish.host import Allowance, Host, trim
 from lanternfish.link import handshake
-from lanternfish.link.allowance import Allowance
 from lanternfish.link.cell import INDEX, WIRE_BYTES
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import Uplink
@@ -23,6 +22,8 @@ from lanternfish.wire import Address, Malformed
 UNPROVEN_HANDSHAKES_PER_S = 50  # beyond it cookies are required
 PROVEN_HANDSHAKES_PER_S = 500
 HANDSHAKES_PER_ORIGIN_PER_S = 4
+HANDSHAKE_BURST = 256
+ORIGIN_BURST = 16
 BUSY_LOAD = 0.95
 
 # The most of the uplink that each kind of answer may take.
@@ -79,7 +80,8 @@ class Gate:
         self._reset_key = derive(identity.secret, b"lanternfish reset")  # must outlive a restart
         self._cookie_key = host.random.randbytes(32)
         self._origins: dict[str, Allowance] = {}
-        self._unproven, self._proven = Allowance(256), Allowance(256)
+        self._unproven, self._proven = Allowance(HANDSHAKE_BURST), Allowance(HANDSHAKE_BURST)
+        # For the answers, with their bursts in cells.
         self._unproven_replies, self._proven_replies = Allowance(128), Allowance(64)
         self._cookies, self._resets, self._courtesies = Allowance(32), Allowance(32), Allowance(128)
 
@@ -151,9 +153,8 @@ class Gate:
         if not self._is_relay(source):
             party = origin(source, self._testing)
             if party not in self._origins:
-                if len(self._origins) >= MOST_ORIGINS:
-                    del self._origins[next(iter(self._origins))]
-                self._origins[party] = Allowance(16)
+                self._origins[party] = Allowance(ORIGIN_BURST)
+                trim(self._origins, MOST_ORIGINS)
             if not self._origins[party].take(HANDSHAKES_PER_ORIGIN_PER_S, now):
                 return False
         return self._proven.take(PROVEN_HANDSHAKES_PER_S, now) and self._affords(

@@ -11,6 +11,8 @@ least seen means anything: that is time spent in queues.
 import math
 from random import Random
 
+from lanternfish.host import trim
+
 TICKS_PER_S = 1000
 WRAP = 1 << 12
 TAG_TICKS = 16  # a tag is a stamp's high bits
@@ -81,8 +83,7 @@ class Gauge:
         tag = self._stamp // TAG_TICKS
         self._marks.pop(tag, None)
         self._marks[tag] = now, sent_cells
-        if len(self._marks) > MOST_MARKS:
-            del self._marks[next(iter(self._marks))]
+        trim(self._marks, MOST_MARKS)
 
     def read(self, report: int, stamped: bool, now: float) -> tuple[float, int, float | None] | None:
         """For a new echo: when that cell left, the uplink's count then, and how long it queued."""

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from statistics import median
 from typing import NamedTuple
 
-from lanternfish.link.allowance import Allowance
+from lanternfish.host import Allowance
 from lanternfish.link.cell import WIRE_BYTES
 
 CEILING_SHARE = 0.98

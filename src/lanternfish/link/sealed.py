@@ -8,7 +8,7 @@ import math
 from abc import abstractmethod
 from typing import Protocol
 
-from lanternfish.link.allowance import Allowance
+from lanternfish.host import Allowance
 from lanternfish.link.cell import CIRCUIT_MASK, DATA, HEADER, KIND_SHIFT, STAMPED, Kind
 from lanternfish.link.gate import origin
 from lanternfish.link.gauge import Gauge

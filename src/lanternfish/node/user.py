@@ -10,7 +10,7 @@ from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous import Listener
 from lanternfish.store import Destination, Source
-from lanternfish.swarm import Allowance, Customer, Download, Fleet, Pinger, Reserve, Seeder, Seeding, bits
+from lanternfish.swarm import Customer, Download, Fleet, Pinger, Reserve, Seeder, Seeding, Throttle, bits
 from lanternfish.transport import Downlink
 
 SECRET = "seeder secret"
@@ -26,7 +26,7 @@ class UserNode:
         self._listeners: dict[bool, Listener] = {}  # by whether it is public
         self._seeder = Seeder(host, self.links.uplink)
         self._downlink = Downlink(host, self.links.downlink_delay)
-        self._allowance = Allowance()
+        self._throttle = Throttle()
         self._reserve: Reserve | None = None
         self._downloads: list[Download] = []
         self._shares: list[Seeding] = []
@@ -64,7 +64,7 @@ class UserNode:
             now,
             new_fleet=new_fleet,
             new_seeding=self._seed if seed else None,
-            allowance=self._allowance,
+            throttle=self._throttle,
             circuits=circuits,
             files=files,
         )
@@ -84,7 +84,7 @@ class UserNode:
 
     def limit(self, upload: float | None, download: float | None) -> None:
         self.links.uplink.ceiling = upload
-        self._allowance.rate = download
+        self._throttle.rate = download
 
     def status(self, now: float) -> dict[str, Any]:
         return {
@@ -109,8 +109,7 @@ class UserNode:
         public: bool = False,
     ) -> Seeding:
         if public not in self._listeners:
-            if (secret := self.host.recall(SECRET)) is None:
-                self.host.remember(SECRET, secret := self.host.random.randbytes(32))
+            secret = self.host.secret(SECRET)
             circuits = self.circuits(Side.SEED)
             self._listeners[public] = Listener(self.host, circuits, self.follower, secret, public)
         return Seeding(self._seeder, self._listeners[public], source, pieces, now, on_damage)

@@ -6,10 +6,10 @@ from typing import Protocol
 
 from lanternfish.crypto import Opener, Sealer
 from lanternfish.directory import Relay
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore
 from lanternfish.link import DATA, Kind, Link
 from lanternfish.onion.handshake import Progress, Proposal, Report, Verdict
-from lanternfish.onion.inlet import Inlet, ignore
+from lanternfish.onion.inlet import Inlet
 from lanternfish.onion.layers import CARRY, KEEPALIVE, PING, PONG, core, layer_size
 
 # A CREATE and its answer cross six lossy links. Waiting out a round trip to learn of a loss would double

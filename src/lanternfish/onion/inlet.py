@@ -20,7 +20,3 @@ class Inlet:
             pass
         link.circuits[circuit_id] = self
         return circuit_id
-
-
-def ignore(*_: object) -> None:
-    """Takes a callback's place once it must no longer be called, and lets go of its owner."""

@@ -2,10 +2,10 @@
 
 from collections.abc import Callable
 
+from lanternfish.host import ignore
 from lanternfish.link import DATA, Link
 from lanternfish.onion import Service, Terminus
 from lanternfish.onion.handshake import Request, Verdict
-from lanternfish.onion.inlet import ignore
 from lanternfish.onion.layers import PING, PONG, core
 from lanternfish.relay.hop import Hop, Table
 

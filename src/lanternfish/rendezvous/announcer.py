@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from lanternfish.crypto import derive
 from lanternfish.directory import Follower, Relay, Side
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.messages import (
@@ -225,7 +225,7 @@ class _Placement:
         announcement = Announcement(self.topic.position, self._claim, lifetime, self._proof, self._sent)
         request = bytes([Request.ANNOUNCE]) + announcement.encode()
         self._circuit = announcer.circuits.build(
-            path, request, now, on_open=self._answered, on_cell=lambda *_: None, on_close=self._broke
+            path, request, now, on_open=self._answered, on_cell=ignore, on_close=self._broke
         )
         return True
 

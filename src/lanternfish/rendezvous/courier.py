@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from functools import partial
 
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.introduction import weight
 from lanternfish.rendezvous.messages import Delivery, Request, last_hop_failed
@@ -79,7 +79,7 @@ class Courier:
             bytes([Request.INTRODUCE]) + mailbox.id + proof.encode() + sized(self._introduction),
             now,
             on_open=partial(self._answered, mailbox, 0 if proof.salt == NO_SALT else self._bid),
-            on_cell=lambda *_: None,
+            on_cell=ignore,
             on_close=partial(self._broke, mailbox),
         )
         return True

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
 from lanternfish.directory import Follower, Relay
-from lanternfish.host import Host
+from lanternfish.host import Allowance, Host, trim
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.messages import Command, Page, Request, last_hop_failed
@@ -62,7 +62,7 @@ class Lookup(Generic[R]):
         self._versions: dict[bytes, int] = {}
         self._records: dict[bytes, bytes] = {}  # the signers of those that need no second look
         self._shunned_until: dict[bytes, float] = {}
-        self._allowances: dict[bytes, tuple[float, float]] = {}  # by ring relay: how many, and as of when
+        self._allowances: dict[bytes, Allowance] = {}  # by ring relay, the last to speak last
         self._readers = [_Reader(self, now, roams=number == 0) for number in range(READERS)]
         follower.listeners.append(self._list_changed)
 
@@ -124,19 +124,18 @@ class Lookup(Generic[R]):
         record = topic.open(sealed)
         if record in self._records:
             return True
-        allowance, as_of = self._allowances.pop(relay_id, (RECORD_BURST, now))
-        allowance = min(RECORD_BURST, allowance + (now - as_of) * RECORDS_PER_SECOND)
-        self._allowances[relay_id] = (allowance - (allowance >= 1), now)
-        _trim(self._allowances, 2 * HOT_REPLICAS)
-        if allowance < 1:
+        allowance = self._allowances.pop(relay_id, None) or Allowance(RECORD_BURST)
+        self._allowances[relay_id] = allowance
+        trim(self._allowances, 2 * HOT_REPLICAS)
+        if not allowance.take(RECORDS_PER_SECOND, now):
             return False
         signed = self._decode(record)
         self._records[record] = signed.key
-        _trim(self._records, MAX_PEERS)
+        trim(self._records, MAX_PEERS)
         if signed.version > self._versions.get(signed.key, -1):
             self._versions.pop(signed.key, None)
             self._versions[signed.key] = signed.version
-            _trim(self._versions, MAX_PEERS)
+            trim(self._versions, MAX_PEERS)
             self._on_record(signed, now)
         return True
 
@@ -279,8 +278,3 @@ class _Reader:
         self.close(now)
         self._resting_until = now + pause
         self._timer.set(self._resting_until)
-
-
-def _trim(table: dict[bytes, Any], limit: int) -> None:
-    if len(table) > limit:
-        del table[next(iter(table))]

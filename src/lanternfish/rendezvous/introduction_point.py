@@ -7,7 +7,7 @@ cell. That also limits what a flood can make a seeder do. There are no more mail
 from bisect import insort
 from functools import partial
 
-from lanternfish.host import Host
+from lanternfish.host import Allowance, Host, trim
 from lanternfish.onion import Terminus
 from lanternfish.rendezvous import work
 from lanternfish.rendezvous.introduction import LARGEST_INTRODUCTION, SMALLEST_INTRODUCTION, weight
@@ -26,14 +26,13 @@ SPENT_PROOFS_KEPT = 16_384  # the oldest are forgotten
 
 
 class _Mailbox:
-    __slots__ = ("credit", "credit_at", "price", "terminus", "timer", "waiting")
+    __slots__ = ("allowance", "price", "terminus", "timer", "waiting")
 
-    def __init__(self, point: "IntroductionPoint", host: Host, terminus: Terminus, now: float) -> None:
+    def __init__(self, point: "IntroductionPoint", host: Host, terminus: Terminus) -> None:
         self.terminus = terminus
         self.waiting: list[tuple[int, bytes]] = []  # the highest bid first, then the oldest
         self.price = 0  # the highest bid that the last cell had no room for
-        self.credit = CELL_BURST
-        self.credit_at = now
+        self.allowance = Allowance(CELL_BURST)
         self.timer = host.timer(partial(point._deliver, self))
 
 
@@ -51,7 +50,7 @@ class IntroductionPoint:
         if id in self._mailboxes:
             self._mailboxes[id].terminus = terminus
         else:
-            self._mailboxes[id] = _Mailbox(self, self._host, terminus, now)
+            self._mailboxes[id] = _Mailbox(self, self._host, terminus)
         terminus.on_close = partial(self._circuit_closed, id, terminus)
         return b""
 
@@ -83,15 +82,12 @@ class IntroductionPoint:
         ):
             return 0
         self._spent[proof] = None
-        if len(self._spent) > SPENT_PROOFS_KEPT:
-            del self._spent[next(iter(self._spent))]
+        trim(self._spent, SPENT_PROOFS_KEPT)
         return work.score(id + introduction, proof.salt, proof.nonce) // weight(introduction)
 
     def _deliver(self, mailbox: _Mailbox, now: float) -> None:
-        mailbox.credit = min(CELL_BURST, mailbox.credit + (now - mailbox.credit_at) * CELLS_PER_SECOND)
-        mailbox.credit_at = now
-        if mailbox.credit > 0:
-            mailbox.credit -= 1
+        if mailbox.allowance.left(CELLS_PER_SECOND, now) > 0:
+            mailbox.allowance.spend()
             payload, waiting = b"", mailbox.waiting
             while waiting and len(payload) + 2 + len(waiting[0][1]) <= sizes.PAYLOAD:
                 payload += sized(waiting.pop(0)[1])

@@ -5,7 +5,7 @@ from functools import partial
 
 from lanternfish.crypto import Keys
 from lanternfish.directory import Relay
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.channel import Channel
 from lanternfish.rendezvous.introduction import Invitation
@@ -67,7 +67,7 @@ class Join:
             bytes([Request.JOIN]) + self._invitation.cookie + sized(self._reply),
             now,
             on_open=partial(self._opened, self._builds),
-            on_cell=lambda *_: None,
+            on_cell=ignore,
             on_close=partial(self._broke, self._builds),
         )
         if len(path) > 1 and self._builds < BUILDS:
@@ -85,7 +85,7 @@ class Join:
     def _opened(self, build: int, _reply: bytes, now: float) -> None:
         self._circuit = self._building.pop(build)
         self.abandon(now)
-        self._circuit.on_close = lambda *_: None
+        self._circuit.on_close = ignore
         self._greeter.set(now + SHORTEST_GREETING_GAP)
         hello = self._invitation.hello
         self._done(self, Channel(self._circuit, self._keys, hello, self._greeting, self._greeter.cancel), now)

@@ -5,7 +5,7 @@ from functools import partial
 
 from lanternfish.crypto import KEY_SIZE, Responder, derive
 from lanternfish.directory import Follower, Relay, Side
-from lanternfish.host import Host
+from lanternfish.host import Host, trim
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous.announcer import Announcer, Notice
@@ -118,8 +118,7 @@ class Listener:
             return "meeting relay not allowed"
 
         self._seen[ephemeral] = None
-        if len(self._seen) > INTRODUCTIONS_REMEMBERED:
-            del self._seen[next(iter(self._seen))]
+        trim(self._seen, INTRODUCTIONS_REMEMBERED)
         greeting = offer._admit(invitation.hello, now)
         if greeting is None:
             return "introduction not admitted"

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from lanternfish.crypto import Initiator
 from lanternfish.directory import Side
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.channel import Channel
@@ -146,8 +146,8 @@ class Meeting:
             self._host.drops["forged greeting"] += 1
             return
         self._stop(now)
-        self.circuit.on_cell = lambda *_: None
-        self.circuit.on_close = lambda *_: None
+        self.circuit.on_cell = ignore
+        self.circuit.on_close = ignore
         invited.on_open(Channel(self.circuit, keys, invited.hello, greeting), now)
 
     def _broke(self, why: Closed, now: float) -> None:

@@ -4,15 +4,14 @@ A block's way from disk to disk: `stock` reads it, `outlet` cuts it into chunks,
 together again, `fetch` has it checked, and `keeper` commits it.
 """
 
-from lanternfish.swarm.allowance import Allowance
 from lanternfish.swarm.download import Download, store_queue
 from lanternfish.swarm.fleet import Customer, Fleet
 from lanternfish.swarm.ping import Pinger
 from lanternfish.swarm.reserve import Reserve
 from lanternfish.swarm.seeding import Seeder, Seeding
+from lanternfish.swarm.throttle import Throttle
 
 __all__ = [
-    "Allowance",
     "Customer",
     "Download",
     "Fleet",
@@ -20,5 +19,6 @@ __all__ = [
     "Reserve",
     "Seeder",
     "Seeding",
+    "Throttle",
     "store_queue",
 ]

@@ -9,11 +9,11 @@ from lanternfish.host import Host
 from lanternfish.manifest import BadManifest, Manifest, ShareLink
 from lanternfish.store import Destination, PieceStore, StoreError
 from lanternfish.swarm import bits
-from lanternfish.swarm.allowance import Allowance
 from lanternfish.swarm.fetch import Fetch
 from lanternfish.swarm.fleet import Customer, Fleet
 from lanternfish.swarm.keeper import DISK_RETRY, DiskErrand, Keeper
 from lanternfish.swarm.seeding import Seeding
+from lanternfish.swarm.throttle import Throttle
 from lanternfish.wire.sizes import CHUNK
 
 WATCH_INTERVAL = 1.0
@@ -39,7 +39,7 @@ class Download:
         *,
         new_fleet: Callable[[Customer, float], Fleet],
         new_seeding: NewSeeding | None,
-        allowance: Allowance,
+        throttle: Throttle,
         circuits: int | None,
         files: Collection[int] | None,
     ) -> None:
@@ -63,7 +63,7 @@ class Download:
             host,
             link,
             new_fleet,
-            allowance,
+            throttle,
             seeding=new_seeding is not None,
             circuits=circuits,
             on_manifest=self._on_encoded_manifest,

@@ -10,13 +10,13 @@ from functools import partial
 from lanternfish.host import Host
 from lanternfish.manifest import Manifest, ShareLink
 from lanternfish.swarm import bits, sizing
-from lanternfish.swarm.allowance import Allowance
 from lanternfish.swarm.assembly import Assembly
 from lanternfish.swarm.feed import Feed
 from lanternfish.swarm.fleet import Customer, Fleet
 from lanternfish.swarm.messages import manifest_parts
 from lanternfish.swarm.picker import Picker
 from lanternfish.swarm.schedule import Schedule
+from lanternfish.swarm.throttle import Throttle
 from lanternfish.swarm.worktable import Worktable
 from lanternfish.wire.sizes import CHUNK, LARGEST_PARCEL
 
@@ -36,7 +36,7 @@ class Fetch:
         host: Host,
         link: ShareLink,
         new_fleet: Callable[[Customer, float], Fleet],
-        allowance: Allowance,
+        throttle: Throttle,
         now: float,
         *,
         seeding: bool,
@@ -57,7 +57,7 @@ class Fetch:
         self._turn_ends = now
         self._closed = False
         self._review_at = now
-        self.table = Worktable(Picker(host.random, seeding), allowance, self._size_of)
+        self.table = Worktable(Picker(host.random, seeding), throttle, self._size_of)
         self._schedule = Schedule(self.table)
         self.fleet = new_fleet(self, now)
         self.fleet.seeds = seeding

@@ -55,8 +55,8 @@ def _help(table: Worktable, feed: Feed, slowest: Feed, now: float) -> None:
 
 def rush(table: Worktable, feeds: list[Feed], awaited: list[int], now: float) -> None:
     """Acts only after a jump: in steady play, what the player needs next was started long ago."""
-    if table.allowance.rate is not None:
-        return  # the copies would use up the allowance
+    if table.throttle.rate is not None:
+        return  # the copies would use up what the limit allows
     room = {feed: int(feed.rate * RUSH_SECONDS) for feed in sorted(feeds, key=Feed.finish_time)}
     for number in awaited[:RUSH_PARCELS]:
         if not table.picker.unstarted >> number & 1 or not table.has_room:

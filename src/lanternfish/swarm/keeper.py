@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import Protocol, TypeVar
 
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore
 from lanternfish.store import Damaged, PieceStore, StoreError
 
 T = TypeVar("T")
@@ -59,7 +59,7 @@ class DiskErrand:
 
     def close(self, last: Callable[[], object]) -> None:
         self._closed = True
-        self._host.run(self._queue, last, lambda result, now: None, lambda error, now: None)
+        self._host.run(self._queue, last, ignore, ignore)
 
 
 class Owner(Protocol):

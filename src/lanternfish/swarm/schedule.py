@@ -75,7 +75,7 @@ class Schedule:
 
     def _top_up(self, feed: Feed, now: float) -> None:
         table, depth = self._table, _depth(feed, now)
-        while feed.outstanding < depth and not feed.retires_at and table.allowance.left(now) > 0:
+        while feed.outstanding < depth and not feed.retires_at and table.throttle.left(now) > 0:
             if (assembly := self._work_for(feed)) is None:
                 if table.has_room:
                     return  # its supplier has nothing that we need

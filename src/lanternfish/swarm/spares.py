@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from lanternfish.directory import Relay
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous import Meeting, Peer
 from lanternfish.wire.sizes import CELL
@@ -23,8 +23,8 @@ class Spares:
     def __init__(self, host: Host, circuits: Circuits) -> None:
         self._host = host
         self._circuits = circuits
-        self.on_ready: Callable[[float], None] = lambda now: None
-        self.on_failed: Callable[[Meeting, float], None] = lambda meeting, now: None  # one that was taken
+        self.on_ready: Callable[[float], None] = ignore
+        self.on_failed: Callable[[Meeting, float], None] = ignore  # one that was taken
         self._seed_side: dict[Meeting, bool] = {}  # every spare, ready or not
         self._ready: dict[Meeting, float] = {}  # since when
         self._resume_at = 0.0

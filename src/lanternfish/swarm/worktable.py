@@ -5,10 +5,10 @@ It keeps the books and makes no choices. Every chunk that a feed has been asked 
 
 from collections.abc import Callable
 
-from lanternfish.swarm.allowance import Allowance
 from lanternfish.swarm.assembly import Assembly
 from lanternfish.swarm.feed import Feed, Supplier
 from lanternfish.swarm.picker import Picker
+from lanternfish.swarm.throttle import Throttle
 from lanternfish.wire.sizes import CHUNK
 
 # Parcels in memory at once, from their first request until they are on disk. At the limit nothing new is
@@ -17,9 +17,9 @@ MOST_ASSEMBLIES = 640
 
 
 class Worktable:
-    def __init__(self, picker: Picker, allowance: Allowance, size_of: Callable[[int], int]) -> None:
+    def __init__(self, picker: Picker, throttle: Throttle, size_of: Callable[[int], int]) -> None:
         self.picker = picker
-        self.allowance = allowance
+        self.throttle = throttle
         self.only: Supplier | None = None  # if set, nobody else is asked or heard
         self.open: dict[int, Assembly] = {}  # oldest first
         self.with_free: dict[int, Assembly] = {}
@@ -44,7 +44,7 @@ class Worktable:
 
     def ask(self, feed: Feed, assembly: Assembly, chunks: int, now: float) -> None:
         feed.ask(assembly.number, chunks, now)
-        self.allowance.spend(chunks.bit_count() * CHUNK)
+        self.throttle.spend(chunks.bit_count() * CHUNK)
         if feed not in assembly.feeds:
             assembly.feeds.append(feed)
         assembly.free &= ~chunks

@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable
 
 from lanternfish.crypto import Keys, Opener, Sealer
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore
 from lanternfish.transport.downlink import Downlink
 from lanternfish.transport.frames import (
     ANSWER,
@@ -56,7 +56,7 @@ class Receiver:
     ) -> None:
         self.rtt = rtt
         self.heard_at = now
-        self.on_pong: Callable[[int, float], object] = lambda seq, now: None
+        self.on_pong: Callable[[int, float], object] = ignore
         self._drops = host.drops
         self._sealer = Sealer(keys.send)
         self._opener = Opener(keys.receive)

@@ -1,0 +1,22 @@
+"""The user's limit on how fast a node's downloads, together, may ask for bytes."""
+
+import math
+
+from lanternfish.host import Allowance
+
+BURST_SECONDS = 1.0
+
+
+class Throttle:
+    def __init__(self) -> None:
+        self.rate: float | None = None
+        self._allowance = Allowance(math.inf)
+
+    def left(self, now: float) -> float:
+        if self.rate is None:
+            return math.inf
+        self._allowance.burst = self.rate * BURST_SECONDS
+        return self._allowance.left(self.rate, now)
+
+    def spend(self, size: int) -> None:
+        self._allowance.spend(size if self.rate else 0)
