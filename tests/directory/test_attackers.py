@@ -5,12 +5,12 @@ from dataclasses import replace
 
 import pytest
 
+from lanternfish.crypto import verify
 from lanternfish.directory import Side
 from lanternfish.directory.editions import Subject, statement
 from lanternfish.directory.enrolment import encode_any_address
 from lanternfish.directory.gauge import SLACK, SLACK_BEYOND_OUR_LIMIT, Train
 from lanternfish.directory.gossip import Testimony as Signed
-from lanternfish.directory.keys import verify
 from lanternfish.directory.messages import NAME_SIZE, Ask, Part, Topic, name_of
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.directory.records import decode_relay

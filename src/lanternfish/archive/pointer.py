@@ -4,10 +4,7 @@ import base64
 import hashlib
 from dataclasses import dataclass, field
 
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-
-from lanternfish.crypto import KEY_SIZE, derive
+from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, derive, verify
 from lanternfish.manifest import LARGEST_MANIFEST, ShareLink
 from lanternfish.manifest.sharelink import read_link, write_link
 from lanternfish.rendezvous import RECORD_SIZE
@@ -16,9 +13,9 @@ from lanternfish.wire import Malformed, Reader
 SCHEME = "lanternfish-catalogue:"
 LATEST_VERSION = 2**37  # some time in the year 6325, so that every version can be shown as a date
 
+VERSION_SIZE = 8
 _CONTEXT = b"lanternfish catalogue"
-_SIGNED = 8 + 32 + 4
-_SIGNATURE = 64
+_SIGNED = VERSION_SIZE + ShareLink.SIZE
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,7 +28,7 @@ class CatalogueLink:
 
     @classmethod
     def of(cls, secret: bytes) -> "CatalogueLink":
-        return cls(Ed25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw())
+        return cls(SigningKey(secret).public)
 
     def __str__(self) -> str:
         return write_link(SCHEME, self.key)
@@ -57,24 +54,20 @@ class Pointer:
 
     @classmethod
     def sign(cls, secret: bytes, version: int, edition: ShareLink) -> "Pointer":
-        body = version.to_bytes(8) + edition.info_hash + edition.manifest_size.to_bytes(4)
-        signature = Ed25519PrivateKey.from_private_bytes(secret).sign(_CONTEXT + body)
+        body = version.to_bytes(VERSION_SIZE) + edition.encode()
+        signature = SigningKey(secret).sign(_CONTEXT + body)
         return cls(CatalogueLink.of(secret).key, version, edition, body + signature)
 
     @classmethod
     def decode(cls, link: CatalogueLink, record: bytes) -> "Pointer":
         """Raises `Malformed` unless that catalogue's publisher signed it."""
         reader = Reader(record)
-        version, edition = reader.uint(8), ShareLink(reader.take(32), reader.uint(4))
-        try:
-            Ed25519PublicKey.from_public_bytes(link.key).verify(
-                reader.take(_SIGNATURE), _CONTEXT + record[:_SIGNED]
-            )
-        except InvalidSignature:
-            raise Malformed("a pointer is not signed by the catalogue's key") from None
+        version, edition = reader.uint(VERSION_SIZE), ShareLink.decode(reader.take(ShareLink.SIZE))
+        if not verify(link.key, _CONTEXT + record[:_SIGNED], reader.take(SIGNATURE_SIZE)):
+            raise Malformed("a pointer is not signed by the catalogue's key")
         if version > LATEST_VERSION or not 0 < edition.manifest_size <= LARGEST_MANIFEST:
             raise Malformed("a pointer is out of range")
-        return cls(link.key, version, edition, record[: _SIGNED + _SIGNATURE])
+        return cls(link.key, version, edition, record[: _SIGNED + SIGNATURE_SIZE])
 
     def encode(self) -> bytes:
         """As long as a seeder's record, so that a ring relay cannot tell them apart."""

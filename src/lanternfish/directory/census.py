@@ -10,6 +10,7 @@ from collections import Counter
 from dataclasses import replace
 from typing import Any
 
+from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import is_public, machine
 from lanternfish.directory.enrolment import (
     VERDICTS,
@@ -20,7 +21,7 @@ from lanternfish.directory.enrolment import (
 )
 from lanternfish.directory.follower import Follower
 from lanternfish.directory.gauge import Gauge, Rating
-from lanternfish.directory.keys import KEY_SIZE, DirectorySecret
+from lanternfish.directory.keys import DirectorySecret
 from lanternfish.directory.messages import Topic, listen
 from lanternfish.directory.records import Records, encode_relay
 from lanternfish.directory.relays import Relay, relay_id

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cached_property
 
-from lanternfish.directory.keys import SIGNATURE_SIZE
+from lanternfish.crypto import SIGNATURE_SIZE
 from lanternfish.directory.network import Network
 from lanternfish.directory.records import (
     Records,

@@ -4,10 +4,8 @@ import hashlib
 from dataclasses import replace
 from enum import Enum
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
+from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, verify
 from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
-from lanternfish.directory.keys import KEY_SIZE, SIGNATURE_SIZE, verify
 from lanternfish.directory.records import FAMILY_SIZE, decode_relay, encode_relay
 from lanternfish.directory.relays import Relay
 from lanternfish.wire import Address, Malformed, Reader
@@ -46,24 +44,25 @@ def family_name(public: bytes) -> bytes:
     return hashlib.sha256(b"lanternfish family" + public).digest()[:FAMILY_SIZE]
 
 
+def _membership(relay: Relay) -> bytes:
+    return b"lanternfish member" + relay.key
+
+
 def describe(relay: Relay, family_phrase: str | None) -> bytes:
     """A relay's account of itself. The phrase is a key, so that nobody can join a family uninvited."""
     if not family_phrase:
         return sized(encode_relay(relay))
     # Family names are public, so guessing the phrase from one should be slow.
     secret = hashlib.scrypt(family_phrase.encode(), salt=b"lanternfish family", n=2**14, r=8, p=1, dklen=32)
-    signer = Ed25519PrivateKey.from_private_bytes(secret)
-    public = signer.public_key().public_bytes_raw()
-    record = encode_relay(replace(relay, family=family_name(public)))
-    return sized(record) + public + signer.sign(b"lanternfish member" + relay.key)
+    signer = SigningKey(secret)
+    record = encode_relay(replace(relay, family=family_name(signer.public)))
+    return sized(record) + signer.public + signer.sign(_membership(relay))
 
 
 def read_description(reader: Reader) -> Relay:
     relay = decode_relay(reader.sized())
     if relay.family:
         public, signature = reader.take(KEY_SIZE), reader.take(SIGNATURE_SIZE)
-        if family_name(public) != relay.family or not verify(
-            public, b"lanternfish member" + relay.key, signature
-        ):
+        if family_name(public) != relay.family or not verify(public, _membership(relay), signature):
             raise Malformed("not a member of that family")
     return relay

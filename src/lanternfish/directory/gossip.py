@@ -9,9 +9,10 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from statistics import median
 
+from lanternfish.crypto import SIGNATURE_SIZE
 from lanternfish.directory.editions import DIGEST_SIZE, Subject, statement
 from lanternfish.directory.follower import Follower
-from lanternfish.directory.keys import SIGNATURE_SIZE, DirectorySecret
+from lanternfish.directory.keys import DirectorySecret
 from lanternfish.directory.messages import Topic, listen, split
 from lanternfish.directory.network import Directory, Network
 from lanternfish.host import Host, ignore, trim

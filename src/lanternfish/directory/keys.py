@@ -5,21 +5,9 @@ import hashlib
 import hmac
 from dataclasses import dataclass, field
 
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from lanternfish.crypto import KEY_SIZE, PrivateKey, SigningKey, verify
 
-SIGNATURE_SIZE = 64
-KEY_SIZE = 32
 CHECKSUM_SIZE = 1  # catches a mistyped word, and makes it a whole number of base 32 groups
-
-
-def verify(public: bytes, statement: bytes, signature: bytes) -> bool:
-    try:
-        Ed25519PublicKey.from_public_bytes(public).verify(signature, statement)
-    except InvalidSignature:
-        return False
-    return True
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,12 +40,9 @@ class DirectoryKey:
 class DirectorySecret:
     def __init__(self, secret: bytes) -> None:
         self._secret = secret
-        self._signer = Ed25519PrivateKey.from_private_bytes(self.derive(b"signing"))
+        self._signer = SigningKey(self.derive(b"signing"))
         self.link_secret = self.derive(b"link")
-        self.public = DirectoryKey(
-            self._signer.public_key().public_bytes_raw(),
-            X25519PrivateKey.from_private_bytes(self.link_secret).public_key().public_bytes_raw(),
-        )
+        self.public = DirectoryKey(self._signer.public, PrivateKey(self.link_secret).public)
 
     def derive(self, label: bytes) -> bytes:
         return hmac.digest(self._secret, b"lanternfish directory " + label, "sha256")

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise
 
+from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import (
     is_ipv6,
     is_public,
@@ -15,7 +16,7 @@ from lanternfish.directory.addresses import (
     read_address,
     show_address,
 )
-from lanternfish.directory.keys import KEY_SIZE, DirectoryKey
+from lanternfish.directory.keys import DirectoryKey
 from lanternfish.wire import Address, Malformed, Reader
 
 MOST_DIRECTORIES = 9

@@ -7,8 +7,8 @@ the bytes alone: following the list costs nothing for the relays that did not ch
 import hashlib
 from collections.abc import Sequence
 
+from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
-from lanternfish.directory.keys import KEY_SIZE
 from lanternfish.directory.relays import PLACE_SIZE, Relay, Side
 from lanternfish.wire import Malformed, Reader
 

@@ -5,11 +5,11 @@ from dataclasses import dataclass, field, replace
 from statistics import mode
 from typing import Any
 
-from lanternfish.crypto import PrivateKey
+from lanternfish.crypto import SIGNATURE_SIZE, PrivateKey
 from lanternfish.directory.enrolment import VERDICTS, Verdict, credential, describe, encode_any_address
 from lanternfish.directory.follower import Follower
 from lanternfish.directory.gauge import ATTEMPTS, send_train, train_length
-from lanternfish.directory.keys import SIGNATURE_SIZE, DirectoryKey
+from lanternfish.directory.keys import DirectoryKey
 from lanternfish.directory.messages import Topic, listen
 from lanternfish.directory.network import Directory
 from lanternfish.directory.records import LARGEST_CAPACITY

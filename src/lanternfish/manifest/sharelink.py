@@ -3,6 +3,9 @@
 import base64
 import hashlib
 from dataclasses import dataclass, field
+from typing import ClassVar
+
+from lanternfish.manifest.merkle import HASH
 
 SCHEME = "lanternfish:"
 CHECKSUM = 4
@@ -13,6 +16,8 @@ LARGEST_MANIFEST = 32 << 20
 
 @dataclass(frozen=True, slots=True)
 class ShareLink:
+    SIZE: ClassVar = HASH + 4
+
     info_hash: bytes = field(repr=False)
     manifest_size: int  # known in advance, so that no peer can lie about it
 
@@ -22,14 +27,20 @@ class ShareLink:
 
     @classmethod
     def parse(cls, text: str) -> "ShareLink":
-        body = read_link(text, SCHEME, 36)
-        link = cls(body[:32], int.from_bytes(body[32:]))
+        link = cls.decode(read_link(text, SCHEME, cls.SIZE))
         if not 0 < link.manifest_size <= LARGEST_MANIFEST:
             raise ValueError("this link names a list of files of an impossible size; ask for another link")
         return link
 
+    @classmethod
+    def decode(cls, encoded: bytes) -> "ShareLink":
+        return cls(encoded[:HASH], int.from_bytes(encoded[HASH:]))
+
+    def encode(self) -> bytes:
+        return self.info_hash + self.manifest_size.to_bytes(self.SIZE - HASH)
+
     def __str__(self) -> str:
-        return write_link(SCHEME, self.info_hash + self.manifest_size.to_bytes(4))
+        return write_link(SCHEME, self.encode())
 
 
 def write_link(scheme: str, body: bytes) -> str:

@@ -10,15 +10,14 @@ from enum import IntEnum
 from random import Random
 
 from lanternfish.crypto import HANDSHAKE_OVERHEAD, Initiator, Keys, PrivateKey, Responder
-from lanternfish.directory import Relay
+from lanternfish.directory import ID_SIZE, Relay
 from lanternfish.wire import Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
 
-RELAY_ID = 16
 DEEPEST = sizes.HOPS - 1
 
 _REPORT = 1 + 4 + 2  # verdict, share, round trip
-_CREATE_STEP = HANDSHAKE_OVERHEAD + RELAY_ID
+_CREATE_STEP = HANDSHAKE_OVERHEAD + ID_SIZE
 _CREATED_STEP = HANDSHAKE_OVERHEAD + _REPORT
 
 LARGEST_REQUEST = sizes.BODY - 1 - DEEPEST * _CREATE_STEP - HANDSHAKE_OVERHEAD - 2
@@ -120,7 +119,7 @@ class Request:
             raise Malformed("path too long")
         self._responder = Responder(identity, _prologue(depth), create[1 : 1 + _first_message_size(depth)])
         reader = Reader(self._responder.payload)
-        self.next_id = reader.take(RELAY_ID) if depth else b""
+        self.next_id = reader.take(ID_SIZE) if depth else b""
         # The next hop's CREATE; at the last hop, the request for a service.
         self.inner = (depth - 1).to_bytes() + reader.rest() if depth else reader.sized()
 

@@ -9,7 +9,7 @@ introduction point can neither write an introduction nor tell which collection o
 from dataclasses import dataclass, field
 
 from lanternfish.crypto import HANDSHAKE_OVERHEAD, derive
-from lanternfish.directory.relays import ID_SIZE
+from lanternfish.directory import ID_SIZE
 from lanternfish.manifest import ShareLink
 from lanternfish.rendezvous.messages import COOKIE_SIZE
 from lanternfish.wire import Reader

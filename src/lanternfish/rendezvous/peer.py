@@ -5,18 +5,14 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-
-from lanternfish.crypto import KEY_SIZE, PrivateKey, derive
-from lanternfish.directory.relays import ID_SIZE
+from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, PrivateKey, SigningKey, derive, verify
+from lanternfish.directory import ID_SIZE
 from lanternfish.manifest import ShareLink
 from lanternfish.wire import Malformed, Reader
 
 MAILBOXES = 3
 MAILBOX_ID_SIZE = 12
 VERSION_SIZE = 6
-SIGNATURE_SIZE = 64
 RECORD_SIZE = 2 * KEY_SIZE + VERSION_SIZE + 1 + MAILBOXES * (ID_SIZE + MAILBOX_ID_SIZE) + SIGNATURE_SIZE
 
 _PUBLIC, _COMPLETE = 1, 2
@@ -72,10 +68,8 @@ class Peer:
         places = [Mailbox(reader.take(ID_SIZE), reader.take(MAILBOX_ID_SIZE)) for _ in range(MAILBOXES)]
         signature = reader.take(SIGNATURE_SIZE)
         signed = _CONTEXT + record[: RECORD_SIZE - SIGNATURE_SIZE]
-        try:
-            Ed25519PublicKey.from_public_bytes(key).verify(signature, signed)
-        except InvalidSignature:
-            raise Malformed("a peer's record is not signed") from None
+        if not verify(key, signed, signature):
+            raise Malformed("a peer's record is not signed")
         mailboxes = tuple(mailbox for mailbox in places if mailbox.relay_id != _NO_RELAY)
         public, complete = bool(flags & _PUBLIC), bool(flags & _COMPLETE)
         return cls(key, channel_key, version, public, complete, mailboxes, record[:RECORD_SIZE])
@@ -86,8 +80,8 @@ class Persona:
 
     def __init__(self, secret: bytes, link: ShareLink) -> None:
         self.secret = derive(secret, b"lanternfish persona" + link.info_hash)
-        self._signer = Ed25519PrivateKey.from_private_bytes(derive(self.secret, b"signing"))
-        self.key = self._signer.public_key().public_bytes_raw()
+        self._signer = SigningKey(derive(self.secret, b"signing"))
+        self.key = self._signer.public
         self.channel_key = PrivateKey(derive(self.secret, b"channel"))
         # Versions follow the clock, so that they rise across restarts. The offset hides what it says.
         self._offset = int.from_bytes(derive(self.secret, b"version", VERSION_SIZE - 1))
