@@ -28,6 +28,7 @@ T = TypeVar("T")
 CELLS_PER_TURN = 8
 SHORTEST_TURN_S = 0.002
 LONGEST_TURN_S = 0.005
+HEAVY_CELLS_PER_S = 15_000  # above it the processor is dearer than two more milliseconds
 
 LOAD_PERIOD_S = 0.25
 SAVE_RETRY_S = 30
@@ -125,7 +126,8 @@ class Driver:
             if began - period_began >= LOAD_PERIOD_S:
                 host.load += (min(1, busy_s / (began - period_began)) - host.load) / 2
                 host.unix_offset = time() - monotonic()  # the clock may be set, or the machine may have slept
-                turn_s = _turn_length((udp.sent + udp.received - moved) / 2 / (began - period_began))
+                cells_per_s = (udp.sent + udp.received - moved) / 2 / (began - period_began)
+                turn_s = _turn_length(cells_per_s)
                 period_began, busy_s, moved = began, 0, udp.sent + udp.received
 
             for descriptor, _ in ready:
@@ -183,4 +185,5 @@ class Driver:
 def _turn_length(cells_per_s: float) -> float:
     if cells_per_s * LONGEST_TURN_S < 0.5:
         return 0  # waiting would gather nothing
-    return min(max(CELLS_PER_TURN / cells_per_s, SHORTEST_TURN_S), LONGEST_TURN_S)
+    shortest = SHORTEST_TURN_S * (2 if cells_per_s > HEAVY_CELLS_PER_S else 1)
+    return min(max(CELLS_PER_TURN / cells_per_s, shortest), LONGEST_TURN_S)
