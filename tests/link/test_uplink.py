@@ -63,7 +63,10 @@ def test_acknowledgements_with_weight_do_not_wait_for_the_same_users_seeding():
     acknowledgements.lane.weight = 16
     rig.run(10)
     assert len(arrivals(acknowledgements, relays[0])) > 0.97 * 400  # some are still on their way
-    assert median(delays(acknowledgements, relays[0])) < 0.095 + 0.02  # the rest meet the probing
+    assert median(delays(acknowledgements, relays[0])) < 0.095 + 0.02
+    # Until the governor has found so slow an uplink, its modem fills now and then (journal/governor.md).
+    rig.run(40)
+    assert max(delays(acknowledgements, relays[0], since=20)) < 0.095 + 0.12
 
 
 def test_a_neighbour_that_never_answers_delays_nobody():
