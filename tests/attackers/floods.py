@@ -122,7 +122,7 @@ class Attacker:
             yield offer._persona.sign(self.random.random() < 0.5, True, inbox.mailboxes, 0)
 
     def announce(
-        self, fakes: Iterator[Peer], relays: list[Relay], slots: int = ring_store.MAX_SLOTS_PER_TOPIC
+        self, fakes: Iterator[Peer], relays: list[Relay], slots: int = ring_store.MOST_SLOTS_PER_TOPIC
     ):
         """Holds every slot, each with another fake, and spreads all its work evenly over their bids."""
         salts = {relay.id: work.NO_SALT for relay in relays}

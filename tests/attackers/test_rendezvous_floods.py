@@ -57,11 +57,11 @@ def test_full_tables_weigh_little():
     random, relay = Random(1), Counter()
     tracemalloc.start()
     with modelled_work():
-        for n in range(3 * ring_store.MAX_SLOTS):
+        for n in range(3 * ring_store.MOST_SLOTS):
             relay.announce(n, 16 << 32, position=random.randbytes(32))
         for _ in range(admission.MOST_HOPS):
             relay.ask(Request.LISTEN, claim := random.randbytes(16))
-            for _ in range(3 * introduction_point.MAX_WAITING // admission.MOST_HOPS):
+            for _ in range(3 * introduction_point.MOST_WAITING // admission.MOST_HOPS):
                 letter = sized(random.randbytes(LARGEST_INTRODUCTION))
                 relay.ask(Request.INTRODUCE, mailbox_id(claim) + Proof().encode() + letter)
     _, peak = tracemalloc.get_traced_memory()

@@ -37,7 +37,7 @@ def test_a_slot_is_replaced_by_its_owner_and_lapses(relay):
 
 
 def test_a_full_topic_keeps_its_seniors_and_bidders_and_the_rest_take_turns(relay):
-    limit, seniors = ring_store.MAX_SLOTS_PER_TOPIC, ring_store.SENIOR_SLOTS
+    limit, seniors = ring_store.MOST_SLOTS_PER_TOPIC, ring_store.SENIOR_SLOTS
     salt = [relay.announce(n) for n in range(limit)][-1].price.salt
     relay.announce(20, salt=salt)
     relay.announce(21, score=10**6)  # unsalted, so it could have been saved up
@@ -47,7 +47,7 @@ def test_a_full_topic_keeps_its_seniors_and_bidders_and_the_rest_take_turns(rela
 
 def test_bids_lapse_with_their_salt(relay):
     salt = relay.announce(0).price.salt
-    for n in range(ring_store.MAX_SLOTS_PER_TOPIC):
+    for n in range(ring_store.MOST_SLOTS_PER_TOPIC):
         relay.announce(n, 5000, salt)
     refusal = relay.announce(1000, 4000, salt)
     assert (refusal.stored, refusal.price.score) == (False, 5000)
@@ -57,7 +57,7 @@ def test_bids_lapse_with_their_salt(relay):
 
 
 def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
-    monkeypatch.setattr(ring_store, "MAX_SLOTS", 50)
+    monkeypatch.setattr(ring_store, "MOST_SLOTS", 50)
     receipts = [relay.announce(n, position=n.to_bytes(32)) for n in range(200)]
     assert sum(receipt.stored for receipt in receipts) == 50
     assert relay.announce(1, salt=receipts[-1].price.salt).stored
@@ -111,7 +111,7 @@ def test_a_bid_jumps_a_full_mailbox_once(relay):
     replies = [relay.introduce(n) for n in range(500)]
     assert [reply[0] for reply in replies].count(
         Delivery.ACCEPTED
-    ) == introduction_point.MAX_WAITING_PER_MAILBOX
+    ) == introduction_point.MOST_WAITING_PER_MAILBOX
     salt = work.Price.read(Reader(replies[-1][1:])).salt
     assert relay.introduce(999, 100, salt)[0] == Delivery.ACCEPTED
     assert relay.introduce(999, 100, salt)[0] == Delivery.BUSY

@@ -30,7 +30,7 @@ SHORTEST_INTERVAL = 30.0
 REPEATS_PER_SECOND = 0.75
 INTERVALS_PER_LIFETIME = 3
 LONGEST_LIFETIME = 2**16 - 1
-MAX_IN_FLIGHT = 32  # the rest wait their turn; each placement waits at most once
+MOST_IN_FLIGHT = 32  # the rest wait their turn; each placement waits at most once
 DAY_CHECK_INTERVAL = 300.0
 
 HOT_EXTRAS = 2  # how many of a hot topic's further relays each seeder adds; an origin takes them all
@@ -71,7 +71,7 @@ class Announcer:
         self._timer.set_by(now)
 
     def _start_some(self, now: float) -> None:
-        while self._queue and self._in_flight < MAX_IN_FLIGHT:
+        while self._queue and self._in_flight < MOST_IN_FLIGHT:
             self._in_flight += self._queue.popleft().start(now)
 
 

@@ -29,7 +29,7 @@ NO_PATH_PAUSE = 2.0
 HOT_PAUSE = 20.0
 HOT_MEMORY = 300.0
 
-MAX_PEERS = 2048  # remembered, to report each record once; the longest unchanged is forgotten
+MOST_PEERS = 2048  # remembered, to report each record once; the longest unchanged is forgotten
 # What one ring relay may tell us, so that it cannot bury the others' records under its own inventions.
 RECORD_BURST = 80.0
 RECORDS_PER_SECOND = 1.0
@@ -131,11 +131,11 @@ class Lookup(Generic[R]):
             return False
         signed = self._decode(record)
         self._records[record] = signed.key
-        trim(self._records, MAX_PEERS)
+        trim(self._records, MOST_PEERS)
         if signed.version > self._versions.get(signed.key, -1):
             self._versions.pop(signed.key, None)
             self._versions[signed.key] = signed.version
-            trim(self._versions, MAX_PEERS)
+            trim(self._versions, MOST_PEERS)
             self._on_record(signed, now)
         return True
 

@@ -20,8 +20,8 @@ CELLS_PER_SECOND = 4.0
 CELL_BURST = 4.0
 
 # At either limit, a newcomer displaces the mailbox's lowest bid if it bids more, and is refused otherwise.
-MAX_WAITING_PER_MAILBOX = 48
-MAX_WAITING = 8192  # a mailbox may always hold one, or filling other mailboxes would shut it
+MOST_WAITING_PER_MAILBOX = 48
+MOST_WAITING = 8192  # a mailbox may always hold one, or filling other mailboxes would shut it
 SPENT_PROOFS_KEPT = 16_384  # the oldest are forgotten
 
 
@@ -63,7 +63,7 @@ class IntroductionPoint:
             return bytes([Delivery.NO_MAILBOX])
         waiting, bid = mailbox.waiting, self._bid(id, proof, introduction, now)
         price = work.Price(self._salts.current(now), mailbox.price).encode()
-        if len(waiting) >= MAX_WAITING_PER_MAILBOX or (waiting and self.waiting_count >= MAX_WAITING):
+        if len(waiting) >= MOST_WAITING_PER_MAILBOX or (waiting and self.waiting_count >= MOST_WAITING):
             self._host.drops["introduction outbid"] += 1
             if bid <= waiting[-1][0]:
                 return bytes([Delivery.BUSY]) + price

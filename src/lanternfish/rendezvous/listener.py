@@ -18,9 +18,9 @@ from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
 
 # Collections that share an inbox can be seen to have one seeder, but every inbox costs traffic at rest.
-MAX_INBOXES = 4
+MOST_INBOXES = 4
 INTRODUCTIONS_REMEMBERED = 32_768  # against replays; the oldest are forgotten
-MAX_JOINS = 1024  # circuits still on their way to a meeting; further introductions are ignored
+MOST_JOINS = 1024  # circuits still on their way to a meeting; further introductions are ignored
 
 Admit = Callable[[bytes, float], bytes | None]
 
@@ -56,7 +56,7 @@ class Listener:
 
         A downloader that was admitted may never arrive, so `admit` should set nothing aside.
         """
-        if len(self._inboxes) < MAX_INBOXES:
+        if len(self._inboxes) < MOST_INBOXES:
             inbox = self._open_inbox(now)
         else:
             inbox = min(self._inboxes, key=lambda inbox: len(self._inboxes[inbox]))
@@ -103,7 +103,7 @@ class Listener:
         ephemeral = message[:KEY_SIZE]
         if ephemeral in self._seen:
             return "introduction repeated"
-        if len(self._joins) >= MAX_JOINS:
+        if len(self._joins) >= MOST_JOINS:
             return "too many meetings at once"
         try:
             responder = Responder(offer._persona.channel_key, prologue(offer._link, offer.key), message)

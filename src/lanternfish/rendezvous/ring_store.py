@@ -27,8 +27,8 @@ from lanternfish.wire import Reader
 
 # At either limit, a newcomer displaces the lowest bid if it bids more, and is refused otherwise. Within a
 # topic, those who do not bid take turns, so that a reader comes to know all of a large swarm.
-MAX_SLOTS_PER_TOPIC = 64  # few enough for a downloader to try those of three relays within a minute
-MAX_SLOTS = 20_000
+MOST_SLOTS_PER_TOPIC = 64  # few enough for a downloader to try those of three relays within a minute
+MOST_SLOTS = 20_000
 SENIOR_SLOTS = 4  # a topic's longest held, which no latecomer to that topic can displace
 LONGEST_LIFETIME = 4 * 3600
 SWEEP_INTERVAL = 10.0
@@ -143,9 +143,9 @@ class RingStore:
 
     def _rivals(self, board: _Board) -> _Board | None:
         """The board that must give up a slot before this one can have another, if any."""
-        if len(board.slots) >= MAX_SLOTS_PER_TOPIC:
+        if len(board.slots) >= MOST_SLOTS_PER_TOPIC:
             return board
-        if self.slot_count < MAX_SLOTS:
+        if self.slot_count < MOST_SLOTS:
             return None
         while True:  # the topics take turns
             position, other = next(iter(self._boards.items()))

@@ -38,7 +38,7 @@ SLOWEST_RETRY = 4.0
 # A clock's error in speed is a fingerprint of its machine, so each channel adds a larger one of its own.
 CLOCK_DISGUISE = 100e-6
 
-MAX_PINGS_WAITING = 8  # the oldest is dropped
+MOST_PINGS_WAITING = 8  # the oldest is dropped
 _BITMAP_MASK = (1 << BITMAP_BITS) - 1
 
 
@@ -83,7 +83,7 @@ class Receiver:
 
         self._outbox = Outbox()
         self._runs: deque[Run] = deque()  # one for each acknowledgement about to leave
-        self._pings: deque[int] = deque(maxlen=MAX_PINGS_WAITING)
+        self._pings: deque[int] = deque(maxlen=MOST_PINGS_WAITING)
         self._due = False
         self._copies = 1
         self._retries = 0

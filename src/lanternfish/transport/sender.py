@@ -20,8 +20,8 @@ from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import MESSAGE, PAYLOAD
 
 # No new message is taken beyond this many in flight: 20 MB, or 90 Mbit/s over a round trip of two seconds.
-MAX_IN_FLIGHT = 16384
-MAX_PONGS_WAITING = 8  # the oldest is dropped
+MOST_IN_FLIGHT = 16384
+MOST_PONGS_WAITING = 8  # the oldest is dropped
 
 DEAD_AFTER = 60.0  # of silence; a live receiver speaks every ten seconds, and repeats itself if unanswered
 
@@ -86,7 +86,7 @@ class Sender:
         self._controller = controller(share, rtt)
         self._flight = Flight()
         self._inbox = Inbox()
-        self._pongs: deque[bytes] = deque(maxlen=MAX_PONGS_WAITING)
+        self._pongs: deque[bytes] = deque(maxlen=MOST_PONGS_WAITING)
         self._owes_answer = False
         self._newest_ack = -1
         self._next_skip = host.random.randrange(1, SKIP_ONE_IN // 4)
@@ -141,7 +141,7 @@ class Sender:
             return self._stalled(now)
         message = flight.next_lost() if flight.lost else None
         if message is None:
-            body = self._supply(now) if flight.unacknowledged < MAX_IN_FLIGHT else None
+            body = self._supply(now) if flight.unacknowledged < MOST_IN_FLIGHT else None
             if self._closed:
                 return None
             if body is None and not self._dry:
@@ -214,7 +214,7 @@ class Sender:
             self._die(now)
             return
         # Probes and withdrawals let a few cells past the window, which a receiver could milk for ever.
-        if self._sealer.exhausted or self._flight.sent - self._flight.reported > 2 * MAX_IN_FLIGHT:
+        if self._sealer.exhausted or self._flight.sent - self._flight.reported > 2 * MOST_IN_FLIGHT:
             self._die(now)
             return
         messages = self._inbox.accept(ack.first_message, ack.messages)
@@ -249,7 +249,7 @@ class Sender:
         self._spacing = every = SPACINGS[bisect(SPACINGS, wanted) - 1]
         self._hold = min(LONGEST_HOLD, max(PROMPT_HOLD, 2 * every / rate))
         self._header = header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)
-        self._window = min(MAX_IN_FLIGHT, self._controller.window + 4 * every)
+        self._window = min(MOST_IN_FLIGHT, self._controller.window + 4 * every)
 
     def _die(self, now: float) -> None:
         self.close()
