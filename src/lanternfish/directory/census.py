@@ -20,7 +20,7 @@ from lanternfish.directory.enrolment import (
     read_description,
 )
 from lanternfish.directory.follower import Follower
-from lanternfish.directory.gauge import Gauge, Rating
+from lanternfish.directory.gauge import Rating, SpeedGauge
 from lanternfish.directory.keys import DirectorySecret
 from lanternfish.directory.messages import Topic, listen
 from lanternfish.directory.records import Records, encode_relay
@@ -72,7 +72,7 @@ class Census:
         self._host, self._links, self._follower, self._secret = host, links, follower, secret
         self._periods, self._testing = follower.periods, follower.network.testing
         self._roll = Roll(self._testing)
-        self._gauge = Gauge(host, links, self._periods, bandwidth, self._badge)
+        self._gauge = SpeedGauge(host, links, self._periods, bandwidth, self._badge)
         self._watches: dict[tuple[bytes, Address], Watch] = {}
         self._candidates: Counter[bytes] = Counter()  # by machine
         self._verdicts: dict[tuple[bytes, Address], Verdict] = {}

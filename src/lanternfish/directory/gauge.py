@@ -86,7 +86,7 @@ class Rating:
         return min(self.claim, self.proven or UNPROVEN)
 
 
-class Gauge:
+class SpeedGauge:
     def __init__(
         self, host: Host, links: Links, periods: Periods, bandwidth: float, badge: Callable[[bytes], bytes]
     ) -> None:

@@ -27,10 +27,10 @@ ORIGIN_BURST = 16
 BUSY_LOAD = 0.95
 
 # The most of the uplink that each kind of answer may take.
-REPLY_SHARE = 0.1  # for proven addresses, and as much again for the rest
-COOKIE_SHARE = 0.2
-RESET_SHARE = 0.02
-COURTESY_SHARE = 0.05
+REPLY_FRACTION = 0.1  # for proven addresses, and as much again for the rest
+COOKIE_FRACTION = 0.2
+RESET_FRACTION = 0.02
+COURTESY_FRACTION = 0.05
 
 COOKIE_PERIOD_S = 120
 
@@ -90,7 +90,7 @@ class Gate:
         hello = handshake.read_hello(self.identity.public, datagram)
         if hello is None:
             self._host.drops["unknown link"] += 1
-            if self._affords(self._resets, RESET_SHARE, now):
+            if self._affords(self._resets, RESET_FRACTION, now):
                 self._answer(handshake.reset(index, self._token(index)), source, now)
             return
         message, cookie = hello
@@ -102,7 +102,7 @@ class Gate:
                 return
         elif not self._admits_unproven(known is not None, now):
             self._host.drops["handshake without cookie"] += 1
-            if self._affords(self._cookies, COOKIE_SHARE, now):
+            if self._affords(self._cookies, COOKIE_FRACTION, now):
                 self._answer(
                     handshake.cookie_reply(index, message, self._cookie(source, period)), source, now
                 )
@@ -123,12 +123,12 @@ class Gate:
 
     def challenge(self, cell: bytes, address: Address, now: float) -> None:
         """Sends a cell to an address that a link may have moved to."""
-        if self._affords(self._proven_replies, REPLY_SHARE, now):
+        if self._affords(self._proven_replies, REPLY_FRACTION, now):
             self._uplink.send_handshake(cell, address, now)
 
     def affords_courtesy(self, address: Address, now: float) -> bool:
         """Whether a link that carries no circuit may have an answer to its ping."""
-        return self._is_relay(address) or self._affords(self._courtesies, COURTESY_SHARE, now)
+        return self._is_relay(address) or self._affords(self._courtesies, COURTESY_FRACTION, now)
 
     def forget(self, index: bytes) -> None:
         entry = self.half_open.pop(index)
@@ -147,7 +147,7 @@ class Gate:
             self._host.load > BUSY_LOAD or not self._unproven.take(UNPROVEN_HANDSHAKES_PER_S, now)
         ):
             return False
-        return self._affords(self._unproven_replies, REPLY_SHARE, now)
+        return self._affords(self._unproven_replies, REPLY_FRACTION, now)
 
     def _admits_proven(self, source: Address, now: float) -> bool:
         if not self._is_relay(source):
@@ -158,11 +158,11 @@ class Gate:
             if not self._origins[party].take(HANDSHAKES_PER_ORIGIN_PER_S, now):
                 return False
         return self._proven.take(PROVEN_HANDSHAKES_PER_S, now) and self._affords(
-            self._proven_replies, REPLY_SHARE, now
+            self._proven_replies, REPLY_FRACTION, now
         )
 
-    def _affords(self, allowance: Allowance, share: float, now: float) -> bool:
-        return allowance.take(share * self._uplink.rate / WIRE_BYTES, now)
+    def _affords(self, allowance: Allowance, fraction: float, now: float) -> bool:
+        return allowance.take(fraction * self._uplink.rate / WIRE_BYTES, now)
 
     def _answer(self, start: bytes, address: Address, now: float) -> None:
         self._uplink.send_handshake(handshake.pad(start, self._host.random), address, now)

@@ -55,7 +55,7 @@ class Baseline:
         return max(0, delay - min(self._least, self._least_before)) / TICKS_PER_S
 
 
-class Gauge:
+class DelayGauge:
     __slots__ = (
         "_echo",
         "_inward",

@@ -18,7 +18,7 @@ from typing import NamedTuple
 from lanternfish.host import Allowance
 from lanternfish.link.cell import WIRE_BYTES
 
-CEILING_SHARE = 0.98
+CEILING_FRACTION = 0.98
 FIRST_RATE = 500_000.0  # without a ceiling
 LOWEST_RATE = 32_000.0
 
@@ -36,12 +36,12 @@ CONFIRM_S = 0.1  # a queue must last this long, or it may be a stalled process
 LONE_CONFIRM_S = 1.0  # time for other neighbours to contradict a lone witness
 EVIDENCE_S = 0.8
 
-SAMPLES_PER_S = 200  # asked for. Twice as many are accepted
-MOST_SAMPLES = 512  # beyond it the oldest is forgotten
+READINGS_PER_S = 200  # asked for. Twice as many are accepted
+MOST_READINGS = 512  # beyond it the oldest is forgotten
 STEP_S = 0.05
 PRESSURE_S = 0.3
 
-SETTLE_SHARE = 0.975  # of the capacity, after a cut
+SETTLE_FRACTION = 0.975  # of the capacity, after a cut
 SEARCH_ABOVE = 3  # times the capacity with no queue yet: the estimate is obsolete
 # At 4% over the capacity the climb rests, for a queue takes most of a second to be reported and confirmed.
 PLATEAU_AT_S, PLATEAU_S = 3.6, 1.6
@@ -50,7 +50,7 @@ LONGEST_DRAIN_S = 1.0
 TELLING_DRAIN_S = 0.3  # long enough to measure the modem by
 
 
-class Sample(NamedTuple):
+class Reading(NamedTuple):
     sent_at: float
     sent_cells: int  # on all links, up to this one
     queued_s: float
@@ -63,8 +63,8 @@ class Governor:
         self.ceiling = ceiling
         self.cuts = 0
         self._ask_others = ask_others
-        self._samples: deque[Sample] = deque(maxlen=MOST_SAMPLES)  # of cells sent since the last drain
-        self._drain_samples: deque[Sample] = deque(maxlen=MOST_SAMPLES)  # and during it
+        self._readings: deque[Reading] = deque(maxlen=MOST_READINGS)  # of cells sent since the last drain
+        self._drain_readings: deque[Reading] = deque(maxlen=MOST_READINGS)  # and during it
         self._intake = Allowance(32)
         self._stamp_at = self._step_at = self._reported_at = -math.inf
         self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
@@ -85,7 +85,7 @@ class Governor:
     def wants_stamp(self, now: float) -> bool:
         if now < self._stamp_at:
             return False
-        self._stamp_at = now + 1 / SAMPLES_PER_S
+        self._stamp_at = now + 1 / READINGS_PER_S
         return True
 
     def held_back(self, seconds: float, now: float) -> None:
@@ -93,21 +93,21 @@ class Governor:
         self._held_back_s += seconds
         self._step(now)
 
-    def observe(self, sample: Sample, now: float) -> None:
-        if not self._intake.take(2 * SAMPLES_PER_S, now):
+    def observe(self, reading: Reading, now: float) -> None:
+        if not self._intake.take(2 * READINGS_PER_S, now):
             return
         self._reported_at = now
-        self._lag += (min(now - sample.sent_at, 1.0) - self._lag) / 16
-        if sample.sent_at >= self._drained_at:
-            self._samples.append(sample)
-            if sample.queued_s > QUEUE_S:
+        self._lag += (min(now - reading.sent_at, 1.0) - self._lag) / 16
+        if reading.sent_at >= self._drained_at:
+            self._readings.append(reading)
+            if reading.queued_s > QUEUE_S:
                 self._queue_seen_at = now
-        elif sample.sent_at >= self._cut_at:
-            self._drain_samples.append(sample)
+        elif reading.sent_at >= self._cut_at:
+            self._drain_readings.append(reading)
         self._step(now)
 
     def _set(self, rate: float) -> None:
-        self.rate = min(max(rate, LOWEST_RATE / 2), CEILING_SHARE * (self.ceiling or math.inf))
+        self.rate = min(max(rate, LOWEST_RATE / 2), CEILING_FRACTION * (self.ceiling or math.inf))
         self.spacing = WIRE_BYTES / self.rate  # seconds a cell
         self.burst_s = min(max(BURST_CELLS * self.spacing, SHORTEST_BURST_S), LONGEST_BURST_S)
 
@@ -131,15 +131,15 @@ class Governor:
             return
         self._calm_s += seconds * (2 if self._calm_s > HURRY_AFTER_S else 1)
         climbed_s = min(self._calm_s, max(PLATEAU_AT_S, self._calm_s - PLATEAU_S))
-        share = SETTLE_SHARE + 0.005 * climbed_s + 0.0003 * climbed_s**4
-        self._set(self._capacity * share)
-        if share > SEARCH_ABOVE:
+        fraction = SETTLE_FRACTION + 0.005 * climbed_s + 0.0003 * climbed_s**4
+        self._set(self._capacity * fraction)
+        if fraction > SEARCH_ABOVE:
             self._capacity = None
 
-    def _own_queue(self, now: float) -> list[Sample]:
-        """The samples that show a queue in our own modem, oldest first. Empty if there is none."""
-        since = max(sample.sent_at for sample in self._samples) - EVIDENCE_S
-        recent = sorted(sample for sample in self._samples if sample.sent_at > since)
+    def _own_queue(self, now: float) -> list[Reading]:
+        """The readings that show a queue in our own modem, oldest first. Empty if there is none."""
+        since = max(reading.sent_at for reading in self._readings) - EVIDENCE_S
+        recent = sorted(reading for reading in self._readings if reading.sent_at > since)
         onsets: dict[str, float] = {}  # since when each witness has seen a queue
         calm: dict[str, float] = {}  # when each of the others last saw none
         for sent_at, _, queued_s, witness in recent:
@@ -161,17 +161,17 @@ class Governor:
                 return []
         if recent[-1].sent_at - onset < CONFIRM_S:
             return []
-        return [sample for sample in recent if sample.witness in onsets and sample.queued_s > QUEUE_S / 2]
+        return [reading for reading in recent if reading.witness in onsets and reading.queued_s > QUEUE_S / 2]
 
-    def _cut(self, evidence: list[Sample], now: float) -> None:
+    def _cut(self, evidence: list[Reading], now: float) -> None:
         capacity = min(self.rate, _delivery_rate(evidence))
-        queued_s = median(sample.queued_s for sample in evidence[-3:])
+        queued_s = median(reading.queued_s for reading in evidence[-3:])
         # A full modem drops what it cannot hold, and then seems to carry all that it is sent. If the queue
         # outlived the last drain, the rate at which it was served during that drain is nearer the truth.
         outlived = self._capacity and evidence[0].sent_at < self._drained_at + EVIDENCE_S / 2
-        witnesses = {sample.witness for sample in evidence}
-        draining = sorted(sample for sample in self._drain_samples if sample.witness in witnesses)
-        queued = [sample for sample in draining if sample.queued_s > QUEUE_S]
+        witnesses = {reading.witness for reading in evidence}
+        draining = sorted(reading for reading in self._drain_readings if reading.witness in witnesses)
+        queued = [reading for reading in draining if reading.queued_s > QUEUE_S]
         if outlived and queued and queued[-1].sent_at - queued[0].sent_at > TELLING_DRAIN_S / 2:
             capacity = min(capacity, _delivery_rate(queued))
         if self._pressure < 0.5:
@@ -188,17 +188,17 @@ class Governor:
         self._capacity = capacity
         self._best = self.ceiling or max(0.95 * self._best, capacity)
         self._calm_s = 0.0
-        self._samples.clear()
-        self._drain_samples.clear()
+        self._readings.clear()
+        self._drain_readings.clear()
         self.cuts += 1
         self._set(capacity / 2)
 
 
-def _delivery_rate(samples: list[Sample]) -> float:
+def _delivery_rate(readings: list[Reading]) -> float:
     """How fast the uplink's cells left the queue meanwhile. A median, as some witnesses may be wrong."""
-    half = len(samples) // 2
+    half = len(readings) // 2
     rates = []
-    for early, late in zip(samples, samples[half:], strict=False):
+    for early, late in zip(readings, readings[half:], strict=False):
         took = late.sent_at + late.queued_s - early.sent_at - early.queued_s
         rates.append((late.sent_cells - early.sent_cells) * WIRE_BYTES / took if took > 0 else math.inf)
     return median(rates)

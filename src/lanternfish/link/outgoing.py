@@ -7,7 +7,7 @@ from typing import Protocol
 from lanternfish.crypto import Initiator
 from lanternfish.link import handshake
 from lanternfish.link.cell import CIRCUIT_MASK, INDEX, KIND_SHIFT, Kind
-from lanternfish.link.gauge import Gauge
+from lanternfish.link.gauge import DelayGauge
 from lanternfish.link.sealed import SealedLink, Table
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import Held, Lane
@@ -81,7 +81,7 @@ class OutgoingLink(SealedLink):
             self._end(now)
             return
         self._suspend()
-        self.gauge = Gauge(self._host.random)  # the neighbour's next link will have another clock
+        self.gauge = DelayGauge(self._host.random)  # the neighbour's next link will have another clock
         self._hello_round = 0
         self._timer.set(now)
         self._lose([circuit_id for circuit_id in self.circuits if circuit_id not in building], now)

@@ -11,8 +11,8 @@ from typing import Protocol
 from lanternfish.host import Allowance
 from lanternfish.link.cell import CIRCUIT_MASK, DATA, HEADER, KIND_SHIFT, STAMPED, Kind
 from lanternfish.link.gate import origin
-from lanternfish.link.gauge import Gauge
-from lanternfish.link.governor import Sample
+from lanternfish.link.gauge import DelayGauge
+from lanternfish.link.governor import Reading
 from lanternfish.link.link import Link, Switchboard
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import CREDIT, Uplink
@@ -67,7 +67,7 @@ class SealedLink(Link):
         self._control = self.lane(0)
         self._control.weight, self._control.head_start = CONTROL_WEIGHT, CREDIT
         self._pongs = Allowance(sum(PING_ROUNDS))
-        self.gauge = Gauge(self._host.random)
+        self.gauge = DelayGauge(self._host.random)
         self._their_report = 0
         self._attend_at = self._stamped_at = self._pinged_at = -math.inf
         self._sent_at = now  # give or take ATTEND_EVERY_S
@@ -161,12 +161,12 @@ class SealedLink(Link):
 
     def _read_report(self, report: int, stamped: bool, now: float) -> None:
         self._their_report = report
-        if reading := self.gauge.read(report, stamped, now):
-            sent_at, sent_cells, queued_s = reading
+        if echo := self.gauge.read(report, stamped, now):
+            sent_at, sent_cells, queued_s = echo
             # An echo waits for a cell to ride in, so it can only show that the round trip is shorter.
             self.rtt = min(now - sent_at, self.rtt * 1.01 + 1e-4)
             if queued_s is not None:
-                self._uplink.governor.observe(Sample(sent_at, sent_cells, queued_s, self.origin), now)
+                self._uplink.governor.observe(Reading(sent_at, sent_cells, queued_s, self.origin), now)
 
     def _check(self, now: float) -> None:
         if self._round and self.heard_at >= self._doubted_at:

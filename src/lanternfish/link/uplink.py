@@ -43,7 +43,7 @@ _DATA = Kind.DATA << KIND_SHIFT
 Held = tuple[Kind, bytes, int]  # what `Lane.push` was given
 
 
-class Outlet(Protocol):
+class Transmitter(Protocol):
     """What a lane needs of its link."""
 
     is_open: bool
@@ -74,7 +74,7 @@ class Lane:
         "weight",
     )
 
-    def __init__(self, uplink: "Uplink", link: Outlet, circuit_id: int) -> None:
+    def __init__(self, uplink: "Uplink", link: Transmitter, circuit_id: int) -> None:
         self.source: Callable[[float], bytes | None] | None = None
         self.weight = 1.0
         self.head_start = 0  # credit that it keeps whatever it sends
