@@ -8,7 +8,7 @@ from lanternfish.archive import catalogue as documents
 from lanternfish.archive import subscriber as subscribers
 from lanternfish.archive.catalogue import Catalogue, Entry
 from lanternfish.archive.herald import Herald, issue
-from lanternfish.archive.mirror import AT_ONCE, Mirror
+from lanternfish.archive.mirror import AT_ONCE, CatalogueMirror
 from lanternfish.archive.pointer import LATEST_VERSION, CatalogueLink, Pointer
 from lanternfish.archive.subscriber import Subscriber, place_for
 from lanternfish.archive.subscriptions import Subscriptions
@@ -75,7 +75,7 @@ class Person:
         return self.subscriptions.get(LINK)
 
     def mirror(self):
-        return self.start(lambda user, now: Mirror(user, LINK, self.subscriptions, HOME, now))
+        return self.start(lambda user, now: CatalogueMirror(user, LINK, self.subscriptions, HOME, now))
 
     def has(self, original: Original) -> bool:
         return self.disk.contents(place_for(original.link, HOME) / original.name) == original.files

@@ -28,7 +28,7 @@ def test_one_address_may_hold_several_hundred_circuits():
 
 
 def test_one_address_has_a_limit_that_spares_others(monkeypatch):
-    monkeypatch.setattr(admission, "USER", admission.Limits(20, 100, 100))
+    monkeypatch.setattr(admission, "USER", admission.Ration(20, 100, 100))
     bed = Bed()
     attempts = many(bed, 30)
     assert (still_open(attempts), attempts[-1].why) == (20, Closed.BUSY)
@@ -36,7 +36,7 @@ def test_one_address_has_a_limit_that_spares_others(monkeypatch):
 
 
 def test_handshakes_from_one_address_are_rationed(monkeypatch):
-    monkeypatch.setattr(admission, "USER", admission.Limits(100, 1, 10))
+    monkeypatch.setattr(admission, "USER", admission.Ration(100, 1, 10))
     bed = Bed()
     assert 10 <= still_open(many(bed, 30)) <= 13
     bed.sim.run(5)

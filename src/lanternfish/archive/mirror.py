@@ -23,7 +23,7 @@ PATIENCE = 60.0  # a download that makes no progress for this long gives up its 
 REVIEW_INTERVAL = 5.0
 
 
-class Mirror:
+class CatalogueMirror:
     def __init__(
         self, user: UserNode, link: CatalogueLink, subscriptions: Subscriptions, folder: Path, now: float
     ) -> None:

@@ -179,7 +179,7 @@ def unsubscribe(common: Common, which: str) -> None:
 @common
 def mirror(common: Common, link: "CatalogueLink", to: Path) -> None:
     """Download and seed all that a catalogue lists, and follow its new editions, until stopped."""
-    from lanternfish.archive.mirror import Mirror
+    from lanternfish.archive.mirror import CatalogueMirror
     from lanternfish.node.user import UserNode
 
     def narrate(event: Event, now: float) -> None:
@@ -197,7 +197,7 @@ def mirror(common: Common, link: "CatalogueLink", to: Path) -> None:
             show, process.show = process.show, narrate
         now = process.driver.now()
         user = UserNode(process.host, process.network, now)
-        _run(process, user, [Mirror(user, link, _subscriptions(common), to.absolute(), now)])
+        _run(process, user, [CatalogueMirror(user, link, _subscriptions(common), to.absolute(), now)])
 
 
 def _run(process: Process, user: "UserNode", parts: Sequence[_Closable]) -> None:

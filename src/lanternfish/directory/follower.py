@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfish.directory.editions import Edition, decode_records
-from lanternfish.directory.fetch import Fetch
+from lanternfish.directory.inquiry import Inquiry
 from lanternfish.directory.messages import Part, Topic, listen
 from lanternfish.directory.network import Network
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, periods
@@ -22,7 +22,7 @@ from lanternfish.wire import Address, Malformed, Reader
 
 MEMORY = "relay-list"
 NEXT_SOURCE_AFTER = 1.0
-NEXT_LARGE_FETCH_AFTER = 6.0  # a whole list comes from one source at a time, unless that one is slow
+NEXT_LARGE_INQUIRY_AFTER = 6.0  # a whole list comes from one source at a time, unless that one is slow
 LONGEST_ROUND = MINUTE
 SHORTEST_PAUSE = 0.5  # between rounds, however often we are hurried
 UNHURRIED = 3  # relays and directories hear of each new list, so their own rounds are only a backstop
@@ -32,7 +32,7 @@ SILENT_ROUNDS_BEFORE_DIRECTORIES = 2
 STALE = 3 * HOUR  # a first list this old is used only once the other directories have had their say
 LONG_ABSENCE = DAY
 
-Source = tuple[Address, bytes]
+Whereabouts = tuple[Address, bytes]  # of a source: its address, and its key for links
 
 
 class Follower:
@@ -44,7 +44,7 @@ class Follower:
         now: float,
         *,
         mirrors: Callable[[float], list[Relay]] | None,
-        directories: Callable[[], list[Source]] | None = None,
+        directories: Callable[[], list[Whereabouts]] | None = None,
     ) -> None:
         """`directories` says where to find them, if not at the addresses that the list gives."""
         self.current: RelayList | None = None
@@ -61,9 +61,9 @@ class Follower:
         self._saved_at = -math.inf
         self._ever_answered = False
 
-        self._fetches: list[Fetch] = []
-        self._large: list[Fetch] = []  # in the order in which they answered
-        self._standby: list[Source] = []
+        self._inquiries: list[Inquiry] = []
+        self._large: list[Inquiry] = []  # in the order in which they answered
+        self._standby: list[Whereabouts] = []
         self._preferred: Address | None = None
         self._in_round = self._thorough = False
         self._began = self._ended = self._next_source_at = -math.inf
@@ -116,11 +116,11 @@ class Follower:
         ):
             self._host.remember(MEMORY, edition.document())
             self._saved_at = now
-        for fetch in list(self._fetches):
-            if self._thorough and (not fetch.started or fetch.serial > edition.serial):
-                fetch.restart(edition)
+        for inquiry in list(self._inquiries):
+            if self._thorough and (not inquiry.started or inquiry.serial > edition.serial):
+                inquiry.restart(edition)
             else:
-                self._finish(fetch, answered=fetch.started)
+                self._finish(inquiry, answered=inquiry.started)
         self._large.clear()
         if self.current or self.caught_up or self._age(now) < STALE:
             self._publish(now)
@@ -148,22 +148,22 @@ class Follower:
     def _advance(self, now: float) -> None:
         if not self._in_round:
             self._begin_round(now)
-        for fetch in [fetch for fetch in self._fetches if fetch.silent and fetch.due <= now]:
-            self._finish(fetch, answered=False)
-        while self._standby and (self._thorough or not self._fetches or now >= self._next_source_at):
-            self._fetches.append(Fetch(self._links, *self._standby.pop(), self.edition))
+        for inquiry in [inquiry for inquiry in self._inquiries if inquiry.silent and inquiry.due <= now]:
+            self._finish(inquiry, answered=False)
+        while self._standby and (self._thorough or not self._inquiries or now >= self._next_source_at):
+            self._inquiries.append(Inquiry(self._links, *self._standby.pop(), self.edition))
             self._next_source_at = now + NEXT_SOURCE_AFTER
-        if not self._fetches or now >= self._began + LONGEST_ROUND:
+        if not self._inquiries or now >= self._began + LONGEST_ROUND:
             self._end_round(now)
             return
-        held_back = self._large[1 + int((now - self._began) / NEXT_LARGE_FETCH_AFTER) :]
+        held_back = self._large[1 + int((now - self._began) / NEXT_LARGE_INQUIRY_AFTER) :]
         self._timer.set(min(now + NEXT_SOURCE_AFTER, self._next_source_at if self._standby else math.inf))
-        for fetch in self._fetches:
-            if fetch not in held_back:
-                if fetch.due <= now:
+        for inquiry in self._inquiries:
+            if inquiry not in held_back:
+                if inquiry.due <= now:
                     # Somebody is waiting for a first list, and should not wait for a retry too.
-                    fetch.ask(now, copies=1 if self.current or fetch.large else 2)
-                self._timer.set_by(fetch.due)
+                    inquiry.ask(now, copies=1 if self.current or inquiry.large else 2)
+                self._timer.set_by(inquiry.due)
 
     def _begin_round(self, now: float) -> None:
         self._standby = self._sources(now)
@@ -175,7 +175,7 @@ class Follower:
         self._thorough = not (self.caught_up and self.current)
         self._answers, self._source_count = 0, len(self._standby)
 
-    def _sources(self, now: float) -> list[Source]:
+    def _sources(self, now: float) -> list[Whereabouts]:
         if self._mirrors is None or self.current is None:
             return self._directories()
         mirrors = [(relay.address, relay.key) for relay in self._mirrors(now)]
@@ -185,39 +185,39 @@ class Follower:
             return mirrors + self._directories()
         return mirrors
 
-    def _listed_directories(self) -> list[Source]:
+    def _listed_directories(self) -> list[Whereabouts]:
         members, choice = self.network.directories, 0 if self._host.has_ipv4 else -1
         return [(member.addresses[choice], member.key.link) for member in members]
 
     def _on_part(self, link: Link, reader: Reader, now: float) -> None:
         part = Part.read(reader)
-        fetch = next((fetch for fetch in self._fetches if fetch.link is link), None)
-        if fetch is None or not self.edition.header.digest.startswith(part.echo):
+        inquiry = next((inquiry for inquiry in self._inquiries if inquiry.link is link), None)
+        if inquiry is None or not self.edition.header.digest.startswith(part.echo):
             return  # late
         self._ever_answered = True
         for listener in self.on_answer:
-            listener(fetch.address, now)
+            listener(inquiry.address, now)
         self._timer.set(now)
         if not part.count:
-            self._finish(fetch, answered=True)
-        elif (document := fetch.receive(part, now)) is not None:
-            self._on_document(fetch, document, now)
-        elif fetch.large and fetch not in self._large:
-            self._large.append(fetch)
+            self._finish(inquiry, answered=True)
+        elif (document := inquiry.receive(part, now)) is not None:
+            self._on_document(inquiry, document, now)
+        elif inquiry.large and inquiry not in self._large:
+            self._large.append(inquiry)
         if self._answers and not self._thorough:
             self._standby.clear()
-            self._fetches = [fetch for fetch in self._fetches if fetch.started]
+            self._inquiries = [inquiry for inquiry in self._inquiries if inquiry.started]
         if 2 * self._answers > self._source_count:
             self._catch_up(now)
 
     def _on_busy(self, link: Link, reader: Reader, now: float) -> None:
-        if fetch := next((fetch for fetch in self._fetches if fetch.link is link), None):
+        if inquiry := next((inquiry for inquiry in self._inquiries if inquiry.link is link), None):
             self._ever_answered = self._turned_away = True
-            self._finish(fetch, answered=False)
+            self._finish(inquiry, answered=False)
             self._timer.set(now)
 
-    def _on_document(self, fetch: Fetch, document: bytes, now: float) -> None:
-        self._finish(fetch, answered=False)
+    def _on_document(self, inquiry: Inquiry, document: bytes, now: float) -> None:
+        self._finish(inquiry, answered=False)
         edition = self.edition.read_next(document)
         if edition.serial == self.edition.serial and edition.rank != self.edition.rank:
             message = "two different relay lists were signed for one period: a directory is cheating"
@@ -226,10 +226,10 @@ class Follower:
         self.accept(edition, now)
         self._answers += 1
 
-    def _finish(self, fetch: Fetch, answered: bool) -> None:
-        self._fetches.remove(fetch)
-        if fetch in self._large:
-            self._large.remove(fetch)
+    def _finish(self, inquiry: Inquiry, answered: bool) -> None:
+        self._inquiries.remove(inquiry)
+        if inquiry in self._large:
+            self._large.remove(inquiry)
         self._answers += answered
 
     def _catch_up(self, now: float) -> None:
@@ -238,7 +238,7 @@ class Follower:
             self._publish(now)
 
     def _end_round(self, now: float) -> None:
-        self._fetches, self._large, self._standby = [], [], []
+        self._inquiries, self._large, self._standby = [], [], []
         self._in_round, self._ended = False, now
         self.all_answered = self._answers == self._source_count
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1

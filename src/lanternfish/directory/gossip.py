@@ -21,8 +21,8 @@ from lanternfish.wire import Address, Malformed, Reader
 
 COPIES = 4
 COPIES_WITHIN = 0.65  # of a step
-PIECE_SIZE = 1100
-MOST_PIECES = 40  # room for a vote with the most changes
+FRAGMENT_SIZE = 1100
+MOST_FRAGMENTS = 40  # room for a vote with the most changes
 MOST_UNFINISHED = 32  # testimonies from one sender; then its oldest is forgotten
 CLOCK_REPORT_EVERY = 600.0
 
@@ -55,7 +55,7 @@ class Gossip:
         self.on_heard: Callable[[float], None] = ignore
         self._host, self._links, self._follower, self._secret = host, links, follower, secret
         self._locate = locate
-        self._pieces: dict[int, dict[bytes, dict[int, bytes]]] = {}  # by sender, label and number
+        self._fragments: dict[int, dict[bytes, dict[int, bytes]]] = {}  # by sender, label and number
         self._ahead: dict[int, tuple[float, float]] = {}  # how far our clock leads each sender's, and when
         self._clock_reported_at = -CLOCK_REPORT_EVERY
         listen(host, links, Topic.GOSSIP, self._on_message)
@@ -66,14 +66,14 @@ class Gossip:
         sender = network.seat(self._secret.public)
         if sender is None:
             return
-        pieces = split(testimony.body, PIECE_SIZE) or [b""]
-        label = bytes([testimony.subject, testimony.author, len(pieces)]) + testimony.serial.to_bytes(8)
+        fragments = split(testimony.body, FRAGMENT_SIZE) or [b""]
+        label = bytes([testimony.subject, testimony.author, len(fragments)]) + testimony.serial.to_bytes(8)
         label += testimony.digest + testimony.signature
         clock = int(self._host.unix_time(now)).to_bytes(8)
         messages = []
         for seat, member in enumerate(network.directories):
-            for number, piece in enumerate(pieces if seat not in (sender, testimony.author) else ()):
-                content = bytes([sender]) + clock + label + bytes([number]) + piece
+            for number, fragment in enumerate(fragments if seat not in (sender, testimony.author) else ()):
+                content = bytes([sender]) + clock + label + bytes([number]) + fragment
                 messages.append((member, self._secret.sign(_addressed(member, content)) + content))
 
         def send(now: float) -> None:
@@ -100,12 +100,16 @@ class Gossip:
         signature, content = reader.take(SIGNATURE_SIZE), reader.rest()
         reader = Reader(content)
         sender, clock, label = reader.uint(1), reader.uint(8), reader.take(11 + DIGEST_SIZE + SIGNATURE_SIZE)
-        number, piece = reader.uint(1), reader.rest()
+        number, fragment = reader.uint(1), reader.rest()
         subject, author, count = label[:3]
         seats, our_seat = len(network.directories), network.seat(self._secret.public)
-        if max(sender, author) >= seats or subject not in tuple(Subject) or not number < count <= MOST_PIECES:
-            raise Malformed("no such seat, subject or piece")
-        unfinished = self._pieces.setdefault(sender, {})
+        if (
+            max(sender, author) >= seats
+            or subject not in tuple(Subject)
+            or not number < count <= MOST_FRAGMENTS
+        ):
+            raise Malformed("no such seat, subject or fragment")
+        unfinished = self._fragments.setdefault(sender, {})
         if our_seat is None or number in unfinished.get(label, ()):
             return  # one of the copies
         if not network.directories[sender].key.signed(
@@ -114,11 +118,11 @@ class Gossip:
             raise Malformed("not from that directory")
         self._ahead[sender] = self._host.unix_time(now) - clock, now
         self.on_heard(now)
-        pieces = unfinished.setdefault(label, {})
-        pieces[number] = piece
+        fragments = unfinished.setdefault(label, {})
+        fragments[number] = fragment
         trim(unfinished, MOST_UNFINISHED)
-        if len(pieces) == count:
-            body = b"".join(pieces[number] for number in range(count))
+        if len(fragments) == count:
+            body = b"".join(fragments[number] for number in range(count))
             self.on_testimony(_checked(label, body, network), sender, now)
 
 

@@ -8,7 +8,7 @@ from typing import Any
 
 from lanternfish.directory.census import Census
 from lanternfish.directory.council import Council
-from lanternfish.directory.follower import Follower, Source
+from lanternfish.directory.follower import Follower, Whereabouts
 from lanternfish.directory.gossip import Gossip
 from lanternfish.directory.keys import DirectorySecret
 from lanternfish.directory.mirror import Mirror
@@ -68,7 +68,7 @@ class Office:
             return None
         return self._wanted if _can_succeed(self._wanted, edition.trusted) else None
 
-    def _others(self) -> list[Source]:
+    def _others(self) -> list[Whereabouts]:
         members = self.follower.network.directories
         return [(self._locate(member), member.key.link) for member in members if member.key != self._key]
 

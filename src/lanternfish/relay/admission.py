@@ -1,6 +1,6 @@
 """Which new circuits a relay takes on, so that its uplink, processor and memory suffice for those it has.
 
-Limits apply to each source: a listed relay, or a user's address with all its links. When the table is
+Rations apply to each source: a listed relay, or a user's address with all its links. When the table is
 full, the source that holds most gives way, so that a few addresses cannot lock everyone else out.
 """
 
@@ -22,15 +22,15 @@ MOST_SOURCES = 2 * MOST_HOPS
 
 
 @dataclass(frozen=True, slots=True)
-class Limits:
+class Ration:
     hops: int
     handshakes_per_second: float  # each costs about a quarter of a millisecond
     handshake_burst: float
 
 
 # A download uses up to 64 circuits, and a public seeder has one for each circuit of each downloader.
-USER = Limits(hops=1024, handshakes_per_second=40, handshake_burst=256)
-RELAY = Limits(hops=MOST_HOPS, handshakes_per_second=250, handshake_burst=1000)
+USER = Ration(hops=1024, handshakes_per_second=40, handshake_burst=256)
+RELAY = Ration(hops=MOST_HOPS, handshakes_per_second=250, handshake_burst=1000)
 
 # A handshake also costs the uplink three to six cells, which go ahead of bulk traffic. So the sources that
 # are drawing on their allowances share this many between them, for each cell that the uplink can send.
@@ -54,7 +54,7 @@ class Refusal(Enum):
 
 @dataclass(slots=True, repr=False, eq=False)
 class Source:
-    limits: Limits
+    ration: Ration
     rested_at: float  # when its whole burst of handshakes is available again
     hops: dict[Hop, None] = field(default_factory=dict)  # oldest first
 
@@ -81,12 +81,12 @@ class Admission:
         source = self._source_of(link, now)
         if source is None or (len(self.hops) >= MOST_HOPS and self._who_yields_to(source) is None):
             return Refusal.MEMORY
-        limits = source.limits
-        if len(source.hops) >= limits.hops:
+        ration = source.ration
+        if len(source.hops) >= ration.hops:
             return Refusal.SOURCE_HOPS
-        if (source.rested_at - now) * limits.handshakes_per_second >= limits.handshake_burst:
+        if (source.rested_at - now) * ration.handshakes_per_second >= ration.handshake_burst:
             return Refusal.SOURCE_RATE
-        rate = min(limits.handshakes_per_second, self._shared_rate() / max(1, len(self._drawing)))
+        rate = min(ration.handshakes_per_second, self._shared_rate() / max(1, len(self._drawing)))
         source.rested_at = max(source.rested_at, now) + 1 / rate
         if source.rested_at > now + FAR_FROM_RESTED_S:
             self._drawing.add(source)

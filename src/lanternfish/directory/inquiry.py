@@ -9,7 +9,7 @@ ANSWER_TIME = 0.5  # beyond the link's round trip
 MOST_SILENT_ASKS = 5
 
 
-class Fetch:
+class Inquiry:
     def __init__(self, links: Links, address: Address, key: bytes, held: Edition) -> None:
         self._links, self.address, self._key = links, address, key
         self.link: Link | None = None
