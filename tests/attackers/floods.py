@@ -109,17 +109,17 @@ class Attacker:
         ]
         for listener in listeners:
             listener._path_to = lambda meeting, now: (meeting,)
-        inboxes = [listener._open_inbox(self.sim.now) for listener in listeners]
+        sets = [listener._open_mailboxes(self.sim.now) for listener in listeners]
         self.sim.run(2)
         for number in count():
-            listener, inbox = listeners[number % ADDRESSES], inboxes[number % ADDRESSES]
+            listener, mailboxes = listeners[number % ADDRESSES], sets[number % ADDRESSES]
             listener._secret = self.random.randbytes(32)
-            listener._open_inbox = lambda now, inbox=inbox: inbox
+            listener._open_mailboxes = lambda now, mailboxes=mailboxes: mailboxes
             offer = listener.offer(
                 TALK.link, True, self.sim.now, admit=lambda *_: greeting, on_open=ignore, on_findable=ignore
             )
             offer._notice.publish = ignore
-            yield offer._persona.sign(self.random.random() < 0.5, True, inbox.mailboxes, 0)
+            yield offer._persona.sign(self.random.random() < 0.5, True, mailboxes.current, 0)
 
     def announce(
         self, fakes: Iterator[Peer], relays: list[Relay], slots: int = ring_store.MOST_SLOTS_PER_TOPIC

@@ -156,18 +156,18 @@ class Finder(Lookup[Peer]):
 class _Reader:
     """One circuit at a time, to one ring relay."""
 
-    def __init__(self, finder: Lookup[Any], now: float, roams: bool) -> None:
+    def __init__(self, lookup: Lookup[Any], now: float, roams: bool) -> None:
         self.relay_id = b""
         self._roams = roams
-        self._finder = finder
-        self._topic = finder._topic(now)
+        self._lookup = lookup
+        self._topic = lookup._topic(now)
         self._circuit: Circuit | None = None
         self._cursor = 0  # we have every record up to this serial number
         self._unanswered = 0
         self._found = False
         self._visiting = False  # one of a hot topic's further relays
         self._hot_until = self._resting_until = self._built_at = self._polled_at = now
-        self._timer = finder._host.timer(self._act, now)
+        self._timer = lookup._host.timer(self._act, now)
 
     def hurry(self) -> None:
         if self._circuit is not None and self._circuit.is_open:
@@ -196,10 +196,10 @@ class _Reader:
 
     def _should_move(self, now: float) -> bool:
         stay = ROAM_AFTER if self._found else ROAM_IF_EMPTY_AFTER
-        if self._roams and self._finder.eager and now > self._built_at + stay:
+        if self._roams and self._lookup.eager and now > self._built_at + stay:
             return True
-        topic = self._finder._topic(now)
-        ring = self._finder._ring(topic, HOT_REPLICAS if self._visiting else REPLICAS + RESERVES)
+        topic = self._lookup._topic(now)
+        ring = self._lookup._ring(topic, HOT_REPLICAS if self._visiting else REPLICAS + RESERVES)
         if topic != self._topic or all(relay.id != self.relay_id for relay in ring):
             return True
         # A relay that only stands in for a replica hears no more from seeders once the replica is back.
@@ -207,13 +207,13 @@ class _Reader:
         return stands_in and now > self._built_at + SHUN_FOR
 
     def _move(self, now: float) -> None:
-        self._finder._shunned_until[self.relay_id] = now + (RETRY_PAUSE if self._found else SHUN_FOR)
+        self._lookup._shunned_until[self.relay_id] = now + (RETRY_PAUSE if self._found else SHUN_FOR)
         self._leave(0, now)
 
     def _build(self, now: float) -> None:
-        finder, circuits = self._finder, self._finder._circuits
-        self._topic, self._visiting = finder._topic(now), now < self._hot_until
-        for relay in finder._candidates(self._topic, self._visiting, now):
+        lookup, circuits = self._lookup, self._lookup._circuits
+        self._topic, self._visiting = lookup._topic(now), now < self._hot_until
+        for relay in lookup._candidates(self._topic, self._visiting, now):
             if path := circuits.paths.choose(now, last=relay, busy=circuits.busy):
                 self.relay_id, self._built_at = relay.id, now
                 self._cursor, self._unanswered, self._found = 0, 0, False
@@ -229,49 +229,49 @@ class _Reader:
             self._read(payload, now)
 
     def _read(self, encoded: bytes, now: float) -> None:
-        finder = self._finder
+        lookup = self._lookup
         try:
             page = Page.read(Reader(encoded))
         except Malformed:
-            finder._host.drops["malformed page"] += 1
-            finder._shunned_until[self.relay_id] = now + SHUN_FOR
+            lookup._host.drops["malformed page"] += 1
+            lookup._shunned_until[self.relay_id] = now + SHUN_FOR
             self._leave(RETRY_PAUSE, now)
             return
-        finder._answered, self._unanswered, self._polled_at = True, 0, now
+        lookup._answered, self._unanswered, self._polled_at = True, 0, now
         whole = self._take(page, now)
         if self._circuit is None:
             return  # our owner has closed us
         if whole and page.after <= self._cursor:
             self._cursor = max(self._cursor, page.through)
         behind = whole and self._cursor < page.latest
-        spread = finder._host.random.uniform(0.5, 1.5)
+        spread = lookup._host.random.uniform(0.5, 1.5)
         if page.hot:
             self._hot_until = now + HOT_MEMORY
         elif self._visiting and not self._found:
             self._hot_until = now  # the seeders have not spread, so the replicas are all there is
-        if (not (behind and finder.eager)) if self._visiting else (page.hot and self._found):
-            self._leave(HOT_PAUSE * spread * (1 if finder.eager else 4), now)
+        if (not (behind and lookup.eager)) if self._visiting else (page.hot and self._found):
+            self._leave(HOT_PAUSE * spread * (1 if lookup.eager else 4), now)
         elif self._should_move(now):  # a stream of pages keeps the timer from firing
             self._move(now)
         elif behind:
             self._timer.set(now + RETRY_PAUSE / 2)  # the rest of this poll's pages may be on their way
         else:
-            self._timer.set(now + (EAGER_INTERVAL if finder.eager else CALM_INTERVAL) * spread)
+            self._timer.set(now + (EAGER_INTERVAL if lookup.eager else CALM_INTERVAL) * spread)
 
     def _take(self, page: Page, now: float) -> bool:
         for sealed in page.records:
             try:
-                if self._finder._closed or not self._finder._learn(self._topic, self.relay_id, sealed, now):
+                if self._lookup._closed or not self._lookup._learn(self._topic, self.relay_id, sealed, now):
                     return False
                 self._found = True
             except Malformed:
-                self._finder._host.drops["malformed announcement"] += 1
+                self._lookup._host.drops["malformed announcement"] += 1
         return True
 
     def _broke(self, why: Closed, now: float) -> None:
         assert self._circuit is not None
         if why is Closed.BUSY or last_hop_failed(self._circuit, why):
-            self._finder._shunned_until[self.relay_id] = now + SHUN_FOR
+            self._lookup._shunned_until[self.relay_id] = now + SHUN_FOR
         self._leave(max(0, self._built_at + RETRY_PAUSE - now), now)
 
     def _leave(self, pause: float, now: float) -> None:

@@ -10,15 +10,15 @@ from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous.announcer import Announcer, Notice
 from lanternfish.rendezvous.channel import Channel
-from lanternfish.rendezvous.inbox import Inbox
 from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, label, prologue
 from lanternfish.rendezvous.join import Join
+from lanternfish.rendezvous.mailboxes import MailboxSet
 from lanternfish.rendezvous.peer import Peer, Persona
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
 
-# Collections that share an inbox can be seen to have one seeder, but every inbox costs traffic at rest.
-MOST_INBOXES = 4
+# Collections that share mailboxes can be seen to have one seeder, but every set costs traffic at rest.
+MOST_MAILBOX_SETS = 4
 INTRODUCTIONS_REMEMBERED = 32_768  # against replays; the oldest are forgotten
 MOST_JOINS = 1024  # circuits still on their way to a meeting; further introductions are ignored
 
@@ -37,7 +37,7 @@ class Listener:
         self._public = public
         self._announcer = Announcer(host, circuits, follower, public)
         self._offers: dict[bytes, Offer] = {}  # by label
-        self._inboxes: dict[Inbox, list[Offer]] = {}
+        self._sets: dict[MailboxSet, list[Offer]] = {}
         self._seen: dict[bytes, None] = {}
         self._joins: dict[Join, Offer] = {}
         follower.listeners.append(self._list_changed)
@@ -56,44 +56,44 @@ class Listener:
 
         A downloader that was admitted may never arrive, so `admit` should set nothing aside.
         """
-        if len(self._inboxes) < MOST_INBOXES:
-            inbox = self._open_inbox(now)
+        if len(self._sets) < MOST_MAILBOX_SETS:
+            mailboxes = self._open_mailboxes(now)
         else:
-            inbox = min(self._inboxes, key=lambda inbox: len(self._inboxes[inbox]))
-        offer = Offer(self, inbox, link, complete, now, admit, on_open, on_findable)
+            mailboxes = min(self._sets, key=lambda mailboxes: len(self._sets[mailboxes]))
+        offer = Offer(self, mailboxes, link, complete, now, admit, on_open, on_findable)
         assert offer._label not in self._offers, "offered twice"
         self._offers[offer._label] = offer
-        self._inboxes[inbox].append(offer)
+        self._sets[mailboxes].append(offer)
         return offer
 
-    def _open_inbox(self, now: float) -> Inbox:
+    def _open_mailboxes(self, now: float) -> MailboxSet:
         def deliver(introduction: bytes, now: float) -> None:
-            # Answering for another inbox's collection would show that the two have one seeder.
+            # Answering for a collection of other mailboxes would show that the two have one seeder.
             offer = self._offers.get(introduction[:LABEL_SIZE])
-            if offer is not None and offer._inbox is inbox:
+            if offer is not None and offer._mailboxes is mailboxes:
                 offer.introduce(introduction, now)
             else:
                 self._host.drops["introduction for no offer"] += 1
 
-        inbox = Inbox(
+        mailboxes = MailboxSet(
             self._host,
             self._circuits,
             self._public,
             now,
             on_introduction=deliver,
-            on_change=self._inbox_changed,
+            on_change=self._mailboxes_changed,
         )
-        self._inboxes[inbox] = []
-        return inbox
+        self._sets[mailboxes] = []
+        return mailboxes
 
-    def _inbox_changed(self, inbox: Inbox, now: float) -> None:
-        for offer in self._inboxes[inbox]:
+    def _mailboxes_changed(self, mailboxes: MailboxSet, now: float) -> None:
+        for offer in self._sets[mailboxes]:
             offer._timer.set(now)
 
     def _list_changed(self, now: float) -> None:
         if self._follower.current is not None:
-            for inbox in self._inboxes:
-                inbox.review(self._follower.current, now)
+            for mailboxes in self._sets:
+                mailboxes.review(self._follower.current, now)
         for offer in list(self._offers.values()):
             offer._notice.review(now)
 
@@ -146,10 +146,10 @@ class Listener:
         for join in [join for join, owner in self._joins.items() if owner is offer]:
             del self._joins[join]
             join.abandon(now)
-        self._inboxes[offer._inbox].remove(offer)
-        if not self._inboxes[offer._inbox]:
-            del self._inboxes[offer._inbox]
-            offer._inbox.close(now)
+        self._sets[offer._mailboxes].remove(offer)
+        if not self._sets[offer._mailboxes]:
+            del self._sets[offer._mailboxes]
+            offer._mailboxes.close(now)
 
 
 class Offer:
@@ -158,7 +158,7 @@ class Offer:
     def __init__(
         self,
         listener: Listener,
-        inbox: Inbox,
+        mailboxes: MailboxSet,
         link: ShareLink,
         complete: bool,
         now: float,
@@ -170,7 +170,7 @@ class Offer:
         self.key = self._persona.key
         self.peer: Peer | None = None  # our own record, once it names a mailbox
         self._listener = listener
-        self._inbox = inbox
+        self._mailboxes = mailboxes
         self._link = link
         self._label = label(link, self.key)
         self._complete = complete
@@ -200,7 +200,7 @@ class Offer:
             self._listener._withdraw(self, now)
 
     def _update(self, now: float) -> None:
-        mailboxes, peer, listener = self._inbox.mailboxes, self.peer, self._listener
+        mailboxes, peer, listener = self._mailboxes.current, self.peer, self._listener
         if mailboxes and (peer is None or (peer.mailboxes, peer.complete) != (mailboxes, self._complete)):
             unix_time = listener._host.unix_time(now)
             self.peer = self._persona.sign(listener._public, self._complete, mailboxes, unix_time)
@@ -208,6 +208,6 @@ class Offer:
         self._check_findable(now)
 
     def _check_findable(self, now: float) -> None:
-        if self._on_findable is not None and self._inbox.is_open and self._notice.is_stored:
+        if self._on_findable is not None and self._mailboxes.is_open and self._notice.is_stored:
             on_findable, self._on_findable = self._on_findable, None
             on_findable(now)

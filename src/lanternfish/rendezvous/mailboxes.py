@@ -13,9 +13,10 @@ WATCH_INTERVAL = 5.0
 TRIES_PER_POINT = 3  # a new point has to be announced, so a new circuit to the old one comes first
 DRAWS = 8  # for a relay that is not one of our points already
 LONGEST_PAUSE = 5.0
+SHORTEST_PAUSE = 1.0  # between circuits: whoever closes one at once must not make us spin
 
 
-class Inbox:
+class MailboxSet:
     def __init__(
         self,
         host: Host,
@@ -24,33 +25,33 @@ class Inbox:
         now: float,
         *,
         on_introduction: Callable[[bytes, float], None],
-        on_change: Callable[["Inbox", float], None],
+        on_change: Callable[["MailboxSet", float], None],
     ) -> None:
         self._host = host
         self._circuits = circuits
         self._public = public
         self._on_introduction = on_introduction
         self._on_change = on_change  # a mailbox has opened or moved
-        self._points = [_Point(self, now) for _ in range(MAILBOXES)]
+        self._members = [_OwnMailbox(self, now) for _ in range(MAILBOXES)]
 
     @property
-    def mailboxes(self) -> tuple[Mailbox, ...]:
+    def current(self) -> tuple[Mailbox, ...]:
         """Those still being built are included, so that announcing them can go on at the same time."""
-        return tuple(Mailbox(p.relay.id, mailbox_id(p.claim)) for p in self._points if p.relay is not None)
+        return tuple(Mailbox(m.relay.id, mailbox_id(m.claim)) for m in self._members if m.relay is not None)
 
     @property
     def is_open(self) -> bool:
-        return any(point.circuit is not None and point.circuit.is_open for point in self._points)
+        return any(member.circuit is not None and member.circuit.is_open for member in self._members)
 
     def review(self, relays: RelayList, now: float) -> None:
         """Downloaders cannot reach a point that has left the list, however well it works for us."""
-        for point in self._points:
-            if point.relay is None or relays.get(point.relay.id) is None:
-                point.move(now)
+        for member in self._members:
+            if member.relay is None or relays.get(member.relay.id) is None:
+                member.move(now)
 
     def close(self, now: float) -> None:
-        for point in self._points:
-            point.close(now)
+        for member in self._members:
+            member.close(now)
 
     def _path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self._public:
@@ -58,7 +59,7 @@ class Inbox:
         return self._circuits.paths.choose(now, last=relay, busy=self._circuits.busy)
 
     def _path_to_new_point(self, now: float) -> tuple[Relay, ...] | None:
-        taken = [point.relay for point in self._points if point.relay is not None]
+        taken = [member.relay for member in self._members if member.relay is not None]
         if self._public:
             relay = self._circuits.paths.pick(now, side=Side.SEED, avoid=taken)
             return None if relay is None else (relay,)
@@ -69,15 +70,17 @@ class Inbox:
         return None
 
 
-class _Point:
-    def __init__(self, inbox: Inbox, now: float) -> None:
+class _OwnMailbox:
+    """One mailbox as its seeder keeps it: the introduction point, the claim, and the circuit to it."""
+
+    def __init__(self, owner: MailboxSet, now: float) -> None:
         self.relay: Relay | None = None
         self.claim = b""
         self.circuit: Circuit | None = None
-        self._inbox = inbox
+        self._owner = owner
         self._failures = 0  # in a row, at this relay
         self._built_at = now
-        self._timer = inbox._host.timer(self._build, now)
+        self._timer = owner._host.timer(self._build, now)
 
     def move(self, now: float) -> None:
         self.close(now)
@@ -91,36 +94,36 @@ class _Point:
             self.circuit = None
 
     def _build(self, now: float) -> None:
-        inbox = self._inbox
+        owner = self._owner
         path = None
         if self.relay is not None and self._failures < TRIES_PER_POINT:
-            path = inbox._path_to(self.relay, now)
+            path = owner._path_to(self.relay, now)
         if path is None:
-            path = inbox._path_to_new_point(now)
+            path = owner._path_to_new_point(now)
             if path is None:
                 self._failures = 0  # there is nowhere better, so the old one gets another chance
                 self._timer.set(now + LONGEST_PAUSE)
                 return
-            self.relay, self.claim, self._failures = path[-1], inbox._host.random.randbytes(CLAIM_SIZE), 0
+            self.relay, self.claim, self._failures = path[-1], owner._host.random.randbytes(CLAIM_SIZE), 0
         self._built_at = now
         request = bytes([Request.LISTEN]) + self.claim
-        self.circuit = inbox._circuits.build(
+        self.circuit = owner._circuits.build(
             path, request, now, on_open=self._opened, on_cell=self._receive, on_close=self._broke
         )
         self.circuit.watch(WATCH_INTERVAL, now)
-        inbox._on_change(inbox, now)
+        owner._on_change(owner, now)
 
     def _opened(self, _reply: bytes, now: float) -> None:
         self._failures = 0
-        self._inbox._on_change(self._inbox, now)
+        self._owner._on_change(self._owner, now)
 
     def _receive(self, command: int, payload: bytes, now: float) -> None:
         reader = Reader(payload)
         try:
             while command == Command.INTRODUCTIONS and reader.remaining > 2 and (each := reader.sized()):
-                self._inbox._on_introduction(each, now)
+                self._owner._on_introduction(each, now)
         except Malformed:
-            self._inbox._host.drops["malformed introductions"] += 1
+            self._owner._host.drops["malformed introductions"] += 1
 
     def _broke(self, why: Closed, now: float) -> None:
         assert self.circuit is not None
@@ -129,4 +132,4 @@ class _Point:
         elif why is not Closed.ENTRY_LOST:
             self._failures += 1
         self.circuit = None
-        self._timer.set(max(now, self._built_at + 1))  # whoever closes it at once must not make us spin
+        self._timer.set(max(now, self._built_at + SHORTEST_PAUSE))
