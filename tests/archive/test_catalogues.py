@@ -6,7 +6,7 @@ import pytest
 
 from lanternfish.archive import catalogue as documents
 from lanternfish.archive import subscriber as subscribers
-from lanternfish.archive.catalogue import Catalogue, Entry
+from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.herald import Herald, issue
 from lanternfish.archive.mirror import AT_ONCE, CatalogueMirror
 from lanternfish.archive.pointer import LATEST_VERSION, CatalogueLink, Pointer
@@ -28,7 +28,7 @@ LOST = [Original.make(f"lost {n}", [1]) for n in range(AT_ONCE)]
 
 
 def listing(*originals: Original) -> Catalogue:
-    return Catalogue("Harbour", "The Trust", tuple(Entry(o.name, str(o.link), 1, 1) for o in originals))
+    return Catalogue("Harbour", "The Trust", tuple(Item(o.name, str(o.link), 1, 1) for o in originals))
 
 
 def signed(version: int, catalogue: Catalogue, secret: bytes = SECRET) -> tuple[Pointer, Shelf]:
@@ -211,7 +211,7 @@ def test_a_malformed_document_is_refused(document):
 
 
 def test_search_wants_every_word_and_ignores_case_and_accents():
-    entry = Entry("Canções", str(MAPS.link), 1, 1, "Songs of the Straße")
+    entry = Item("Canções", str(MAPS.link), 1, 1, "Songs of the Straße")
     catalogue = Catalogue("", "", (entry, *listing(TALK).collections))
     assert catalogue.search("CANCOES strasse") == [entry]
     assert catalogue.search("songs talk") == []

@@ -13,7 +13,7 @@ from lanternfish.directory import Side
 from lanternfish.host import Event
 from lanternfish.lab import MBIT, Machine, Weather
 from lanternfish.lab.world import OUT, Original, User, World
-from lanternfish.store import WORKSHOP, MemoryDisk
+from lanternfish.store import STAGING, MemoryDisk
 from lanternfish.wire import Address
 from tests.promises import bugs
 from tests.promises.record import Part, Record
@@ -73,10 +73,10 @@ class Node:
         elif harm == "power":
             self.user.disk.cut_power(random)
         elif harm == "rot":
-            stored = self.user.disk.contents(OUT / WORKSHOP)
+            stored = self.user.disk.contents(OUT / STAGING)
             if drafts := [path for path, content in stored.items() if "/draft/" in path and content]:
                 path = random.choice(drafts)
-                self.user.disk.rot(OUT / WORKSHOP / path, random.randrange(len(stored[path])))
+                self.user.disk.rot(OUT / STAGING / path, random.randrange(len(stored[path])))
 
     def visible(self) -> dict[str, bytes]:
         return self.user.disk.contents(OUT / "box")

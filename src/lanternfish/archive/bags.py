@@ -14,7 +14,7 @@ from pathlib import Path
 
 from lanternfish.archive.fixity import check
 from lanternfish.manifest import shown
-from lanternfish.store import LOCAL, Holding, Shelf, StoreError, walk, workshop_name
+from lanternfish.store import LOCAL, Holding, Shelf, StoreError, staging_name, walk
 
 DECLARATION = "bagit.txt"
 CHECKSUMS = ["sha256", "sha512"]
@@ -29,7 +29,7 @@ def open_shelf(path: Path, cache: Path) -> Shelf:
     costs the damaged pieces and not the whole collection.
     """
     shelf = Shelf.open(path, cache)
-    mark = cache / f"valid-bag-{workshop_name(shelf.manifest.link)}"
+    mark = cache / f"valid-bag-{staging_name(shelf.manifest.link)}"
     if is_bag(shelf.path) and not mark.exists():
         validate(shelf.path)
         with contextlib.suppress(OSError):

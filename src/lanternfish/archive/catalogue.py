@@ -14,7 +14,7 @@ LARGEST_CATALOGUE = 16 << 20  # some 40,000 collections with a few lines about e
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
 
 
-class Entry(msgspec.Struct, frozen=True):
+class Item(msgspec.Struct, frozen=True):
     name: str
     link: str
     files: Count
@@ -28,7 +28,7 @@ class Entry(msgspec.Struct, frozen=True):
 class Catalogue(msgspec.Struct, frozen=True):
     title: str
     publisher: str  # only a claim; the key is what is known
-    collections: tuple[Entry, ...]
+    collections: tuple[Item, ...]
 
     def encode(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
@@ -40,11 +40,11 @@ class Catalogue(msgspec.Struct, frozen=True):
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             raise Malformed("it is not a catalogue") from None
 
-    def search(self, query: str) -> list[Entry]:
+    def search(self, query: str) -> list[Item]:
         """Those whose name or description has every word, whatever its case and accents."""
         words = _plain(query).split()
-        texts = ((entry, _plain(f"{entry.name} {entry.description}")) for entry in self.collections)
-        return [entry for entry, text in texts if all(word in text for word in words)]
+        texts = ((item, _plain(f"{item.name} {item.description}")) for item in self.collections)
+        return [item for item, text in texts if all(word in text for word in words)]
 
 
 def _plain(text: str) -> str:

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.manifest import LARGEST_MANIFEST, Manifest, Tree
-from lanternfish.store import LOCAL, WORKSHOP, Holding, Kind, Shelf, StoreError, saved_at, walk
+from lanternfish.store import LOCAL, STAGING, Holding, Kind, Shelf, StoreError, saved_at, walk
 from lanternfish.store.source import DAMAGE, hash_pieces
 
 
@@ -56,7 +56,7 @@ def expected_at(path: Path, baselines: Path, cache: Path, *, accept: bool = Fals
 
 def check(holding: Holding) -> Findings:
     """Reads every byte."""
-    manifest, entries = holding.manifest, walk(LOCAL, holding.path, skip=WORKSHOP)
+    manifest, entries = holding.manifest, walk(LOCAL, holding.path, skip=STAGING)
     found = {parts or (manifest.name,): entry for parts, entry in entries if entry.kind is not Kind.FOLDER}
     damaged, missing = [], []
     for index in holding.files:

@@ -57,7 +57,7 @@ class CatalogueMirror:
         if version == self._version:
             return
         self._version, self._told = version, False
-        listed = dict.fromkeys(ShareLink.parse(entry.link) for entry in catalogue.collections)
+        listed = dict.fromkeys(ShareLink.parse(item.link) for item in catalogue.collections)
         for orders in self._fetching, self._seeding:
             for link in [link for link in orders if link not in listed]:
                 orders.pop(link).close(now)

@@ -13,7 +13,7 @@ from pathlib import Path
 from lanternfish.manifest import shown
 from lanternfish.store import (
     LOCAL,
-    WORKSHOP,
+    STAGING,
     Damaged,
     Destination,
     Holding,
@@ -23,7 +23,7 @@ from lanternfish.store import (
     Source,
     StoreError,
     saved_at,
-    workshop_name,
+    staging_name,
 )
 
 SALVAGE_BATCH = 64  # pieces in memory at once
@@ -35,12 +35,12 @@ class Repair:
         self._files = files
         self._cache = cache
         self._link = holding.manifest.link
-        self._workshop = holding.path.parent / WORKSHOP
-        self._bench = self._workshop / f"repair-{workshop_name(self._link)}"
+        self._staging = holding.path.parent / STAGING
+        self._scratch = self._staging / f"repair-{staging_name(self._link)}"
 
     def prepare(self) -> None:
         """Copies the good pieces of the damaged files to the side."""
-        with contextlib.closing(Destination(self._link, self._bench)) as destination:
+        with contextlib.closing(Destination(self._link, self._scratch)) as destination:
             store = destination.open(self._holding.manifest, self._files)
             with contextlib.ExitStack() as stack:
                 if source := self._source(stack):
@@ -48,12 +48,12 @@ class Repair:
 
     def claim(self) -> Destination:
         """Where to download the files to."""
-        return Destination(self._link, self._bench)
+        return Destination(self._link, self._scratch)
 
     def finish(self, label: str) -> Path:
         """Once they are saved there. Returns the folder, named by `label`, that holds what was replaced."""
-        manifest, kept = self._holding.manifest, self._workshop / "replaced" / label
-        mended = Holding(self._bench / manifest.name, manifest, self._files)
+        manifest, kept = self._holding.manifest, self._staging / "replaced" / label
+        mended = Holding(self._scratch / manifest.name, manifest, self._files)
         replaced = Holding(kept / manifest.name, manifest, self._files)
         for file in self._files:
             path, new = self._holding.path_of(file), mended.path_of(file)
@@ -64,7 +64,7 @@ class Repair:
                 self._make_way(replaced.path_of(file))
                 _move(path, replaced.path_of(file))
             _move(new, path)
-        shutil.rmtree(self._bench)
+        shutil.rmtree(self._scratch)
         return kept
 
     def _source(self, stack: contextlib.ExitStack) -> Source | None:
@@ -79,7 +79,7 @@ class Repair:
         return source if source and source.manifest.link == self._link else None
 
     def _make_way(self, path: Path) -> None:
-        for folder in reversed(path.parents[: len(path.parts) - len(self._workshop.parts)]):
+        for folder in reversed(path.parents[: len(path.parts) - len(self._staging.parts)]):
             if not (entry := LOCAL.stat(folder)):
                 LOCAL.make_folder(folder)
                 LOCAL.sync(folder.parent)

@@ -12,7 +12,7 @@ from lanternfish.directory import Side
 from lanternfish.manifest import ShareLink
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous import Lookup
-from lanternfish.store import Destination, Kind, StoreError, workshop_name
+from lanternfish.store import Destination, Kind, StoreError, staging_name
 from lanternfish.swarm.keeper import DiskErrand
 from lanternfish.wire import Malformed
 
@@ -141,4 +141,4 @@ class Subscriber:
 
 def place_for(link: ShareLink, folder: Path) -> Path:
     """Each collection has a folder of its own, since a revised collection keeps its name."""
-    return folder / workshop_name(link)[:12]
+    return folder / staging_name(link)[:12]

@@ -18,7 +18,7 @@ from lanternfish.daemon import Refused
 from lanternfish.host import Event, ignore
 
 if TYPE_CHECKING:
-    from lanternfish.archive.catalogue import Entry
+    from lanternfish.archive.catalogue import Item
     from lanternfish.archive.pointer import CatalogueLink
     from lanternfish.archive.subscriptions import Subscription, Subscriptions
     from lanternfish.node.user import UserNode
@@ -58,7 +58,7 @@ def publish(
 ) -> None:
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
     from lanternfish.archive import bags
-    from lanternfish.archive.catalogue import Catalogue, Entry
+    from lanternfish.archive.catalogue import Catalogue, Item
     from lanternfish.archive.herald import Herald, issue
     from lanternfish.archive.pointer import CatalogueLink
     from lanternfish.node.user import UserNode
@@ -88,17 +88,17 @@ def publish(
         if not title:
             raise Refused("A new catalogue needs a title. Give one with --title.")
         try:
-            shelves, entries = {}, {}
+            shelves, items = {}, {}
             for path in paths:
                 if not common.json:
                     remark(f"Reading {path}")
                 shelf = bags.open_shelf(path, home.folder("hashes"))
                 manifest, text = shelf.manifest, bags.description(shelf.path)
                 shelves[manifest.link] = shelf
-                entries[manifest.link] = Entry(
+                items[manifest.link] = Item(
                     manifest.name, str(manifest.link), len(manifest.files), manifest.total_bytes, text
                 )
-            listed = tuple(sorted(entries.values(), key=lambda entry: (entry.name, entry.link)))
+            listed = tuple(sorted(items.values(), key=lambda item: (item.name, item.link)))
             now = process.driver.now()
             document = Catalogue(printable(title), printable(publisher or ""), listed)
             pointer, edition = issue(
@@ -153,10 +153,10 @@ def browse(common: Common, which: str | None) -> None:
 def search(common: Common, words: tuple[str, ...]) -> None:
     """Find collections by name and description. The words never leave this machine."""
     found = [(s, s.catalogue.search(" ".join(words))) for s in _chosen(common, None) if s.catalogue]
-    for subscription, entries in found:
-        if entries:
-            _show(common, subscription, entries)
-    if not common.json and not any(entries for _, entries in found):
+    for subscription, items in found:
+        if items:
+            _show(common, subscription, items)
+    if not common.json and not any(items for _, items in found):
         remark("No collection has all of those words.")
 
 
@@ -301,19 +301,17 @@ def _show_heading(common: Common, subscription: "Subscription") -> None:
     result(f"  {link}")
 
 
-def _show(common: Common, subscription: "Subscription", entries: Sequence["Entry"]) -> None:
+def _show(common: Common, subscription: "Subscription", items: Sequence["Item"]) -> None:
     import msgspec
 
     _show_heading(common, subscription)
-    for entry in entries:
+    for item in items:
         if common.json:
-            emit(
-                {"event": "collection", "signer": subscription.link.fingerprint} | msgspec.to_builtins(entry)
-            )
+            emit({"event": "collection", "signer": subscription.link.fingerprint} | msgspec.to_builtins(item))
             continue
         result("")
-        result(f"  {entry.name} ({describe_size(entry.files, entry.bytes)})")
-        for line in filter(None, [entry.description, entry.link]):
+        result(f"  {item.name} ({describe_size(item.files, item.bytes)})")
+        for line in filter(None, [item.description, item.link]):
             result(f"    {line}")
     if not common.json:
         result("")

@@ -8,13 +8,13 @@ from lanternfish.store.destination import Destination
 from lanternfish.store.disk import LOCAL, Disk, Kind, LocalDisk, walk
 from lanternfish.store.memory import MemoryDisk
 from lanternfish.store.pieces import PieceStore
-from lanternfish.store.saved import Holding, saved_at, workshop_name
+from lanternfish.store.saved import Holding, saved_at, staging_name
 from lanternfish.store.shelf import Shelf
-from lanternfish.store.source import WORKSHOP, Damaged, Source, StoreError
+from lanternfish.store.source import STAGING, Damaged, Source, StoreError
 
 __all__ = [
     "LOCAL",
-    "WORKSHOP",
+    "STAGING",
     "Damaged",
     "Destination",
     "Disk",
@@ -27,6 +27,6 @@ __all__ = [
     "Source",
     "StoreError",
     "saved_at",
+    "staging_name",
     "walk",
-    "workshop_name",
 ]

@@ -7,8 +7,8 @@
     DIR/.lanternfish/ID/draft          becomes DIR/NAME
 DIR/.lanternfish/ID/saved          which files have been published
 
-The workshop is beside the result because a rename is atomic only within one file system. It stays after the
-download is saved, so that the collection can be verified and served without asking anyone for its manifest.
+The staging folder is beside the result because a rename is atomic only within one file system. It stays after
+saving, so that the collection can be verified and served without asking anyone for its manifest.
 """
 
 import contextlib
@@ -21,8 +21,8 @@ from lanternfish.store.disk import LOCAL, Disk, Kind, remove_tree
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.places import Places
-from lanternfish.store.saved import workshop_name
-from lanternfish.store.source import WORKSHOP, StoreError, read_or_nothing, require
+from lanternfish.store.saved import staging_name
+from lanternfish.store.source import STAGING, StoreError, read_or_nothing, require
 
 # Far above a destination there may be folders that cannot be read, or that are not on a disk at all.
 _NOT_OURS_TO_SYNC = errno.EACCES, errno.EINVAL, errno.EROFS
@@ -35,17 +35,17 @@ class Destination:
         self.directory = disk.resolve(directory)
         self._disk = disk
         self._repair = repair
-        self._workshop = self.directory / WORKSHOP / workshop_name(link)
-        self._ledger = Ledger(disk, self._workshop)
-        self._fresh = not disk.stat(self._workshop)
-        for folder in [*reversed(self._workshop.parents), self._workshop]:
+        self._staging = self.directory / STAGING / staging_name(link)
+        self._ledger = Ledger(disk, self._staging)
+        self._fresh = not disk.stat(self._staging)
+        for folder in [*reversed(self._staging.parents), self._staging]:
             entry = disk.stat(folder)
             if not entry:
                 disk.make_folder(folder)
             elif entry.kind is not Kind.FOLDER:
                 raise StoreError(f"{shown(folder)} is not a folder; choose another place to save to")
         try:
-            self._unlock = disk.lock(self._workshop / "lock")
+            self._unlock = disk.lock(self._staging / "lock")
         except BlockingIOError:
             where = shown(self.directory)
             raise StoreError(
@@ -57,34 +57,34 @@ class Destination:
         return Manifest(encoded) if ShareLink.of(encoded) == self.link else None
 
     def _stored(self) -> bytes:
-        return read_or_nothing(self._disk, self._workshop / "manifest", 0, self.link.manifest_size + 1)
+        return read_or_nothing(self._disk, self._staging / "manifest", 0, self.link.manifest_size + 1)
 
     def open(self, manifest: Manifest, files: Collection[int] | None = None) -> PieceStore:
         """Raises StoreError, having changed nothing, if the collection's name is taken by other data."""
         assert manifest.link == self.link
-        disk, path = self._disk, self._workshop / "manifest"
-        require(disk, self._workshop)
+        disk, path = self._disk, self._staging / "manifest"
+        require(disk, self._staging)
         if files is not None and not all(0 <= file < len(manifest.files) for file in files):
             raise StoreError(f"{manifest.name} has no such file; choose from its list")
         # Even folders that were there already: the run that made them may have been killed just afterwards.
-        for folder in self._workshop.parents:
+        for folder in self._staging.parents:
             try:
                 disk.sync(folder)
             except OSError as error:
                 if error.errno not in _NOT_OURS_TO_SYNC:
                     raise
-        places = Places(disk, manifest, self._workshop / "draft", self.directory / manifest.name)
+        places = Places(disk, manifest, self._staging / "draft", self.directory / manifest.name)
         store = PieceStore(disk, manifest, self._ledger, places, files, self._repair)
         if self._stored() != manifest.encoded:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
-        places.sync([path, self._workshop])
+        places.sync([path, self._staging])
         return store
 
     def close(self) -> None:
         """Call it when no job is using the store. A download that never began leaves nothing behind."""
         self._ledger.close()
         with contextlib.suppress(OSError):
-            if self._fresh and not self._disk.stat(self._workshop / "manifest"):
+            if self._fresh and not self._disk.stat(self._staging / "manifest"):
                 self._clear()
         self._unlock()
 
@@ -98,6 +98,6 @@ class Destination:
 
     def _clear(self) -> None:
         self._fresh = False
-        remove_tree(self._disk, self._workshop)
+        remove_tree(self._disk, self._staging)
         with contextlib.suppress(OSError):  # other downloads may be using it
-            self._disk.remove(self._workshop.parent)
+            self._disk.remove(self._staging.parent)

@@ -19,7 +19,7 @@ class Kind(Enum):
     OTHER = auto()  # a symbolic link, device or pipe
 
 
-class Entry(NamedTuple):
+class Stat(NamedTuple):
     kind: Kind
     size: int
     modified: int
@@ -31,7 +31,7 @@ class Disk(Protocol):
     def resolve(self, path: Path) -> Path:
         """The absolute path, with symbolic links followed. Nothing else follows a path's last link."""
 
-    def stat(self, path: Path) -> Entry | None: ...
+    def stat(self, path: Path) -> Stat | None: ...
 
     def names(self, folder: Path) -> list[str]:
         """In order."""
@@ -60,7 +60,7 @@ class Disk(Protocol):
         """To a database whose commits are durable."""
 
 
-def walk(disk: Disk, root: Path, skip: str | None = None) -> Iterator[tuple[tuple[str, ...], Entry]]:
+def walk(disk: Disk, root: Path, skip: str | None = None) -> Iterator[tuple[tuple[str, ...], Stat]]:
     """The root, if it exists, and all below it. A folder comes before what it holds."""
     waiting: list[tuple[tuple[str, ...], Path]] = [((), root)]
     while waiting:
@@ -87,14 +87,14 @@ class LocalDisk:
     def resolve(self, path: Path) -> Path:
         return Path(os.path.realpath(path))
 
-    def stat(self, path: Path) -> Entry | None:
+    def stat(self, path: Path) -> Stat | None:
         try:
             found = os.lstat(path)
         except (FileNotFoundError, NotADirectoryError):
             return None
         mode = found.st_mode
         kind = Kind.FILE if stat.S_ISREG(mode) else Kind.FOLDER if stat.S_ISDIR(mode) else Kind.OTHER
-        return Entry(kind, found.st_size, found.st_mtime_ns)
+        return Stat(kind, found.st_size, found.st_mtime_ns)
 
     def names(self, folder: Path) -> list[str]:
         return sorted(os.listdir(folder))

@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from random import Random
 
-from lanternfish.store.disk import Entry, Kind, walk
+from lanternfish.store.disk import Kind, Stat, walk
 
 SECTOR = 4096
 
@@ -104,9 +104,9 @@ class MemoryDisk:
     def resolve(self, path: Path) -> Path:
         return Path("/", path)
 
-    def stat(self, path: Path) -> Entry | None:
+    def stat(self, path: Path) -> Stat | None:
         inode = self._find(path)
-        return Entry(inode.kind, len(inode.content), inode.modified) if inode else None
+        return Stat(inode.kind, len(inode.content), inode.modified) if inode else None
 
     def names(self, folder: Path) -> list[str]:
         return sorted(self._get(folder).children)

@@ -35,7 +35,7 @@ class PieceStore:
         self._disk = disk
         self._ledger = ledger
         self._places = places
-        self._workshop = places.draft.parent
+        self._staging = places.draft.parent
         self._files = range(len(manifest.files)) if files is None else sorted(set(files))
         self._repair = repair
         self._moving = threading.RLock()  # held while files change places
@@ -61,7 +61,7 @@ class PieceStore:
             with self._moving:
                 parcel = self._parcel(piece)
         if parcel is None:
-            require(self._disk, self._workshop)
+            require(self._disk, self._staging)
             raise Damaged([piece])
         return parcel
 
@@ -71,7 +71,7 @@ class PieceStore:
 
     def commit(self, parcels: Mapping[int, bytes]) -> None:
         """Stores parcels that `Manifest.check` has passed. They are durable when this returns."""
-        require(self._disk, self._workshop)
+        require(self._disk, self._staging)
         places, files = self._places, self.manifest.files
         pieces = sorted(piece for piece in parcels if piece not in self._held)
         spans = [part for piece in pieces for part in self.manifest.unpack(piece, parcels[piece])]
@@ -110,7 +110,7 @@ class PieceStore:
     def _forget(self, pieces: list[int]) -> None:
         if not pieces:
             return
-        require(self._disk, self._workshop)
+        require(self._disk, self._staging)
         self._refuse_if_superseded()
         files = {span.file for piece in pieces for span in self.manifest.spans(piece)}
         with self._moving:
@@ -143,7 +143,7 @@ class PieceStore:
 
     def publish(self) -> Path:
         """Brings the chosen files into view. Raises Damaged, naming them, if pieces must be fetched again."""
-        require(self._disk, self._workshop)
+        require(self._disk, self._staging)
         places, files = self._places, self.manifest.files
         with self._moving:
             drafts = self._take_stock()
@@ -161,7 +161,7 @@ class PieceStore:
                     self._disk.write(places.path_of(file), 0, b"", 0)
                 places.sync([*map(places.path_of, empty), *folders])
             places.show(self._files)
-        note_saved(self._disk, self._workshop, self.manifest, self._files)
+        note_saved(self._disk, self._staging, self.manifest, self._files)
         return self.path
 
     def _take_stock(self) -> dict[int, int]:
@@ -172,7 +172,7 @@ class PieceStore:
         places, files = self._places, self.manifest.files
         found, stranger = places.survey(places.final)
         drafts, _ = places.survey(places.draft)
-        # A recorded file that has left the workshop is one that we published.
+        # A recorded file that has left the staging folder is one that we published.
         ours = {
             file
             for file in found

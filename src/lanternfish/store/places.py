@@ -1,4 +1,4 @@
-"""Where each file of a download is: in the workshop while it is unfinished, or under its own name.
+"""Where each file of a download is: in the staging folder while it is unfinished, or under its own name.
 
 A file that is in view is never written to. It gets there by a rename once it is whole and synced, and if it
 is found damaged it is taken back the same way.

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from lanternfish.manifest import LARGEST_MANIFEST, Manifest, ShareLink
 from lanternfish.store.disk import LOCAL, Disk
-from lanternfish.store.source import WORKSHOP, read_or_nothing
+from lanternfish.store.source import STAGING, read_or_nothing
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,30 +25,30 @@ class Holding:
         return self.path.joinpath(*self.manifest.files[file].path) if self.manifest.is_folder else self.path
 
 
-def workshop_name(link: ShareLink) -> str:
+def staging_name(link: ShareLink) -> str:
     # Paths turn up in error messages, so this must not give the link away.
     return hashlib.sha256(b"lanternfish workshop" + link.info_hash).hexdigest()[:32]
 
 
-def note_saved(disk: Disk, workshop: Path, manifest: Manifest, files: Iterable[int]) -> None:
+def note_saved(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[int]) -> None:
     """One byte for each file. They only ever turn from 0 to 1, so a torn write does no harm."""
-    path, count = workshop / "saved", len(manifest.files)
+    path, count = staging / "saved", len(manifest.files)
     marks = bytearray(read_or_nothing(disk, path, 0, count).ljust(count, b"\0"))
     for file in files:
         marks[file] = 1
     disk.write(path, 0, bytes(marks), count)
     disk.sync(path)
-    disk.sync(workshop)
+    disk.sync(staging)
 
 
 def saved_at(path: Path, disk: Disk = LOCAL, *, since: int = 0) -> Holding | None:
     """The download that was last saved under this path, unless that was before `since` (in ns)."""
-    workshops = path.parent / WORKSHOP
-    names = disk.names(workshops) if disk.stat(workshops) else []
-    saved = [(entry.modified, name) for name in names if (entry := disk.stat(workshops / name / "saved"))]
+    parent = path.parent / STAGING
+    names = disk.names(parent) if disk.stat(parent) else []
+    saved = [(entry.modified, name) for name in names if (entry := disk.stat(parent / name / "saved"))]
     for _, name in sorted((each for each in saved if each[0] > since), reverse=True):
-        encoded = read_or_nothing(disk, workshops / name / "manifest", 0, LARGEST_MANIFEST)
-        if workshop_name(ShareLink.of(encoded)) == name and (manifest := Manifest(encoded)).name == path.name:
-            marks = disk.read(workshops / name / "saved", 0, len(manifest.files))
+        encoded = read_or_nothing(disk, parent / name / "manifest", 0, LARGEST_MANIFEST)
+        if staging_name(ShareLink.of(encoded)) == name and (manifest := Manifest(encoded)).name == path.name:
+            marks = disk.read(parent / name / "saved", 0, len(manifest.files))
             return Holding(path, manifest, [file for file, mark in enumerate(marks) if mark])
     return None

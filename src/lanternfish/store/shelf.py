@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 
 from lanternfish.manifest import PIECE, BadManifest, File, Manifest, Tree, shown
-from lanternfish.store.disk import LOCAL, Disk, Entry, Kind, walk
-from lanternfish.store.source import WORKSHOP, Damaged, StoreError, hash_pieces, read_parcel, require
+from lanternfish.store.disk import LOCAL, Disk, Kind, Stat, walk
+from lanternfish.store.source import STAGING, Damaged, StoreError, hash_pieces, read_parcel, require
 
 # By a file's path: its size and time of modification, and the tops of its pieces.
 Hashes = dict[str, tuple[int, int, bytes]]
@@ -72,11 +72,11 @@ class Shelf:
         return self.path.joinpath(*self.manifest.files[file].path) if self.manifest.is_folder else self.path
 
 
-def _list_files(disk: Disk, root: Path) -> dict[tuple[str, ...], Entry]:
+def _list_files(disk: Disk, root: Path) -> dict[tuple[str, ...], Stat]:
     if not disk.stat(root):
         raise StoreError(f"{shown(root)} does not exist; give the path of a file or folder")
     files = {}
-    for parts, entry in walk(disk, root, skip=WORKSHOP):
+    for parts, entry in walk(disk, root, skip=STAGING):
         if entry.kind is Kind.OTHER:
             # Following a link could publish something private, and skipping it would lose part of an archive.
             where = shown(root.joinpath(*parts))
@@ -95,7 +95,7 @@ def _describe(root: Path, name: str, files: list[File], is_folder: bool) -> Mani
         raise StoreError(f"{shown(root)} cannot be shared as it is: {error}; change that first") from None
 
 
-def _hash(disk: Disk, path: Path, entry: Entry) -> bytes:
+def _hash(disk: Disk, path: Path, entry: Stat) -> bytes:
     tops = hash_pieces(disk, path, entry.size)
     if disk.stat(path) != entry:
         raise StoreError(f"{shown(path)} is still being written; share it when it is finished")

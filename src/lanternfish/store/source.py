@@ -9,7 +9,7 @@ from lanternfish.manifest import PIECE, Manifest, merkle
 from lanternfish.store.disk import Disk
 
 # Unfinished downloads and their records live in a folder of this name, beside the finished ones.
-WORKSHOP = ".lanternfish"
+STAGING = ".lanternfish"
 
 # These say that one file is gone or unreadable. Any other error is the machine's, and may pass.
 DAMAGE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.EIO, errno.EBADMSG})
