@@ -13,7 +13,7 @@ from lanternfish.manifest import ShareLink
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous import Lookup
 from lanternfish.store import Destination, Kind, StoreError, staging_name
-from lanternfish.swarm.keeper import DiskErrand
+from lanternfish.swarm import DiskErrand
 from lanternfish.wire import Malformed
 
 # The first ring relay to answer may be behind, or lying. The others get this long to speak.

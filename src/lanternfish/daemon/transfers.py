@@ -22,7 +22,7 @@ from lanternfish.store import Destination, PieceStore, Shelf, StoreError
 from lanternfish.swarm import Download, Seeding, store_queue
 
 T = TypeVar("T")
-Reader = tuple[str, Callable[[int], bytes]]
+ParcelReader = tuple[str, Callable[[int], bytes]]  # a job queue, and what to run on it
 
 # A stopped download is opened to be played, and let go of again so that other commands can have it.
 VISIT_S = 20
@@ -90,7 +90,7 @@ class Transfer(ABC):
     def held(self) -> Collection[int]: ...
 
     @abstractmethod
-    def reader(self, now: float) -> Reader | None:
+    def reader(self, now: float) -> ParcelReader | None:
         """A job queue, and a function to run on it that reads a held piece's parcel and checks it."""
 
     def _run(self, queue: str, work: Callable[[], T], done: Callable[[T, float], object]) -> None:
@@ -137,7 +137,7 @@ class Share(Transfer):
     def held(self) -> Collection[int]:
         return range(self.manifest.piece_count if self.manifest else 0)
 
-    def reader(self, now: float) -> Reader | None:
+    def reader(self, now: float) -> ParcelReader | None:
         return ("playback", self._shelf.read) if self._shelf else None
 
     def _open(self) -> Shelf:
@@ -259,7 +259,7 @@ class Get(Transfer):
     def held(self) -> Collection[int]:
         return self._download.held if self._download and self._download.store else self._held
 
-    def reader(self, now: float) -> Reader | None:
+    def reader(self, now: float) -> ParcelReader | None:
         if self._download and self._download.store:
             return self._queue, self._download.store.read
         if self.running:

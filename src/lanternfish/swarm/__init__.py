@@ -5,6 +5,7 @@ together again, `fetch` has it checked, and `keeper` commits it.
 """
 
 from lanternfish.swarm.download import Download, store_queue
+from lanternfish.swarm.errand import DiskErrand
 from lanternfish.swarm.fleet import Customer, Fleet
 from lanternfish.swarm.ping import Pinger
 from lanternfish.swarm.reserve import Reserve
@@ -13,6 +14,7 @@ from lanternfish.swarm.throttle import Throttle
 
 __all__ = [
     "Customer",
+    "DiskErrand",
     "Download",
     "Fleet",
     "Pinger",

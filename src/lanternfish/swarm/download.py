@@ -9,9 +9,10 @@ from lanternfish.host import Host
 from lanternfish.manifest import BadManifest, Manifest, ShareLink
 from lanternfish.store import Destination, PieceStore, StoreError
 from lanternfish.swarm import bits
+from lanternfish.swarm.errand import DISK_RETRY, DiskErrand
 from lanternfish.swarm.fetch import Fetch
 from lanternfish.swarm.fleet import Customer, Fleet
-from lanternfish.swarm.keeper import DISK_RETRY, DiskErrand, Keeper
+from lanternfish.swarm.keeper import Keeper
 from lanternfish.swarm.seeding import Seeding
 from lanternfish.swarm.throttle import Throttle
 from lanternfish.wire.sizes import CHUNK

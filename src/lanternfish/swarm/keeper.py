@@ -3,15 +3,13 @@
 It does one thing at a time. When the disk fails it keeps what it was given, says so, and tries again.
 """
 
-from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import Protocol, TypeVar
+from typing import Protocol
 
-from lanternfish.host import Host, ignore
-from lanternfish.store import Damaged, PieceStore, StoreError
-
-T = TypeVar("T")
+from lanternfish.host import Host
+from lanternfish.store import Damaged, PieceStore
+from lanternfish.swarm.errand import DiskErrand
 
 # A sync costs the same for one piece as for fifty.
 COMMIT_INTERVAL = 0.25
@@ -21,45 +19,6 @@ LARGEST_COMMIT = 24
 
 # Pieces from an earlier run are checked between commits, this many at a time.
 AUDIT_BATCH = 64
-
-DISK_RETRY = 3.0
-
-
-class DiskErrand:
-    """Runs one job after another on a store, repeating any that the disk refuses."""
-
-    def __init__(self, host: Host, queue: str, on_refused: Callable[[str, float], None]) -> None:
-        self.busy = False
-        self.trouble: str | None = None
-        self._host = host
-        self._queue = queue
-        self._on_refused = on_refused
-        self._closed = False
-
-    def run(self, work: Callable[[], T], done: Callable[[T, float], None]) -> None:
-        def succeeded(result: T, now: float) -> None:
-            self.busy, self.trouble = False, None
-            if not self._closed:
-                done(result, now)
-
-        def failed(error: Exception, now: float) -> None:
-            if not isinstance(error, StoreError | OSError):
-                raise error
-            if self._closed:
-                return
-            if isinstance(error, StoreError):
-                self._on_refused(str(error), now)
-            else:
-                self.trouble = error.strerror or str(error)
-                self._host.timer(lambda now: self.run(work, done), now + DISK_RETRY)
-
-        if not self._closed:
-            self.busy = True
-            self._host.run(self._queue, work, succeeded, failed)
-
-    def close(self, last: Callable[[], object]) -> None:
-        self._closed = True
-        self._host.run(self._queue, last, ignore, ignore)
 
 
 class Owner(Protocol):

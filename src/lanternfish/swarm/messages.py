@@ -13,7 +13,6 @@ from lanternfish.swarm import bits
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.sizes import CHUNK, LARGEST_PARCEL
 
-MOST_PARCELS = 1 << 22  # a terabyte; it bounds the sets that a peer can make us hold
 CHUNKS_IN_PARCEL = LARGEST_PARCEL // CHUNK
 SPANS_IN_MESSAGE = 160
 WORDS_IN_MESSAGE = 110
@@ -88,6 +87,7 @@ def write_set(numbers: int, most_words: int) -> tuple[bytes, int]:
 
 
 def read_set(reader: Reader) -> int:
+    """An index has two bytes, so no peer can make us hold more than 512 KiB of bits."""
     words = [(reader.uint(2), reader.take(8)) for _ in range(reader.uint(1))]
     packed = bytearray(8 * max((index + 1 for index, _ in words), default=0))
     for index, word in words:

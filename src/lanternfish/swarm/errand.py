@@ -1,0 +1,47 @@
+"""Jobs that must get done although the disk may be full or away for a while."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from lanternfish.host import Host, ignore
+from lanternfish.store import StoreError
+
+T = TypeVar("T")
+DISK_RETRY = 3.0
+
+
+class DiskErrand:
+    """Runs one job after another on a store, repeating any that the disk refuses."""
+
+    def __init__(self, host: Host, queue: str, on_refused: Callable[[str, float], None]) -> None:
+        self.busy = False
+        self.trouble: str | None = None
+        self._host = host
+        self._queue = queue
+        self._on_refused = on_refused
+        self._closed = False
+
+    def run(self, work: Callable[[], T], done: Callable[[T, float], None]) -> None:
+        def succeeded(result: T, now: float) -> None:
+            self.busy, self.trouble = False, None
+            if not self._closed:
+                done(result, now)
+
+        def failed(error: Exception, now: float) -> None:
+            if not isinstance(error, StoreError | OSError):
+                raise error
+            if self._closed:
+                return
+            if isinstance(error, StoreError):
+                self._on_refused(str(error), now)
+            else:
+                self.trouble = error.strerror or str(error)
+                self._host.timer(lambda now: self.run(work, done), now + DISK_RETRY)
+
+        if not self._closed:
+            self.busy = True
+            self._host.run(self._queue, work, succeeded, failed)
+
+    def close(self, last: Callable[[], object]) -> None:
+        self._closed = True
+        self._host.run(self._queue, last, ignore, ignore)
