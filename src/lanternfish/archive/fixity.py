@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from lanternfish.manifest import LARGEST_MANIFEST, Manifest, Tree
+from lanternfish.manifest import HASH, LARGEST_MANIFEST, Manifest, Tree
 from lanternfish.store import LOCAL, STAGING, Holding, Kind, Shelf, StoreError, saved_at, walk
 from lanternfish.store.source import DAMAGE, hash_pieces
 
@@ -47,10 +47,10 @@ def expected_at(path: Path, baselines: Path, cache: Path, *, accept: bool = Fals
         draft.replace(record)
         LOCAL.sync(baselines)
     else:
-        stored = LOCAL.read(record, 0, 32 + LARGEST_MANIFEST)
-        if hashlib.sha256(stored[32:]).digest() != stored[:32]:
+        stored = LOCAL.read(record, 0, HASH + LARGEST_MANIFEST)
+        if hashlib.sha256(stored[HASH:]).digest() != stored[:HASH]:
             raise StoreError("its record is itself damaged; make a new one with --accept")
-        manifest = Manifest(stored[32:])
+        manifest = Manifest(stored[HASH:])
     return Holding(LOCAL.resolve(path), manifest, range(len(manifest.files)))
 
 

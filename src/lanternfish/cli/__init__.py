@@ -1,4 +1,4 @@
-"""The `lanternfish` command (CONTRACT.md), and the one place where errors are put into words for people.
+"""The `lanternfish` command (docs/commands.md), and the one place where errors are put into words for people.
 
 Start-up time is part of every download. So a command's module imports little, and each command imports
 what it needs when it runs.

@@ -10,9 +10,8 @@ from typing import TYPE_CHECKING, Protocol
 
 import click
 
-from lanternfish.cli.options import Common, Parsed, common, link_text
-from lanternfish.cli.output import emit, printable, remark, result
-from lanternfish.cli.preservation import DURATION, describe_size
+from lanternfish.cli.options import DURATION, Common, Parsed, common, link_text
+from lanternfish.cli.output import describe_size, emit, printable, remark, result
 from lanternfish.cli.process import Process
 from lanternfish.daemon import Refused
 from lanternfish.host import Event, ignore

@@ -11,6 +11,7 @@ from lanternfish.cli.output import describe_wait, emit, printable, remark, resul
 from lanternfish.cli.process import Process
 from lanternfish.cli.remote import Remote
 from lanternfish.daemon import Home, Refused, ask
+from lanternfish.daemon.control import daemon_socket
 from lanternfish.daemon.units import show_duration, show_size
 from lanternfish.host import Event
 
@@ -110,7 +111,7 @@ def _amount(transfer: dict[str, Any]) -> str:
 
 def _complete(ctx: click.Context, _: click.Parameter, start: str) -> list[str]:
     try:
-        transfers = ask((ctx.params.get("home") or Home()).path / "run" / "daemon.sock", "list", timeout=1)
+        transfers = ask(daemon_socket(ctx.params.get("home") or Home()), "list", timeout=1)
     except (OSError, Refused):
         return []
     return [one["id"] for one in transfers["transfers"] if one["id"].startswith(start)]

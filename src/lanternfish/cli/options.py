@@ -67,6 +67,7 @@ def _parse_seconds(text: str) -> float:
 
 
 ADDRESS = Parsed("host:port", parse_address)
+DURATION = Parsed("duration", units.parse_duration)
 LINK = Parsed("link", _parse_link)
 RATE = Parsed("rate", units.parse_rate)
 SECONDS = Parsed("seconds", _parse_seconds)

@@ -4,7 +4,7 @@ import json
 import sys
 from typing import Any
 
-from lanternfish.daemon.units import show_duration
+from lanternfish.daemon.units import show_duration, show_size
 from lanternfish.host import Event
 
 
@@ -24,6 +24,10 @@ def remark(text: str) -> None:
 def printable(text: str) -> str:
     """Strangers name the files in a collection, and must not get to send commands to the terminal."""
     return "".join(c if c.isprintable() else "\N{REPLACEMENT CHARACTER}" for c in text)
+
+
+def describe_size(files: int, size: int) -> str:
+    return f"{files:,} {'file' if files == 1 else 'files'}, {show_size(size)}"
 
 
 def describe_wait(wait: dict[str, Any]) -> str:

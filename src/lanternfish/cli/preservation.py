@@ -1,7 +1,6 @@
 """`verify` and `bag`."""
 
 import os
-import re
 import time
 from collections.abc import Sequence
 from datetime import UTC, datetime
@@ -10,28 +9,17 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from lanternfish.cli.options import Common, Parsed, common
-from lanternfish.cli.output import emit, remark, result
+from lanternfish.cli.options import DURATION, Common, common
+from lanternfish.cli.output import describe_size, emit, remark, result
 from lanternfish.cli.process import Process
 from lanternfish.daemon import Refused, explain
-from lanternfish.daemon.units import show_duration, show_size
+from lanternfish.daemon.units import show_duration
 
 if TYPE_CHECKING:
     from lanternfish.store import Holding
 
-UNITS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 NAMES_SHOWN = 10  # the log has them all
 LONGEST_SLEEP_S = 60  # a sleep does not count the time for which the machine is suspended
-
-
-def _parse_duration(text: str) -> float:
-    found = re.fullmatch(r"([1-9]\d{0,5}) ?([smhd])", text.strip())
-    if not found:
-        raise ValueError(f"{text!r} is not a length of time. Write one such as 90s, 10m, 12h or 30d.")
-    return int(found[1]) * UNITS[found[2]]
-
-
-DURATION = Parsed("duration", _parse_duration)
 
 
 @click.command()
@@ -169,10 +157,6 @@ class _Inspector:
         else:
             for line in lines:
                 result(line)
-
-
-def describe_size(files: int, size: int) -> str:
-    return f"{files:,} {'file' if files == 1 else 'files'}, {show_size(size)}"
 
 
 def _names(holding: "Holding", files: list[int]) -> list[str]:

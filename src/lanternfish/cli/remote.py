@@ -9,6 +9,7 @@ from click.core import ParameterSource
 
 from lanternfish.cli.options import Common
 from lanternfish.daemon import Refused, ask
+from lanternfish.daemon.control import daemon_socket
 from lanternfish.host import Event
 
 POLL_S = 0.2
@@ -19,7 +20,7 @@ ABSENT = (FileNotFoundError, NotADirectoryError, ConnectionError)
 class Remote:
     def __init__(self, common: Common) -> None:
         self._common = common
-        self._path = common.home.path / "run" / "daemon.sock"
+        self._path = daemon_socket(common.home)
 
     def call(self, method: str, **params: Any) -> Any:
         try:

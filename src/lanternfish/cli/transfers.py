@@ -13,6 +13,7 @@ from lanternfish.cli.output import Narrator, emit, emit_event, remark, result
 from lanternfish.cli.process import Process
 from lanternfish.cli.remote import Remote
 from lanternfish.daemon import Refused
+from lanternfish.daemon.control import MOST_FIXED_CIRCUITS
 from lanternfish.daemon.units import show_size
 from lanternfish.host import Event
 
@@ -22,8 +23,6 @@ if TYPE_CHECKING:
     from lanternfish.manifest import ShareLink
 
 Show = Callable[[Event, float], object]
-
-MOST_CIRCUITS = 64
 
 
 @click.command()
@@ -38,7 +37,9 @@ MOST_CIRCUITS = 64
     "--only", metavar="PATTERN", multiple=True, help="A file, folder or wildcard to fetch. Repeatable."
 )
 @click.option("--seed", is_flag=True, help="Serve it to others too, during and after, until stopped.")
-@click.option("--circuits", type=click.IntRange(1, MOST_CIRCUITS), help="Fix how many circuits carry data.")
+@click.option(
+    "--circuits", type=click.IntRange(1, MOST_FIXED_CIRCUITS), help="Fix how many circuits carry data."
+)
 @click.option("--detach", is_flag=True, help="Leave it to the daemon, and return at once.")
 @common
 @limits

@@ -14,6 +14,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from lanternfish.daemon.control import MOST_FIXED_CIRCUITS
 from lanternfish.daemon.driver import Driver
 from lanternfish.daemon.errors import Refused, explain
 from lanternfish.daemon.library import Library
@@ -23,7 +24,6 @@ from lanternfish.directory import Network
 from lanternfish.manifest import ShareLink
 from lanternfish.store import Destination, StoreError
 
-MOST_CIRCUITS = 64
 MOST_SUGGESTIONS = 50
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
@@ -43,7 +43,7 @@ class GetParams(Params):
     files: list[Count] | None = None
     only: list[str] = []
     seed: bool = False
-    circuits: Annotated[int, msgspec.Meta(ge=1, le=MOST_CIRCUITS)] | None = None
+    circuits: Annotated[int, msgspec.Meta(ge=1, le=MOST_FIXED_CIRCUITS)] | None = None
 
 
 class ShareParams(Params):

@@ -20,8 +20,13 @@ Answerer = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> resul
 
 LONGEST_REQUEST = 16 << 20  # room to choose among 100,000 files
 LONGEST_SOCKET_PATH = 100  # `sun_path` holds 108 bytes on Linux, and 104 on the BSDs
+MOST_FIXED_CIRCUITS = 64  # that a download may be told to use
 TIMEOUT_S = 30
 SURVEY_TIMEOUT_S = 5
+
+
+def daemon_socket(home: Home) -> Path:
+    return home.path / "run" / "daemon.sock"
 
 
 class ControlServer:

@@ -4,6 +4,8 @@ directory.key, relay.key    secrets, in hexadecimal
 settings.toml               optional; written by hand
 network.toml                a copy of the network file that was named last
 ROLE.db                     what a directory, relay or user remembers: lists, entry relays
+library.json                the daemon's downloads and shares
+ROLE-usage.db               the traffic in each month
 hashes/                     hashes of shared files, so that a restart need not read them all again
 fixity/, fixity.log         what each of one's own collections held at its first check, and the checks since
 catalogues.db               the catalogues followed, each with the newest edition ever seen

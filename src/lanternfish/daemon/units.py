@@ -2,6 +2,7 @@
 
 import re
 
+_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 _QUANTITY = re.compile(r"(\d{1,15}(?:\.\d*)?|\.\d+) ?(?:([kKMGTmgt])(i?))?(bit|bps|B)(/s)?")
 
 
@@ -18,6 +19,13 @@ def parse_size(text: str) -> int:
     if not found or found[4] != "B" or found[5] or not (size := int(_bytes(found))):
         raise ValueError(f"{text!r} is not an amount of data. Write one such as 500MB or 2TB.")
     return size
+
+
+def parse_duration(text: str) -> float:
+    found = re.fullmatch(r"([1-9]\d{0,5}) ?([smhd])", text.strip())
+    if not found:
+        raise ValueError(f"{text!r} is not a length of time. Write one such as 90s, 10m, 12h or 30d.")
+    return int(found[1]) * _SECONDS[found[2]]
 
 
 def _bytes(found: re.Match[str]) -> float:

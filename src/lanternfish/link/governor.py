@@ -37,6 +37,7 @@ LONE_CONFIRM_S = 1.0  # time for other neighbours to contradict a lone witness
 EVIDENCE_S = 0.8
 
 READINGS_PER_S = 200  # asked for. Twice as many are accepted
+READING_BURST = 32
 MOST_READINGS = 512  # beyond it the oldest is forgotten
 STEP_S = 0.05
 PRESSURE_S = 0.3
@@ -65,7 +66,7 @@ class Governor:
         self._ask_others = ask_others
         self._readings: deque[Reading] = deque(maxlen=MOST_READINGS)  # of cells sent since the last drain
         self._drain_readings: deque[Reading] = deque(maxlen=MOST_READINGS)  # and during it
-        self._intake = Allowance(32)
+        self._intake = Allowance(READING_BURST)
         self._stamp_at = self._step_at = self._reported_at = -math.inf
         self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
         self._asking_since = -math.inf  # for others to confirm a lone witness

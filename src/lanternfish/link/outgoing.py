@@ -169,9 +169,8 @@ class OutgoingLink(SealedLink):
                 lane.push(kind, body, now, circuit_id)
             else:
                 lane.wake(now)
-        self.ping(
-            now
-        )  # the other end has no link until a cell comes, and our gauge no base until one returns
+        # The other end has no link until a cell comes, and our gauge no base until one returns.
+        self.ping(now)
 
     def _release(self) -> list[tuple[Lane, Held | None]]:
         held, self._held = self._held, []

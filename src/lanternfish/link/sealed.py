@@ -42,6 +42,7 @@ STAMP_AT_LEAST_EVERY_S = 0.1  # oftener if the governor is short of reports
 OLD_SESSION_S = 10  # cells under the last keys may still be on their way
 
 _read_header, _write_header = HEADER.unpack_from, HEADER.pack
+_BODY_AT = HEADER.size
 _PONG = Kind.PONG << KIND_SHIFT
 _CREATED = Kind.CREATED << KIND_SHIFT
 
@@ -93,15 +94,15 @@ class SealedLink(Link):
             head &= ~STAMPED
         kind = head >> KIND_SHIFT
         if kind == DATA and (carried := self.circuits.get(head & CIRCUIT_MASK)):
-            carried.on_cell(DATA, cell[8:], now)
+            carried.on_cell(DATA, cell[_BODY_AT:], now)
         elif kind <= Kind.MESSAGE:
-            self._deliver(head, cell[8:], now)
+            self._deliver(head, cell[_BODY_AT:], now)
         elif kind == Kind.PING:
             self._answer_ping(now)
         elif kind == Kind.CLOSE:
             self._end(now)
         elif kind != Kind.PONG:
-            self._on_control(kind, cell[8:], now)
+            self._on_control(kind, cell[_BODY_AT:], now)
 
     def transmit(self, head: int, body: bytes, now: float) -> None:
         if head != _PONG:

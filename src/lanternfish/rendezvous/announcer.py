@@ -29,13 +29,15 @@ from lanternfish.wire import Malformed, Reader
 SHORTEST_INTERVAL = 30.0
 REPEATS_PER_SECOND = 0.75
 INTERVALS_PER_LIFETIME = 3
-LONGEST_LIFETIME = 2**16 - 1
+LONGEST_LIFETIME = 2**16 - 1  # what the field holds; a ring relay may grant less
 MOST_IN_FLIGHT = 32  # the rest wait their turn; each placement waits at most once
 DAY_CHECK_INTERVAL = 300.0
 
 HOT_EXTRAS = 2  # how many of a hot topic's further relays each seeder adds; an origin takes them all
 CONTESTED_INTERVAL = 15.0
+BIDDING_PAUSE = CONTESTED_INTERVAL / 3
 OUTBID_PAUSE = 1.0
+FIRST_RETRY = 0.25  # doubles with each failure
 LOWEST_BID = 4 * ADMISSION_SCORE
 HIGHEST_BID = 2**17  # some twelve seconds of one core
 
@@ -254,9 +256,9 @@ class _Placement:
         target = min(limit, max(LOWEST_BID, 2 * price.score, 2 * self._target * lost_a_bid))
         enough = self._target >= limit or (self.stored and self._target > price.score)
         if enough and self._salt == price.salt:
-            return CONTESTED_INTERVAL if self.stored else CONTESTED_INTERVAL / 3
+            return CONTESTED_INTERVAL if self.stored else BIDDING_PAUSE
         self._salt, self._target, self._proof = price.salt, target, None
-        return OUTBID_PAUSE if not self.stored else CONTESTED_INTERVAL / 3
+        return OUTBID_PAUSE if not self.stored else BIDDING_PAUSE
 
     def _broke(self, why: Closed, now: float) -> None:
         assert self._circuit is not None
@@ -268,7 +270,7 @@ class _Placement:
         self._failures += 1
         self.failing |= its_fault
         patience = self._announcer.interval / SHORTEST_INTERVAL if self.failing else 1.0
-        self._rest.set(now + patience * min(SHORTEST_INTERVAL / 2, 0.25 * 2 ** min(self._failures, 8)))
+        self._rest.set(now + patience * min(SHORTEST_INTERVAL / 2, FIRST_RETRY * 2 ** min(self._failures, 8)))
         self._tell_notice(now)
 
     def _land(self, now: float) -> None:

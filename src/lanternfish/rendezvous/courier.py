@@ -16,9 +16,8 @@ from lanternfish.wire.reader import sized
 COPIES = 2  # the last leg, from the introduction point to the seeder, is one cell that nobody repeats
 ACCEPTANCE_LASTS = 2.0  # after that it was evidently lost, or pushed out
 LOWEST_BID = 16
-HIGHEST_BID = (
-    2**13
-)  # under a second of one core, and more than ten cores can pay for all of a mailbox's turns
+# Under a second of one core, and more than ten cores can pay for all of a mailbox's turns.
+HIGHEST_BID = 2**13
 
 
 class Courier:

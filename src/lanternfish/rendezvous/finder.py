@@ -27,6 +27,7 @@ NO_PATH_PAUSE = 2.0
 
 # A hot topic's first relays are left at once, and its further relays visited briefly and seldom.
 HOT_PAUSE = 20.0
+CALM_HOT_PAUSE = 80.0
 HOT_MEMORY = 300.0
 
 MOST_PEERS = 2048  # remembered, to report each record once; the longest unchanged is forgotten
@@ -249,8 +250,10 @@ class _Reader:
             self._hot_until = now + HOT_MEMORY
         elif self._visiting and not self._found:
             self._hot_until = now  # the seeders have not spread, so the replicas are all there is
-        if (not (behind and lookup.eager)) if self._visiting else (page.hot and self._found):
-            self._leave(HOT_PAUSE * spread * (1 if lookup.eager else 4), now)
+        # A visit lasts while there is more that we want. A hot replica is left once it has named anybody.
+        done_here = not (behind and lookup.eager) if self._visiting else page.hot and self._found
+        if done_here:
+            self._leave((HOT_PAUSE if lookup.eager else CALM_HOT_PAUSE) * spread, now)
         elif self._should_move(now):  # a stream of pages keeps the timer from firing
             self._move(now)
         elif behind:

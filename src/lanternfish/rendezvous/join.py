@@ -18,8 +18,9 @@ BUILDS = 3
 # take seconds more, so another route is tried beside it. The meeting takes whichever comes first.
 SECOND_ROUTE_AFTER = 1.5
 BUSY_PAUSE = 1.0
-GREETING_REPEATS = 6  # at gaps that grow by half each time; then the swarm's own patience decides
+GREETING_REPEATS = 6  # then the swarm's own patience decides
 SHORTEST_GREETING_GAP = 0.5
+GREETING_GAP_GROWTH = 1.5
 
 
 class Join:
@@ -94,5 +95,5 @@ class Join:
         assert self._circuit is not None
         self._repeats += 1
         if self._circuit.is_open and self._repeats < GREETING_REPEATS:
-            self._greeter.set(now + SHORTEST_GREETING_GAP * 1.5**self._repeats)
+            self._greeter.set(now + SHORTEST_GREETING_GAP * GREETING_GAP_GROWTH**self._repeats)
         self._circuit.send(Command.GREETING, sized(self._reply), now)

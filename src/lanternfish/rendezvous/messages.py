@@ -15,7 +15,8 @@ COOKIE_SIZE = 16  # a secret that the two circuits of a meeting share
 
 ADMISSION_SCORE = 16  # the least work behind any announcement
 RECORDS_PER_REPLY = 3
-RECORDS_PER_CELL = (sizes.PAYLOAD - 14) // SEALED_SIZE
+PAGE_HEADER = 3 * 4 + 2  # three serial numbers, the heat and a count
+RECORDS_PER_CELL = (sizes.PAYLOAD - PAGE_HEADER) // SEALED_SIZE
 
 
 class Request(IntEnum):

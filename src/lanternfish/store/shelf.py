@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from lanternfish.manifest import PIECE, BadManifest, File, Manifest, Tree, shown
+from lanternfish.manifest import HASH, PIECE, BadManifest, File, Manifest, Tree, shown
 from lanternfish.store.disk import LOCAL, Disk, Kind, Stat, walk
 from lanternfish.store.source import STAGING, Damaged, StoreError, hash_pieces, read_parcel, require
 
@@ -106,9 +106,9 @@ def _load(disk: Disk, path: Path) -> Hashes:
     entry = disk.stat(path)
     stored = disk.read(path, 0, entry.size) if entry else b""
     # A torn or rotted cache must not change the link, so it is ignored.
-    if stored[:32] != hashlib.sha256(stored[32:]).digest():
+    if stored[:HASH] != hashlib.sha256(stored[HASH:]).digest():
         return {}
-    return msgspec.msgpack.decode(stored[32:], type=Hashes)
+    return msgspec.msgpack.decode(stored[HASH:], type=Hashes)
 
 
 def _save(disk: Disk, path: Path, hashes: Hashes) -> None:
@@ -119,6 +119,6 @@ def _save(disk: Disk, path: Path, hashes: Hashes) -> None:
             if not disk.stat(folder):
                 disk.make_folder(folder)
                 disk.sync(folder.parent)
-        disk.write(path, 0, hashlib.sha256(body).digest() + body, 32 + len(body))
+        disk.write(path, 0, hashlib.sha256(body).digest() + body, HASH + len(body))
         disk.sync(path)
         disk.sync(path.parent)

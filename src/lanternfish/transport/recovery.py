@@ -100,9 +100,8 @@ class Flight:
         """Applies an acknowledgement, and returns what it newly tells about the path."""
         top = ack.end - 1
         depth = 8 * len(ack.bitmap)
-        bits = f"{int.from_bytes(ack.bitmap):0{depth}b}"[
-            ::-1
-        ]  # indexing a string is much cheaper than shifting
+        # Indexing a string is much cheaper than shifting.
+        bits = f"{int.from_bytes(ack.bitmap):0{depth}b}"[::-1]
         self._check_skipped(top, bits)
         cells, marks = self._cells, dict(ack.marks)
         samples, missing = [], []
