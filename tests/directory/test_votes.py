@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from lanternfish.directory import Side
 from lanternfish.directory.editions import Signed
-from lanternfish.directory.gossip import MOST_PIECES, PIECE_SIZE
+from lanternfish.directory.gossip import FRAGMENT_SIZE, MOST_FRAGMENTS
 from lanternfish.directory.records import decode_relay
 from lanternfish.directory.votes import MOST_CHANGES, Vote, commit, limit_changes, merge
 from tests.directory.rig import edition_of, made_up, network_of, records_of, secret
@@ -109,4 +109,4 @@ def test_the_largest_vote_fits_its_messages():
     assert len(records) == MOST_CHANGES
     vote = Vote(records, bytes(16), bytes(16), network_of("abcdefghi"))
     assert Vote.decode(vote.encode(base), base) == vote
-    assert len(vote.encode(base)) <= MOST_PIECES * PIECE_SIZE
+    assert len(vote.encode(base)) <= MOST_FRAGMENTS * FRAGMENT_SIZE
