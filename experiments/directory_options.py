@@ -7,7 +7,7 @@ from dataclasses import replace
 from unittest.mock import patch
 
 from benchmarks import directory as benchmarks
-from lanternfish.directory import fetch, follower, gauge, gossip, periods, registrar, weights
+from lanternfish.directory import follower, gauge, gossip, inquiry, periods, registrar, weights
 
 
 def one_source_at_a_time():
@@ -21,8 +21,8 @@ def one_source_at_a_time():
 
 
 def single_asks():
-    ask = fetch.Fetch.ask
-    return patch.object(fetch.Fetch, "ask", lambda self, now, copies: ask(self, now))
+    ask = inquiry.Inquiry.ask
+    return patch.object(inquiry.Inquiry, "ask", lambda self, now, copies: ask(self, now))
 
 
 def fair_trains():
