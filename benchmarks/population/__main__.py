@@ -29,9 +29,11 @@ def main() -> None:
     parser.add_argument("--hours", type=int, default=6)
     options = parser.parse_args()
     if options.what == "plot":
-        from benchmarks.population.plot import plot
+        from benchmarks.population.plot import plot, table
 
-        plot([json.loads(path.read_text().splitlines()[-1]) for path in options.results])
+        runs = [json.loads(path.read_text().splitlines()[-1]) for path in options.results]
+        plot(runs)
+        print(table(runs))
         return
     share_lists()
     gc.set_threshold(200_000, 20, 50)  # with millions of live objects, collecting would be most of the run
