@@ -21,7 +21,7 @@ Setting `MOST_CIRCUITS` and `FEWEST_CIRCUITS` to one number gives the fixed flee
 | fleet | seed 1 | seed 2 | seed 3 |
 |---|---|---|---|
 | 6 for everybody | 1.33 / 1.47 | 1.45 / 2.08 | 1.63 / 3.12 |
-| 12 for everybody | 1.24 / 1.51 | 1.43 / 2.21 | not finished |
+| 12 for everybody | 1.24 / 1.51 | 1.43 / 2.21 | 1.77 / 3.86 |
 | **96 for a swarm, 4 to 24 each** | 1.01 / 1.38 | 1.01 / 1.32 | 1.07 / 1.32 |
 | 48 for a swarm, 3 to 16 each | 1.06 / 2.45 | 1.03 / 1.42 | 1.05 / 1.07 |
 | 96, and slow channels never replaced | 1.09 / 1.36 | 0.98 / 1.21 | 1.08 / 1.36 |
