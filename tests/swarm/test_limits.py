@@ -1,0 +1,48 @@
+"""The limits that a user sets hold, and are also used: the lines here are many times faster."""
+
+from lanternfish.lab import MBIT, Weather
+from lanternfish.lab.world import OUT, Original, World
+from lanternfish.store import Destination
+
+LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
+ATLAS, DIARY = (Original.make(name, [4_000_000]) for name in ("atlas", "diary"))
+LIMIT = 2 * MBIT
+SECONDS = 15
+
+
+def seeded():
+    world = World(1, LOSSY)
+    seeder = world.seeder(ATLAS, DIARY)
+    world.settle()
+    return world, seeder.machine
+
+
+def test_the_upload_limit_holds_in_every_second_for_all_downloaders_together():
+    world, seeder = seeded()
+    seeder.node.limit(upload=LIMIT, download=None)
+    world.downloader(ATLAS)
+    world.downloader(DIARY)
+    sent = []
+    for _ in range(SECONDS):
+        before = seeder.up.bytes
+        world.sim.run(1)
+        sent.append(seeder.up.bytes - before)
+    assert max(sent) <= LIMIT
+    assert sum(sent[-10:]) > 0.9 * 10 * LIMIT
+
+
+def test_the_download_limit_holds_for_all_downloads_together():
+    world, _ = seeded()
+    reader = world.seeder()  # of nothing: merely online
+    node, began = reader.machine.node, world.sim.now
+    node.limit(upload=None, download=LIMIT)
+    del world.users[reader.machine]  # its check of the promises expects one download
+    downloads = [
+        node.get(one.link, Destination(one.link, OUT, disk=reader.disk), began) for one in (ATLAS, DIARY)
+    ]
+    world.sim.run(5)
+    before = reader.machine.down.bytes
+    world.sim.run(SECONDS)
+    assert 0.7 * LIMIT < sum(one.verified_bytes for one in downloads) / (world.sim.now - began) <= LIMIT
+    # The limit counts content. Headers, repeats and lookups come on top, and the guide says so.
+    assert (reader.machine.down.bytes - before) / SECONDS < 4 / 3 * LIMIT
