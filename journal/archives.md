@@ -26,7 +26,7 @@ A key cannot be replaced or revoked.
 
 ## Repair on the side
 
-`get` mends pieces in place, under its lock. `verify` cannot rely on that: the collection may be an original with no
+`get` mends pieces in place, under its lock, once it has copied a changed file aside. `verify` cannot rely on that: the collection may be an original with no
 ledger, or be held by a running seeder, and its "damage" may be an edit. So it downloads to the side, starting from the
 good pieces when their proofs can be had, exchanges files by renaming, and keeps the old ones. It needs room for the
 damaged files. If a running seeder holds the ledger, those files are fetched whole.

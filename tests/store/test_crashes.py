@@ -160,3 +160,16 @@ def test_the_check_notices_a_missing_sync(monkeypatch, spared):
     with pytest.raises((AssertionError, Damaged)):
         for seed in range(5):
             cut_power_at_every_step("folder", seed)
+
+
+@pytest.mark.parametrize("name", ["repair", "lone repair"])
+def test_a_changed_file_survives_a_power_cut_at_every_step_of_its_mending(name):
+    for step in itertools.count():
+        story, random = Story(name), Random(step)
+        reached = story.run_until(step, Stopped())
+        story.disk.cut_power(random)
+        story.assert_finishes(random)
+        changed = set(story.tolerated.values()) - set(story.files.values())
+        assert set(story.disk.contents(OUT / ".lanternfish/replaced").values()) == changed
+        if not reached:
+            break

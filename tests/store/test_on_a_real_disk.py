@@ -195,6 +195,18 @@ def test_a_saved_file_that_someone_edited_is_not_overwritten_unasked(fetch):
         fetch.start()
 
 
+def test_each_edit_that_keeps_the_size_is_set_aside_before_it_is_undone(fetch):
+    fetch.fill(fetch.start()).publish()
+    copies, edits = [], [b"0123456789", b"9876543210"]
+    for edit in edits:
+        put(fetch.final, {"a": edit})
+        store = fetch.start()
+        store.audit(store.unaudited())
+        assert contents(fetch.fill(store).publish()) == FILES
+        copies += store.set_aside
+    assert [copy.read_bytes() for copy in copies] == edits
+
+
 def test_additions_to_a_saved_folder_are_let_be(fetch):
     put(fetch.fill(fetch.start()).publish(), {".DS_Store": b"x"})
     assert contents(fetch.start().publish()) == FILES | {".DS_Store": b"x"}

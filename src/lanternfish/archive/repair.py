@@ -13,6 +13,7 @@ from pathlib import Path
 from lanternfish.manifest import shown
 from lanternfish.store import (
     LOCAL,
+    REPLACED,
     STAGING,
     Damaged,
     Destination,
@@ -52,7 +53,7 @@ class Repair:
 
     def finish(self, label: str) -> Path:
         """Once they are saved there. Returns the folder, named by `label`, that holds what was replaced."""
-        manifest, kept = self._holding.manifest, self._staging / "replaced" / label
+        manifest, kept = self._holding.manifest, self._staging / REPLACED / label
         mended = Holding(self._scratch / manifest.name, manifest, self._files)
         replaced = Holding(kept / manifest.name, manifest, self._files)
         for file in self._files:

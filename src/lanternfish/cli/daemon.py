@@ -65,7 +65,7 @@ def _log(event: Event, now: float) -> None:
             remark("The daemon is running. See `lanternfish list`, or `lanternfish page`.")
         case {"event": "waiting"} if "link" not in event:
             log.info("%s", printable(describe_wait(event)))
-        case {"event": "failed" | "damaged"}:
+        case {"event": "failed" | "damaged" | "set_aside"}:
             log.warning("A collection needs attention. See `lanternfish list`.")
 
 
@@ -94,7 +94,7 @@ def list_(common: Common, links: bool) -> None:
         speed = f"{show_size(one['rate'])}/s" if one["rate"] else ""
         left = show_duration(one["left_s"]) if one["left_s"] else ""
         result(row(one["id"], one["state"], _amount(one), speed, left, one["name"] or ""))
-        for note in one["waiting"] and describe_wait(one["waiting"]), links and one["link"]:
+        for note in one["waiting"] and describe_wait(one["waiting"]), one["notice"], links and one["link"]:
             if note:
                 result(f"{'':8}{note}")
     month = overview["month"]

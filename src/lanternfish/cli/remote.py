@@ -77,6 +77,8 @@ def _events(transfer: dict[str, Any]) -> list[Event]:
         add("manifest", "name")
         if transfer["verified_bytes"] or transfer["state"] == "downloading":
             add("progress", "verified_bytes", "total_bytes")
+    if transfer["notice"]:
+        add("set_aside", message=transfer["notice"])
     if transfer["waiting"]:
         add("waiting", **transfer["waiting"])
     if transfer["state"] == "paused":

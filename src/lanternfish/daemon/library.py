@@ -163,7 +163,7 @@ class Library:
         if record.saved or asked.only or (asked.seed, asked.circuits) != (record.seed, record.circuits):
             old.stop(now)  # to be started afresh, which also checks again whatever was saved
         record.seed, record.circuits, record.saved = record.seed or asked.seed, asked.circuits, None
-        record.only = record.only + asked.only
+        record.only, record.notice = record.only + asked.only, None
         old.choose(asked.files, now)
 
     def _note_records(self) -> None:

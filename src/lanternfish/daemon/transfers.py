@@ -46,6 +46,7 @@ class Record:
     total_bytes: int | None = None
     verified_bytes: int = 0
     saved: str | None = None
+    notice: str | None = None  # the last word of a changed file that was set aside
 
 
 class Owner(Protocol):
@@ -239,6 +240,9 @@ class Get(Transfer):
                 record.verified_bytes, record.total_bytes = event["verified_bytes"], event["total_bytes"]
                 if record.verified_bytes < record.total_bytes:
                     record.saved = None
+            case "set_aside":
+                record.notice = event["message"]
+                self._owner.changed(now)
             case "saved" if not record.only:
                 record.saved = event["path"]
                 self._owner.changed(now)

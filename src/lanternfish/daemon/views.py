@@ -102,6 +102,7 @@ class Views:
             "left_s": round(((record.total_bytes or 0) - record.verified_bytes) / pace) if pace else None,
             "waiting": activity.get("waiting"),
             "error": transfer.error,
+            "notice": record.notice,
         }
 
     def detail(self, transfer: Transfer, now: float) -> Callable[[], dict[str, Any]]:

@@ -10,10 +10,11 @@ from lanternfish.store.memory import MemoryDisk
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.saved import Holding, saved_at, staging_name
 from lanternfish.store.shelf import Shelf
-from lanternfish.store.source import STAGING, Damaged, Source, StoreError
+from lanternfish.store.source import REPLACED, STAGING, Damaged, Source, StoreError
 
 __all__ = [
     "LOCAL",
+    "REPLACED",
     "STAGING",
     "Damaged",
     "Destination",

@@ -6,6 +6,7 @@
     DIR/.lanternfish/ID/pieces.sqlite  the ledger
     DIR/.lanternfish/ID/draft          becomes DIR/NAME
     DIR/.lanternfish/ID/saved          which files have been published
+    DIR/.lanternfish/replaced/         saved files that had changed, as they were before being mended
 
 The staging folder is beside the result because a rename is atomic only within one file system. It stays after
 saving, so that the collection can be verified and served without asking anyone for its manifest.

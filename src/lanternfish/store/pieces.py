@@ -32,6 +32,7 @@ class PieceStore:
     ) -> None:
         self.manifest = manifest
         self.path = places.final
+        self.set_aside = places.set_aside  # where copies are of saved files that had changed; it only grows
         self._disk = disk
         self._ledger = ledger
         self._places = places

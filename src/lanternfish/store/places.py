@@ -1,15 +1,17 @@
 """Where each file of a download is: in the staging folder while it is unfinished, or under its own name.
 
 A file that is in view is never written to. It gets there by a rename once it is whole and synced, and if it
-is found damaged it is taken back the same way.
+is found damaged it is taken back the same way. The "damage" may be somebody's edit, so a copy is kept first.
 """
 
+import contextlib
+import itertools
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-from lanternfish.manifest import Manifest, shown
+from lanternfish.manifest import PIECE, Manifest, shown
 from lanternfish.store.disk import Disk, Kind, remove_tree, walk
-from lanternfish.store.source import StoreError
+from lanternfish.store.source import REPLACED, StoreError, read_or_nothing
 
 
 class Places:
@@ -19,6 +21,7 @@ class Places:
         self.draft = draft
         self.final = final
         self.in_view: set[int] = set()
+        self.set_aside: list[Path] = []  # the copies that `take_back` has kept, in order
 
     def path_of(self, file: int) -> Path:
         return self.under(self.final if file in self.in_view else self.draft, file)
@@ -76,12 +79,35 @@ class Places:
             remove_tree(self._disk, self.draft)
 
     def take_back(self, files: Iterable[int]) -> None:
-        files = [file for file in files if file in self.in_view]
-        present = [file for file in files if self._disk.stat(self.under(self.final, file))]
-        if present:
-            self._move(present, self.final, self.draft)
-            self.sync(self.folders(self.final, present))
-        self.in_view.difference_update(files)
+        # One at a time, so that trying again after a failure does not copy them all again.
+        for file in [file for file in files if file in self.in_view]:
+            if found := self._disk.stat(self.under(self.final, file)):
+                self.set_aside.append(self._keep_copy(file, found.size))
+                self._move([file], self.final, self.draft)
+                self.sync(self.folders(self.final, [file]))
+            self.in_view.discard(file)
+
+    def _keep_copy(self, file: int, size: int) -> Path:
+        """It gets its name once it is whole and synced, and replaces no earlier copy."""
+        disk, staging = self._disk, self.draft.parent
+        original, copy, replaced = self.under(self.final, file), staging / "copy", staging.with_name(REPLACED)
+        roots = (replaced / f"{staging.name[:8]}-{number}" / self.final.name for number in itertools.count(1))
+        root = next(root for root in roots if not disk.stat(self.under(root, file)))
+        try:
+            for at in range(0, size or 1, PIECE):
+                length = min(PIECE, size - at)
+                disk.write(copy, at, read_or_nothing(disk, original, at, length).ljust(length, b"\0"), size)
+            disk.sync(copy)
+        except OSError:
+            with contextlib.suppress(OSError):  # half a copy must not keep the disk full
+                disk.remove(copy)
+            raise
+        disk.make_folder(replaced)
+        disk.make_folder(root.parent)
+        folders = [replaced.parent, replaced, *self.prepare(root, [file])]
+        disk.rename(copy, self.under(root, file))
+        self.sync(folders)
+        return self.under(root, file)
 
     def _move(self, files: Sequence[int], old: Path, new: Path) -> None:
         # A power cut could otherwise keep a rename, and lose the folder that it leads into.

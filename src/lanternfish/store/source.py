@@ -10,6 +10,7 @@ from lanternfish.store.disk import Disk
 
 # Unfinished downloads and their records live in a folder of this name, beside the finished ones.
 STAGING = ".lanternfish"
+REPLACED = "replaced"  # in that one: saved files as they were found, before they were mended
 
 # These say that one file is gone or unreadable. Any other error is the machine's, and may pass.
 DAMAGE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.EIO, errno.EBADMSG})

@@ -85,8 +85,8 @@ function amount({ verified_bytes, total_bytes }) {
   return verified_bytes === total_bytes ? size(total_bytes) : `${size(verified_bytes)} of ${size(total_bytes)}`;
 }
 
-function explanation({ error, waiting }) {
-  if (!waiting) return "";
+function explanation({ error, waiting, notice }) {
+  if (!waiting) return notice ?? "";
   const retry = waiting.retry_s ? ` Trying again in ${duration(waiting.retry_s)}.` : "";
   return `${error ? "Failed" : `Waiting (${waiting.stage})`}: ${waiting.cause}.${retry}`;
 }
