@@ -1,9 +1,12 @@
 """Whole downloads in the simulator, one kind of trouble at a time."""
 
+from pathlib import Path
+
 import pytest
 
 from lanternfish.lab import MBIT, Weather
 from lanternfish.lab.world import OUT, Original, User, World
+from lanternfish.rendezvous.finder import EAGER_INTERVAL
 from lanternfish.store.disk import Kind, walk
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
@@ -50,6 +53,30 @@ def test_pieces_damaged_while_it_was_down_are_fetched_again():
     world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
     world.sim.run_until(lambda: reader.saved_at)
     assert reader.machine.reported("repairing")[0]["pieces"] == 1
+
+
+def test_getting_again_says_where_an_edited_file_is_kept():
+    world, note = World(1, LOSSY), Original.make("note", [1000])
+    world.seeder(note)
+    world.settle()
+    reader = world.downloader(note)
+    world.sim.run_until(lambda: reader.saved_at)
+    reader.disk.put(OUT / "note", dict.fromkeys(note.files, b"e" * 1000))
+    reader.machine.restart()
+    world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
+    world.sim.run_until(lambda: len(reader.machine.reported("saved")) == 2)
+    [told] = reader.machine.reported("set_aside")
+    assert reader.disk.contents(Path(told["path"])) == {"": b"e" * 1000}
+    assert told["path"] in told["message"]
+
+
+def test_a_wait_says_when_the_next_attempt_is_due():
+    world = World(1, LOSSY)
+    reader = world.downloader(ATLAS)
+    world.sim.run(10)
+    told, status = reader.machine.reported("waiting")[-1], reader.download.status(world.sim.now)["waiting"]
+    assert (told["stage"], told["retry_s"]) == ("lookup", EAGER_INTERVAL)
+    assert status.items() <= told.items()
 
 
 @pytest.mark.parametrize("trouble", ["full", "gone"])

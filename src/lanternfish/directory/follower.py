@@ -90,6 +90,10 @@ class Follower:
             return "the directories are busy with other newcomers: waiting for a turn"
         return "the directories have not signed a list yet: a majority of them must be running"
 
+    def retry_in(self, now: float) -> int:
+        """The seconds until it next asks for a list."""
+        return max(1, round(self._timer.due - now))
+
     def status(self, now: float) -> dict[str, Any]:
         if not self.current:
             return {"relays": 0, "waiting": self.waiting}

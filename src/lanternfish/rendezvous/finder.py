@@ -80,6 +80,11 @@ class Lookup(Generic[R]):
         self._eager = eager
 
     @property
+    def interval(self) -> float:
+        """The usual time between polls."""
+        return EAGER_INTERVAL if self._eager else CALM_INTERVAL
+
+    @property
     def waiting(self) -> str:
         """Why there may be no seeder to download from, for people."""
         if self._follower.current is None:
@@ -259,7 +264,7 @@ class _Reader:
         elif behind:
             self._timer.set(now + RETRY_PAUSE / 2)  # the rest of this poll's pages may be on their way
         else:
-            self._timer.set(now + (EAGER_INTERVAL if lookup.eager else CALM_INTERVAL) * spread)
+            self._timer.set(now + lookup.interval * spread)
 
     def _take(self, page: Page, now: float) -> bool:
         for sealed in page.records:

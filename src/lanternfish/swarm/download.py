@@ -1,6 +1,7 @@
 """One download, from a link to files on disk: what has been kept, what is still to fetch, and what to say."""
 
 from collections.abc import Callable, Collection, Iterable
+from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,7 @@ from lanternfish.swarm.fleet import Customer, Fleet
 from lanternfish.swarm.keeper import Keeper
 from lanternfish.swarm.seeding import Seeding
 from lanternfish.swarm.throttle import Throttle
+from lanternfish.swarm.wait import Wait
 from lanternfish.wire.sizes import CHUNK
 
 WATCH_INTERVAL = 1.0
@@ -57,6 +59,7 @@ class Download:
         self._new_seeding = new_seeding
         self._files = files
         self._wanted: set[int] = set()
+        self._set_aside = 0  # how many of the store's copies have been reported
         self._keeper: Keeper | None = None
         self._errand = DiskErrand(host, store_queue(link), self._fail)
         self._new_fetch = partial(
@@ -74,7 +77,7 @@ class Download:
         self.fetch: Fetch | None = self._new_fetch(now)
         self._rate = 0.0
         self._chunks_seen, self._moved_at = 0, now
-        self._waiting: tuple[str, str] | None = None
+        self._waiting: Wait | None = None
         self._timer = host.timer(self._watch, now + WATCH_INTERVAL)
         self._errand.run(destination.stored_manifest, self._on_stored_manifest)
 
@@ -97,7 +100,7 @@ class Download:
             "total_bytes": self.total_bytes,
             "saved": str(self.saved) if self.saved else None,
             "rate": round(self._rate),
-            "waiting": dict(zip(("stage", "cause"), self._waiting, strict=True)) if self._waiting else None,
+            "waiting": asdict(self._waiting) if self._waiting else None,
             "seeders": len(self.fetch.fleet.suppliers) if self.fetch else 0,
             "circuits": [feed.status(now) for feed in feeds],
             "seeding": self.seeding.status(now) if self.seeding else None,
@@ -176,6 +179,7 @@ class Download:
     def on_damaged(self, pieces: list[int], now: float) -> None:
         self.held.difference_update(pieces)
         self.saved = None
+        self._report_set_aside()
         message = f"{len(pieces)} stored pieces were damaged, and will be fetched again."
         self._report("repairing", pieces=len(pieces), message=message)
         self._progress(-self._size(pieces))
@@ -187,6 +191,14 @@ class Download:
         self.saved = path
         self._stop_fetching(now)
         self._report("saved", path=str(path))
+
+    def _report_set_aside(self) -> None:
+        assert self.store
+        for copy in self.store.set_aside[self._set_aside :]:
+            self._set_aside += 1
+            message = f"{copy.name} has changed since it was saved. It will be fetched again, and "
+            message += f"the changed version is kept as {copy}"
+            self._report("set_aside", path=str(copy), message=message)
 
     def _stop_fetching(self, now: float) -> None:
         if self.fetch:
@@ -214,13 +226,14 @@ class Download:
             self._chunks_seen, self._moved_at = chunks, now
         waiting = None
         if self._errand.trouble:
-            waiting = "disk", f"{self._errand.trouble}. Nothing is lost: make room or reconnect the disk"
+            cause = f"{self._errand.trouble}. Nothing is lost: make room or reconnect the disk"
+            waiting = Wait("disk", cause, DISK_RETRY)
         elif self.store and self.verified_bytes == self.total_bytes and not self.saved:
-            waiting = "checking", "making sure that the stored pieces are intact"
+            waiting = Wait("checking", "making sure that the stored pieces are intact")
         elif self.fetch and now > self._moved_at + PATIENCE:
-            waiting = self.fetch.fleet.waiting()
+            waiting = self.fetch.fleet.waiting(now)
         if waiting and waiting != self._waiting:
-            self._report("waiting", stage=waiting[0], cause=waiting[1], retry_s=DISK_RETRY)
+            self._report("waiting", **asdict(waiting))
         self._waiting = waiting
 
     def _report(self, event: str, **fields: object) -> None:

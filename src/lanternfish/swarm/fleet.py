@@ -14,9 +14,10 @@ from lanternfish.rendezvous import Channel, Finder, Meeting, Peer
 from lanternfish.swarm import messages, sizing
 from lanternfish.swarm.feed import Feed, Supplier
 from lanternfish.swarm.messages import Down, Hello, Up
-from lanternfish.swarm.roster import Roster
+from lanternfish.swarm.roster import LONGEST_REST_WHEN_STRANDED, Roster
 from lanternfish.swarm.scouts import Scouts
 from lanternfish.swarm.spares import Spares
+from lanternfish.swarm.wait import Wait
 from lanternfish.transport import Downlink
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.sizes import CHUNK
@@ -120,15 +121,18 @@ class Fleet:
         if now < self._downlink_full_until:
             self.size = min(self.size, sizing.through_a_full_downlink(rate))
 
-    def waiting(self) -> tuple[str, str]:
-        """The stage and the cause, for when nothing arrives."""
+    def waiting(self, now: float) -> Wait:
+        """For when nothing arrives."""
         if self._follower.current is None:
-            return "relay list", self._follower.waiting or "asking the directories"
+            cause = self._follower.waiting or "asking the directories"
+            return Wait("relay list", cause, self._follower.retry_in(now))
         if not self._roster.suppliers:
-            return "lookup", self._finder.waiting
+            return Wait("lookup", self._finder.waiting, self._finder.interval)
         if not self.feeds:
-            return "meeting", f"none of {len(self._roster.suppliers)} known seeders has answered yet"
-        return "transfer", "no seeder that we can reach is sending the missing pieces"
+            cause = f"none of {len(self._roster.suppliers)} known seeders has answered yet"
+            return Wait("meeting", cause, LONGEST_REST_WHEN_STRANDED)
+        cause = "no seeder that we can reach is sending the missing pieces"
+        return Wait("transfer", cause, self._finder.interval)
 
     def review(self, now: float) -> None:
         self._roster.take_stock(self._spares.rivals)

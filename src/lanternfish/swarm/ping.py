@@ -1,11 +1,14 @@
 """Echoes single cells off a seeder, to show what a quiet circuit experiences."""
 
+from dataclasses import asdict
+
 from lanternfish.directory import Follower
 from lanternfish.host import Host
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuits
 from lanternfish.swarm.feed import Feed
 from lanternfish.swarm.fleet import Fleet
+from lanternfish.swarm.wait import Wait
 
 REVIEW_INTERVAL = 0.25
 
@@ -27,7 +30,7 @@ class Pinger:
         self._seq = 0
         self._sent_at: dict[int, float] = {}
         self._losses = 0
-        self._waiting: tuple[str, str] | None = None
+        self._waiting: Wait | None = None
         self._review_timer = host.timer(self._review, now)
         self._probe_timer = host.timer(self._probe, now)
 
@@ -53,9 +56,9 @@ class Pinger:
         for feed in self._fleet.feeds:
             feed.fed_at = now
         self._fleet.review(now)
-        waiting = None if self._fleet.feeds else self._fleet.waiting()
+        waiting = None if self._fleet.feeds else self._fleet.waiting(now)
         if waiting and waiting != self._waiting:
-            self._host.report("waiting", stage=waiting[0], cause=waiting[1], retry_s=1)
+            self._host.report("waiting", **asdict(waiting))
         self._waiting = waiting
 
     def _probe(self, now: float) -> None:
