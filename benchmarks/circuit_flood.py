@@ -6,22 +6,17 @@
 A download runs throughout, and another starts in the middle. The relays have 50 Mbit/s up and 100 down.
 """
 
-import argparse
 import json
 import os
 import socket
 import sys
-import tempfile
 import time
 from pathlib import Path
 from random import Random
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "yardstick"))
-
-import judge
-from wan import Wan
-
-from benchmarks.crowd import AMPLE, resident_mib
+from benchmarks.crowd import AMPLE
+from benchmarks.emulated import emulated, judge, resident_mib
+from benchmarks.options import new_parser
 from lanternfish.directory import Network, Side
 from lanternfish.host import Host, ignore
 from lanternfish.node.user import UserNode
@@ -94,11 +89,9 @@ def measure(net: judge.Network, ports: int, seconds: float) -> dict[str, object]
 if __name__ == "__main__":
     if sys.argv[1:2] == ["attack"]:
         attack(Network.parse(Path(sys.argv[2]).read_text()), int(sys.argv[3]))
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = new_parser(__doc__)
     parser.add_argument("--ports", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=150)
-    parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as root, Wan(options.seed, (190, 190), (3, 3)) as wan:
-        net = judge.Network(wan, [sys.executable, "-m", "lanternfish"], Path(root), options.seed)
+    with emulated(options.seed) as net:
         print(json.dumps(vars(options) | measure(net, options.ports, options.seconds)))

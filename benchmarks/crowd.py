@@ -8,20 +8,15 @@ Without --flood, a last phase gives a quarter of the crowd 30% loss and a slow h
 then those of the other three quarters.
 """
 
-import argparse
 import itertools
 import json
 import sys
-import tempfile
 from collections import defaultdict
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "yardstick"))
-
-from judge import Network, Node, percentile
-from wan import Wan
-
+from benchmarks.emulated import emulated, judge, resident_mib
 from benchmarks.instrumented import ARRIVAL
+from benchmarks.options import new_parser
 
 AMPLE = {"count": 1, "up_mbit": 200, "down_mbit": 200, "public": True}
 IDLE, JOINING, LOADED_FROM, IMPAIRED_S = (15, 60), [60, 90], 130, 70
@@ -30,7 +25,7 @@ Window = tuple[float, float]
 
 
 class Crowd:
-    def __init__(self, net: Network, circuits: int, flood: bool) -> None:
+    def __init__(self, net: judge.Network, circuits: int, flood: bool) -> None:
         self.net = net
         for name, size in {"bulk": 500_000_000, "flood": 200_000_000, "note": 1000, "page": 65536}.items():
             net.make_collection(name, [{"count": 1, "bytes": [size, size]}])
@@ -47,7 +42,7 @@ class Crowd:
             for name in names
         ]
         self.honest = [node for node in everyone if node.collections == ["bulk"]]
-        self.fetchers: list[Node] = []
+        self.fetchers: list[judge.Node] = []
         self.memory: list[tuple[float, float]] = []
 
     def fetch_during(self, since: float, until: float) -> None:
@@ -60,7 +55,7 @@ class Crowd:
             self.net.wait(min(5, end - self.net.now()))
             self.memory.append((self.net.now(), max(map(resident_mib, self.net.of("relay")))))
 
-    def impair(self, victims: list[Node]) -> None:
+    def impair(self, victims: list[judge.Node]) -> None:
         for victim in victims:
             victim.host.shape(0.2, 0.2, 2000)
             for relay in self.net.of("relay"):
@@ -71,12 +66,12 @@ class Crowd:
         fetchers = [node for node in self.fetchers if window[0] <= node.start_s < window[1]]
         fetches = [(node.saved_s or float("inf")) - node.start_s for node in fetchers]
         return {
-            "echo_p99_ms": percentile(echoes, 99),
+            "echo_p99_ms": judge.percentile(echoes, 99),
             "probe_loss": 1 - len(echoes) / len(self.pingers) / (window[1] - window[0]),
-            **{f"fetch_64kb_p{p}_s": percentile(fetches, p) for p in (50, 95)},
+            **{f"fetch_64kb_p{p}_s": judge.percentile(fetches, p) for p in (50, 95)},
         }
 
-    def bulk(self, nodes: list[Node], window: Window) -> dict[str, float]:
+    def bulk(self, nodes: list[judge.Node], window: Window) -> dict[str, float]:
         gaps = [gap for node in nodes for gap in self._gaps(node, window)]
         verified = [
             sum(
@@ -86,11 +81,11 @@ class Crowd:
             for t in window
         ]
         return {
-            **{f"gap_p{p}_ms": 1000 * percentile(gaps, p) for p in (50, 99, 99.9)},
+            **{f"gap_p{p}_ms": 1000 * judge.percentile(gaps, p) for p in (50, 99, 99.9)},
             "mbit_each_user": (verified[1] - verified[0]) * 8e-6 / (window[1] - window[0]) / len(nodes),
         }
 
-    def _gaps(self, node: Node, window: Window) -> list[float]:
+    def _gaps(self, node: judge.Node, window: Window) -> list[float]:
         log, arrivals = (node.folder / "home.arrivals").read_bytes(), defaultdict(list)
         for channel, at in ARRIVAL.iter_unpack(log[: len(log) - len(log) % ARRIVAL.size]):
             arrivals[channel].append(at - self.net.epoch)
@@ -98,11 +93,7 @@ class Crowd:
         return [later - earlier for earlier, later in pairs if window[0] <= later < window[1]]
 
 
-def resident_mib(node: Node) -> float:
-    return int(Path(f"/proc/{node.process.pid}/status").read_text().split("VmRSS:")[1].split()[0]) / 1024
-
-
-def measure(net: Network, circuits: int, flood: bool, seconds: float) -> dict[str, object]:
+def measure(net: judge.Network, circuits: int, flood: bool, seconds: float) -> dict[str, object]:
     crowd = Crowd(net, circuits, flood)
     loaded = LOADED_FROM, LOADED_FROM + seconds
     crowd.fetch_during(*IDLE)
@@ -125,15 +116,13 @@ def measure(net: Network, circuits: int, flood: bool, seconds: float) -> dict[st
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = new_parser(__doc__)
     parser.add_argument("--circuits", type=int, default=2000)
     parser.add_argument("--flood", action="store_true")
     parser.add_argument("--seconds", type=float, default=70, help="of full load")
-    parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     command = [sys.executable, str(Path(__file__).with_name("instrumented.py"))]
-    with tempfile.TemporaryDirectory() as root, Wan(options.seed, (190, 190), (3, 3)) as wan:
-        net = Network(wan, command, Path(root), options.seed)
+    with emulated(options.seed, command=command) as net:
         result = measure(net, options.circuits, options.flood, options.seconds)
     rounded = json.loads(json.dumps(result), parse_float=lambda text: round(float(text), 3))
     print(json.dumps(vars(options) | rounded))

@@ -3,12 +3,12 @@
 python -m benchmarks.defences yardstick/workloads/storm.json --scale 0.1 --seeds 1 2 3 [--without NAME]
 """
 
-import argparse
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from unittest.mock import patch
 
+from benchmarks.options import new_parser
 from lanternfish.directory import Paths
 from lanternfish.lab.rehearsal import Rehearsal
 from lanternfish.lab.workload import Cast, Workload
@@ -55,7 +55,7 @@ WITHOUT = {
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = new_parser(__doc__, seeded=False)
     parser.add_argument("workload", type=Path)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--scale", type=float, default=0.1, help="of link speeds and of sizes")

@@ -3,12 +3,12 @@
 python -m benchmarks.directory cold | liveness | ratings | filling | choosing
 """
 
-import sys
 import time
 from collections import Counter
 from random import Random
 from statistics import quantiles
 
+from benchmarks.options import run_one_of
 from lanternfish.directory import Paths, Side
 from lanternfish.lab import MBIT, Weather
 from tests.directory.rig import ROUGH, Federation, Reader, follower, listing, made_up, saturate
@@ -116,4 +116,4 @@ def choosing() -> None:
 
 
 if __name__ == "__main__":
-    {each.__name__: each for each in (cold, liveness, ratings, filling, choosing)}[sys.argv[1]]()
+    run_one_of(__doc__, cold, liveness, ratings, filling, choosing)

@@ -1,27 +1,23 @@
 """What a node at full load does to the rest of its household: a ping, and TCP each way. Needs root.
 
-    python benchmarks/household.py relay
-    python benchmarks/household.py downloader
+    python -m benchmarks.household relay
+    python -m benchmarks.household downloader
 
 The household's server is 20 ms away on a clean path, where TCP alone fills the line. The relay's --upload
 is the whole of its uplink, and the downloader's downlink is the narrowest part of its circuits.
 """
 
-import argparse
 import json
 import socket
 import statistics
 import sys
-import tempfile
 import threading
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent / "yardstick"))
+from benchmarks.emulated import emulated, judge
+from benchmarks.options import new_parser
 
-import judge
-from wan import Wan
-
+THIS_PROGRAM = (sys.executable, "-m", "benchmarks.household")
 PORT = 7500
 SECONDS = 20
 SETTLE_S = 25
@@ -101,14 +97,14 @@ def run(net, role):
     server = net.add("server", {"up_mbit": 1000, "down_mbit": 1000}).host
     net.wan.link(home, server, rtt_ms=20, loss_pct=0)
     log = net.root / "uploads"
-    server.spawn([sys.executable, __file__, "serve"], log)
+    server.spawn([*THIS_PROGRAM, "serve"], log)
     time.sleep(2)
 
     def measure(when):
         for what in ("ping", "download", "upload"):
             net.wait(0.1)
             before = downloader.verified
-            said = home.run([sys.executable, __file__, "use", what, server.address]).stdout.strip()
+            said = home.run([*THIS_PROGRAM, "use", what, server.address]).stdout.strip()
             net.wait(0.1)
             said = said or f"{log.read_text().split()[-1]} Mbit/s"
             ours = (downloader.verified - before) * 8e-6 / SECONDS
@@ -129,12 +125,8 @@ if __name__ == "__main__":
     elif sys.argv[1:2] == ["use"]:
         use(*sys.argv[2:])
     else:
-        parser = argparse.ArgumentParser(description=__doc__)
+        parser = new_parser(__doc__)
         parser.add_argument("role", choices=HOMES)
-        parser.add_argument("--seed", type=int, default=1)
         options = parser.parse_args()
-        with tempfile.TemporaryDirectory() as root, Wan(options.seed, (190, 190), (3, 3)) as wan:
-            run(
-                judge.Network(wan, [sys.executable, "-m", "lanternfish"], Path(root), options.seed),
-                options.role,
-            )
+        with emulated(options.seed) as net:
+            run(net, options.role)

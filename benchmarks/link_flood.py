@@ -1,6 +1,6 @@
 """Floods a relay's front door while a download crosses it and a second one starts. Needs root.
 
-    python benchmarks/link_flood.py hellos --mbit 50
+    python -m benchmarks.link_flood hellos --mbit 50
 
 hellos  valid first messages, from a forged address
 junk    random cells, from a forged address
@@ -9,21 +9,15 @@ links   whole handshakes from one real host, each followed by a circuit-less lin
 The relay has 20 Mbit/s up and 100 down. There are three relays, so every circuit crosses it.
 """
 
-import argparse
 import json
 import random
 import socket
 import struct
 import sys
-import tempfile
 import time
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent / "yardstick"))
-
-import judge
-from wan import Wan
-
+from benchmarks.emulated import emulated, judge
+from benchmarks.options import new_parser
 from lanternfish.crypto import Initiator, PrivateKey
 from lanternfish.host import Host
 from lanternfish.link import WIRE_BYTES, Links, handshake
@@ -89,7 +83,17 @@ def run(net, kind, mbit):
     attacker, framed = (
         net.add(role, {"up_mbit": 2000, "down_mbit": 2000}).host for role in ("attacker", "framed")
     )
-    argv = [sys.executable, __file__, "attack", kind, victim.host.address, key.hex(), framed.address, mbit]
+    argv = [
+        sys.executable,
+        "-m",
+        "benchmarks.link_flood",
+        "attack",
+        kind,
+        victim.host.address,
+        key.hex(),
+        framed.address,
+        mbit,
+    ]
     net.agenda.append((FLOOD_AT, lambda: attacker.spawn(argv, net.root / "attack")))
 
     def mbit_until(end):
@@ -128,13 +132,9 @@ def attack(kind, victim, key, framed, mbit):
 if __name__ == "__main__":
     if sys.argv[1:2] == ["attack"]:
         attack(*sys.argv[2:])
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = new_parser(__doc__)
     parser.add_argument("kind", choices=["hellos", "junk", "links"])
     parser.add_argument("--mbit", type=float, default=50, help="above 50, the relay's downlink is twice this")
-    parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as root, Wan(options.seed, (190, 190), (3, 3)) as wan:
-        network = judge.Network(wan, [sys.executable, "-m", "lanternfish"], Path(root), options.seed)
-        run(network, options.kind, options.mbit)
+    with emulated(options.seed) as net:
+        run(net, options.kind, options.mbit)

@@ -1,30 +1,22 @@
 """How much of its path one circuit fills: real processes on the yardstick's emulator. Needs root.
 
-    python benchmarks/one_circuit.py single-hidden --seed 1
+    python -m benchmarks.one_circuit single-hidden --seed 1
 
 The path's limit is what its narrowest uplink carries as content, less the loss on the links. A hidden
 seeder picks its relays blindly, so a path may cross one twice, which lowers the limit. The download is
 timed from its first verified piece, and also from a cold start.
 """
 
-import argparse
 import json
 import statistics
-import sys
-import tempfile
-from pathlib import Path
 
+from benchmarks.emulated import YARDSTICK, emulated, judge
+from benchmarks.options import new_parser
 from lanternfish.link import WIRE_BYTES
 from lanternfish.wire.sizes import CHUNK
 
-YARDSTICK = Path(__file__).parents[1] / "yardstick"
-sys.path.insert(0, str(YARDSTICK))
 
-from judge import Network  # noqa: E402
-from wan import Wan  # noqa: E402
-
-
-def measure(net: Network, workload: dict) -> dict:
+def measure(net: judge.Network, workload: dict) -> dict:
     (collection,), (seeder,), (downloader,) = (workload[k] for k in ("collections", "seeders", "downloaders"))
     net.make_collection(collection["name"], collection["files"])
     net.start_relays(workload["relays"])
@@ -53,13 +45,11 @@ def measure(net: Network, workload: dict) -> dict:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = new_parser(__doc__)
     parser.add_argument("workload", choices=["single-public", "single-hidden", "worst-links"])
-    parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     workload = json.loads((YARDSTICK / "workloads" / f"{options.workload}.json").read_text())
-    with tempfile.TemporaryDirectory() as root, Wan(options.seed, **workload["links"]) as wan:
-        net = Network(wan, [sys.executable, "-m", "lanternfish"], Path(root), options.seed)
+    with emulated(options.seed, workload["links"]) as net:
         print(json.dumps(vars(options) | measure(net, workload)))
 
 

@@ -3,9 +3,9 @@
 The whole system runs in the simulator. Each row is half a minute, so a queue that creeps up would show.
 """
 
-import argparse
 import statistics
 
+from benchmarks.options import new_parser
 from lanternfish.lab import MBIT, Weather
 from lanternfish.lab.world import Original, World
 
@@ -13,10 +13,9 @@ ROW_SECONDS = 30
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = new_parser(__doc__)
     parser.add_argument("--mbit", type=float, default=8)
     parser.add_argument("--rows", type=int, default=8)
-    parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     rate = options.mbit * MBIT
     world = World(options.seed, Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05), jitter=0.005), relays=16)

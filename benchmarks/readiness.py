@@ -1,14 +1,14 @@
 """What a daemon's circuits in reserve save at the start of a download, and what they cost while it is idle.
 
-    python benchmarks/readiness.py [--trials 20]
+    python -m benchmarks.readiness [--trials 20]
 
 In virtual time, on the target's links, from a hidden seeder. Idle traffic includes following the list of
 relays, which a testing network signs every few seconds; the row without a reserve shows that part.
 """
 
-import argparse
 import statistics
 
+from benchmarks.options import new_parser
 from lanternfish.lab import Weather
 from lanternfish.lab.world import OUT, Original, World
 from lanternfish.store import Destination
@@ -44,7 +44,7 @@ def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = new_parser(__doc__, seeded=False)
     parser.add_argument("--trials", type=int, default=20)
     trials = parser.parse_args().trials
     print("in reserve   manifest: median, worst   3 MB saved: median, worst   idle GB a month")

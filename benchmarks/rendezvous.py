@@ -4,9 +4,9 @@ python -m benchmarks.rendezvous steps | faults | crowd | budget
 """
 
 import statistics
-import sys
 from collections import Counter, defaultdict
 
+from benchmarks.options import run_one_of
 from lanternfish.lab import MBIT
 from lanternfish.lab.world import World
 from lanternfish.manifest import ShareLink
@@ -129,4 +129,4 @@ def budget() -> None:
 
 
 if __name__ == "__main__":
-    {"steps": steps, "faults": faults, "crowd": crowd, "budget": budget}[sys.argv[1]]()
+    run_one_of(__doc__, steps, faults, crowd, budget)

@@ -1,19 +1,14 @@
 """How much of its uplink the seeder uses during a workload, and what that does to its modem. Needs root.
 
-python benchmarks/seeder_uplink.py yardstick/workloads/single-hidden.json --seed 1
+python -m benchmarks.seeder_uplink yardstick/workloads/single-hidden.json --seed 1
 """
 
-import argparse
 import json
-import sys
-import tempfile
 from itertools import pairwise
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent / "yardstick"))
-
-import judge
-from wan import Wan
+from benchmarks.emulated import emulated, judge
+from benchmarks.options import new_parser
 
 SPANS = ((0, 2), (2, 5), (5, 10), (10, 30), (30, 1000))  # seconds from the first bulk traffic
 BULK_PACKETS = 40  # in a tenth of a second
@@ -42,14 +37,12 @@ def describe(record, mbit):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = new_parser(__doc__)
     parser.add_argument("workload", type=Path)
-    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", action="store_true", help="a line for every second")
     options = parser.parse_args()
     workload = json.loads(options.workload.read_text())
-    with tempfile.TemporaryDirectory() as root, Wan(options.seed, **workload["links"]) as wan:
-        net = Watched(wan, [sys.executable, "-m", "lanternfish"], Path(root), options.seed)
+    with emulated(options.seed, workload["links"], network=Watched) as net:
         print(json.dumps(judge.run_workload(net, workload) | net.finish()))
     record, mbit = net.record, net.of("seeder")[0].shape[0]
     start = next(a["t"] for a, b in pairwise(record) if b["packets"] - a["packets"] > BULK_PACKETS)

@@ -1,14 +1,14 @@
 """How long a player waits after a jump to a part of a recording that has not been fetched.
 
-    python benchmarks/seeking.py [--trials 10]
+    python -m benchmarks.seeking [--trials 10]
 
 In virtual time, on the target's links, from a hidden seeder, in the middle of a download at full speed.
 The wait ends when the two pieces at the new position are verified and on disk.
 """
 
-import argparse
 import statistics
 
+from benchmarks.options import new_parser
 from lanternfish.daemon.page.playback import READ_AHEAD
 from lanternfish.lab import MBIT, Weather
 from lanternfish.lab.world import Original, World
@@ -31,7 +31,7 @@ def trial(tape: Original, seed: int) -> float:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = new_parser(__doc__, seeded=False)
     parser.add_argument("--trials", type=int, default=10)
     trials, tape = parser.parse_args().trials, Original.make("tape", [100_000_000])
     for copies in 1, hurry.RUSH_COPIES:

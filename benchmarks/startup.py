@@ -1,6 +1,6 @@
 """How long `get` takes from its launch to its first datagram. Every download from the command line pays it.
 
-python benchmarks/startup.py
+python -m benchmarks.startup
 """
 
 import compileall

@@ -1,4 +1,6 @@
-"""What the store costs on a real disk. Usage: store.py FOLDER FILES BYTES_EACH
+"""What the store costs on a real disk.
+
+    python -m benchmarks.store FOLDER FILES BYTES_EACH
 
 The originals are sparse, so only the copy takes room.
 """

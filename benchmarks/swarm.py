@@ -1,15 +1,15 @@
 """Plays a workload in the simulator with some tuning changed, and shows where relay capacity went.
 
-    python benchmarks/swarm.py yardstick/workloads/swarm.json --scale 0.25 --seed 1 \
+    python -m benchmarks.swarm yardstick/workloads/swarm.json --scale 0.25 --seed 1 \
         --set swarm.sizing.SWARM_CIRCUITS=48
 """
 
-import argparse
 import importlib
 import json
 from collections import Counter
 from pathlib import Path
 
+from benchmarks.options import new_parser
 from lanternfish.lab.internet import MBIT
 from lanternfish.lab.rehearsal import Rehearsal
 from lanternfish.lab.workload import Cast, Workload
@@ -47,9 +47,8 @@ def timeline(rehearsal: Rehearsal) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = new_parser(__doc__)
     parser.add_argument("workload", type=Path)
-    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scale", type=float, default=1.0, help="of link speeds and of sizes")
     parser.add_argument("--set", action="append", default=[], metavar="MODULE.NAME=VALUE")
     options = parser.parse_args()

@@ -5,7 +5,7 @@ from collections import deque
 from random import Random
 
 from lanternfish.crypto import Keys
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore
 from lanternfish.transport import Receiver, Sender
 from lanternfish.wire.sizes import MESSAGE
 
@@ -13,10 +13,6 @@ RATE = 20_000  # cells a second, in virtual time
 BATCH = 100
 DELAY_BATCHES = 10
 LOSS = 0.1
-
-
-def ignore(*_: object) -> None:
-    pass
 
 
 def main() -> None:

@@ -1,20 +1,14 @@
 """A relay's real uplink falls to a quarter, unannounced. How soon are quiet circuits quick again? Needs root.
 
-    python benchmarks/uplink_fall.py --circuits 50
+    python -m benchmarks.uplink_fall --circuits 50
 
 There are three relays of 50 Mbit/s, so every circuit crosses the one that falls, in both directions.
 """
 
-import argparse
 import json
-import sys
-import tempfile
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent / "yardstick"))
-
-import judge
-from wan import Wan
+from benchmarks.emulated import emulated, judge
+from benchmarks.options import new_parser
 
 AMPLE = {"count": 1, "up_mbit": 200, "down_mbit": 200, "public": True}
 CROWD_AT, FALL_AT, RISE_AT, END = 30, 80, 140, 170
@@ -62,12 +56,11 @@ def run(net, circuits):
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = new_parser(__doc__)
     parser.add_argument("--circuits", type=int, default=50)
-    parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as root, Wan(options.seed, (190, 190), (3, 3)) as wan:
+    with emulated(options.seed) as net:
         run(
-            judge.Network(wan, [sys.executable, "-m", "lanternfish"], Path(root), options.seed),
+            net,
             options.circuits,
         )

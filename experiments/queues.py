@@ -1,6 +1,6 @@
 """Three ways to order a relay's uplink, under the same traffic, in the simulator.
 
-    PYTHONPATH=. python experiments/queues.py
+    python -m experiments.queues
 
 A relay of 50 Mbit/s carries bulk circuits, each offering 1.1 times its fair share at random times, and ten
 quiet ones of one cell a second. With floods, a tenth of the bulk circuits offer twice the uplink in all.

@@ -1,4 +1,7 @@
-"""Ways to make many small files durable. Usage: small_file_syncs.py FOLDER [FILES [BATCH]]"""
+"""Ways to make many small files durable.
+
+python -m experiments.small_file_syncs FOLDER [FILES [BATCH]]
+"""
 
 import ctypes
 import os

@@ -25,7 +25,7 @@ Nothing waits for a verdict any more. Suspicion is cheap, and fades.
   in a new one, so it is no way to herd a user.
 - Load hints count relative to the typical hint, down to 0.3% of a relay's capacity, and up to four times typical.
 
-The slowest download of each run, `python benchmarks/swarm.py yardstick/workloads/few-sources.json --seed N`:
+The slowest download of each run, `python -m benchmarks.swarm yardstick/workloads/few-sources.json --seed N`:
 
 | seed | 1 | 2 | 3 | 4 | 5 | 6 | mean |
 |---|---|---|---|---|---|---|---|

@@ -28,7 +28,7 @@ Links, attributes and unknown keys are then refused without having to be thought
 Those that could escape, collide or deceive are refused when sharing as well as when fetching, so the publisher
 hears of it and not the reader. A collection's own name may not start with a dot: `get --to ~` must not make `~/.ssh`.
 
-**What it costs** (`benchmarks/store.py FOLDER 100000 2000`). The manifest of 100,000 files is 8.0 MB and is parsed
+**What it costs** (`python -m benchmarks.store FOLDER 100000 2000`). The manifest of 100,000 files is 8.0 MB and is parsed
 in 0.46 s, off the network loop. The heaviest hostile one that we could think of (249,900 files, 32 deep, 32 MB)
 takes 1.7 s and 164 MiB on top of its own bytes, so with a full window of pieces it would pass 300 MiB.
 

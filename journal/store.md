@@ -5,7 +5,7 @@ in view; a restart must not read everything again; and 100,000 files must not ta
 
 ## Making small files durable
 
-`experiments/small_file_syncs.py FOLDER 3000 500` and `... 1000 10`, on ext4 without a journal, on a virtual
+`python -m experiments.small_file_syncs FOLDER 3000 500` and `... 1000 10`, on ext4 without a journal, on a virtual
 disk, with other work running. Microseconds a file:
 
 | | batches of 500 | batches of 10 |
@@ -24,7 +24,7 @@ measured, and will be much slower at this.
 
 ## What it costs
 
-`benchmarks/store.py FOLDER FILES BYTES_EACH`, with a warm page cache. A commit is of 8 pieces.
+`python -m benchmarks.store FOLDER FILES BYTES_EACH`, with a warm page cache. A commit is of 8 pieces.
 
 | | 520 × 100 kB | 100,000 × 2 kB | 2 × 5 GB |
 |---|---|---|---|

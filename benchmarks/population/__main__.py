@@ -1,10 +1,10 @@
 """python -m benchmarks.population steady|crowd|plot; see docs/performance.md for the runs reported there."""
 
-import argparse
 import gc
 import json
 from pathlib import Path
 
+from benchmarks.options import new_parser
 from benchmarks.population import crowd, steady
 from benchmarks.population.sharing import share_lists
 
@@ -17,10 +17,9 @@ def show(figures: dict) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = new_parser(__doc__)
     parser.add_argument("what", choices=["steady", "crowd", "plot"])
     parser.add_argument("results", nargs="*", type=Path, help="for plot: what runs of steady printed")
-    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--relays", type=int, default=3000)
     parser.add_argument("--users", type=int, help="by default 40,000, or a crowd of 5,000, to 3,000 relays")
     parser.add_argument(

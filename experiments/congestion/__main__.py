@@ -3,16 +3,16 @@
 python -m experiments.congestion mesh alone --controllers ours bbr
 """
 
-import argparse
 import statistics
 from concurrent.futures import ProcessPoolExecutor
 
+from benchmarks.options import new_parser
 from experiments.congestion.controllers import CONTROLLERS
 from experiments.congestion.scenarios import SCENARIOS
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = new_parser(__doc__, seeded=False)
     parser.add_argument("scenarios", nargs="*", default=[""], help="prefixes of: " + " ".join(SCENARIOS))
     parser.add_argument("--controllers", nargs="+", choices=CONTROLLERS, default=["ours"])
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
