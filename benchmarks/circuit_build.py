@@ -8,12 +8,13 @@ import math
 from collections.abc import Callable
 
 from lanternfish.lab import Weather
-from tests.onion.testbed import Bed
+from tests.onion.rig import Bed
+from tests.weather import WORST
 
 SEEDS = 1000
 WEATHERS = {
     "190 ms, 3%": Weather(rtt=0.19, loss=0.03, jitter=0.005),
-    "300 ms, 5% in runs of 3": Weather(rtt=0.3, loss=0.05, jitter=0.005, burst=3),
+    "300 ms, 5% in runs of 3": WORST,
 }
 
 

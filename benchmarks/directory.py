@@ -10,10 +10,9 @@ from statistics import quantiles
 
 from benchmarks.options import run_one_of
 from lanternfish.directory import Paths, Side
-from lanternfish.lab import MBIT, Weather
-from tests.directory.rig import ROUGH, Federation, Reader, follower, listing, made_up, saturate
-
-WORST = Weather(rtt=0.3, loss=0.05, jitter=0.005, burst=2)
+from lanternfish.lab import MBIT
+from tests.directory.rig import Federation, Reader, follower, listing, made_up, saturate
+from tests.weather import ROUGH, WORST_IN_PAIRS
 
 
 def show(name: str, values: list[float]) -> None:
@@ -24,7 +23,7 @@ def show(name: str, values: list[float]) -> None:
 
 def cold() -> None:
     """Seconds from a first start to a list of 60 relays."""
-    for name, weather in ("ordinary links", ROUGH), ("worst links", WORST):
+    for name, weather in ("ordinary links", ROUGH), ("worst links", WORST_IN_PAIRS):
         federation = Federation(1, weather, relays=60).settled()
         for state in "all up", "one down":
             times = []
@@ -37,7 +36,7 @@ def cold() -> None:
 
 
 def liveness() -> None:
-    federation = Federation(1, WORST, relays=20).settled()
+    federation = Federation(1, WORST_IN_PAIRS, relays=20).settled()
     sizes = []
     follower(federation.a).on_edition.append(lambda edition, now: sizes.append(len(edition.records)))
     sent = sum(relay.up.bytes for relay in federation.relays)

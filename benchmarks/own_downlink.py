@@ -6,8 +6,9 @@ The whole system runs in the simulator. Each row is half a minute, so a queue th
 import statistics
 
 from benchmarks.options import new_parser
-from lanternfish.lab import MBIT, Weather
+from lanternfish.lab import MBIT
 from lanternfish.lab.world import Original, World
+from tests.weather import ROUGH
 
 ROW_SECONDS = 30
 
@@ -18,7 +19,7 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=8)
     options = parser.parse_args()
     rate = options.mbit * MBIT
-    world = World(options.seed, Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05), jitter=0.005), relays=16)
+    world = World(options.seed, ROUGH, relays=16)
     original = Original.make("film", [int(rate * ROW_SECONDS * options.rows)])
     for public in True, False, False:
         world.seeder(original, public=public)

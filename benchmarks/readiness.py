@@ -9,20 +9,19 @@ relays, which a testing network signs every few seconds; the row without a reser
 import statistics
 
 from benchmarks.options import new_parser
-from lanternfish.lab import Weather
 from lanternfish.lab.world import OUT, Original, World
 from lanternfish.store import Destination
 from lanternfish.swarm import reserve
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 IDLE_S = 120
 MONTH_S = 30 * 86400
-WEATHER = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05))
 TAPE = Original.make("tape", [3_000_000])
 
 
 def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
     """Seconds to the manifest and to the end, and idle bytes a second. None is a command that starts cold."""
-    world = World(seed, WEATHER)
+    world = World(seed, ROUGH_WITHOUT_JITTER)
     world.seeder(TAPE)
     world.settle()
     sim, idle = world.sim, 0.0

@@ -10,7 +10,8 @@ from benchmarks.options import run_one_of
 from lanternfish.lab import MBIT
 from lanternfish.lab.world import World
 from lanternfish.manifest import ShareLink
-from tests.rendezvous.cast import ROUGH, Downloader, Seeder, link_for, machine_of, ring_of
+from tests.rendezvous.rig import Downloader, Seeder, link_for, machine_of, ring_of
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 
 def show(times: dict[str, list[float]]) -> None:
@@ -25,7 +26,7 @@ def show(times: dict[str, list[float]]) -> None:
 def steps() -> None:
     times = defaultdict(list)
     for seed in range(10):
-        world = World(seed, ROUGH, relays=30)
+        world = World(seed, ROUGH_WITHOUT_JITTER, relays=30)
         for n in range(12):
             one_meeting(world, link_for(n), "public" if n % 2 else "hidden", times)
     show(times)
@@ -62,7 +63,7 @@ def faults() -> None:
             "ring restart",
             "seeder restart",
         ):
-            world = World(seed, ROUGH, relays=30)
+            world = World(seed, ROUGH_WITHOUT_JITTER, relays=30)
             seeder = Seeder(world)
             offer = seeder.offer()
             world.sim.run(10 + 3 * seed)
@@ -90,7 +91,7 @@ def faults() -> None:
 
 def crowd() -> None:
     """Forty downloaders open fifty channels each in 30 s, all through the mailboxes, on three relays."""
-    world = World(1, ROUGH, relays=0)
+    world = World(1, ROUGH_WITHOUT_JITTER, relays=0)
     for _ in range(3):
         world.relay(up=50 * MBIT, down=200 * MBIT)
     world.settle()
@@ -110,7 +111,7 @@ def crowd() -> None:
 def budget() -> None:
     """Traffic at rest, up and down together."""
     for collections in 1, 1000:
-        world = World(1, ROUGH, relays=30)
+        world = World(1, ROUGH_WITHOUT_JITTER, relays=30)
         seeder = Seeder(world)
         for n in range(collections):
             seeder.offer(link_for(n))

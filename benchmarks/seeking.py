@@ -10,16 +10,16 @@ import statistics
 
 from benchmarks.options import new_parser
 from lanternfish.daemon.page.playback import READ_AHEAD
-from lanternfish.lab import MBIT, Weather
+from lanternfish.lab import MBIT
 from lanternfish.lab.world import Original, World
 from lanternfish.swarm import hurry
+from tests.weather import ROUGH_WITHOUT_JITTER
 
-WEATHER = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05))
 POSITION = 300  # a piece
 
 
 def trial(tape: Original, seed: int) -> float:
-    world = World(seed, WEATHER)
+    world = World(seed, ROUGH_WITHOUT_JITTER)
     world.seeder(tape, up=20 * MBIT)
     world.settle()
     sim, reader = world.sim, world.downloader(tape)

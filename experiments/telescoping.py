@@ -8,7 +8,7 @@ the same links as a CREATE and two EXTENDs would, with the same repeats.
 
 from benchmarks.circuit_build import one_pass, report
 from lanternfish.onion import circuit
-from tests.onion.testbed import Bed
+from tests.onion.rig import Bed
 
 
 def telescope(bed: Bed) -> bool:

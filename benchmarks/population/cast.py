@@ -1,33 +1,28 @@
 """The machines. All run production nodes on the target's links, in a network without `--testing`."""
 
-import hashlib
 import itertools
 import time
 
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side, public_word, relay_id, show_address
-from lanternfish.lab import MBIT, Simulator, Weather
+from lanternfish.lab import MBIT, Simulator
 from lanternfish.lab.simulator import Machine
 from lanternfish.manifest import ShareLink
 from lanternfish.node.directory import DirectoryNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous import Finder, Listener, Offer, Peer
+from tests.weather import ROUGH
 
-WEATHER = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05), jitter=0.005)
 SLOWEST, FASTEST, PARETO_SHAPE = 5 * MBIT, 150 * MBIT, 0.8
 
 # Votes are small, so a list grows by a few hundred relays a period.
 FOUNDING = 100 * 60
 
 
-def link_for(name: object) -> ShareLink:
-    return ShareLink(hashlib.sha256(str(name).encode()).digest(), 1)
-
-
 class Population:
     def __init__(self, seed: int, relays: int) -> None:
-        self.sim = Simulator(seed, WEATHER, public=True)
+        self.sim = Simulator(seed, ROUGH, public=True)
         self.relays: dict[bytes, Machine] = {}  # the living, by id
         self.cpu: dict[Machine, float] = {}  # seconds, of each directory
         self._numbers = itertools.count()

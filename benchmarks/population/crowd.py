@@ -7,11 +7,12 @@ the collection too, as `get --seed` does. No content moves: this is about findin
 import math
 from collections import Counter
 
-from benchmarks.population.cast import Population, User, link_for, offer
+from benchmarks.population.cast import Population, User, offer
 from benchmarks.population.steady import Meter, spread
 from lanternfish.directory import Side
 from lanternfish.lab import MBIT
 from lanternfish.rendezvous import Meeting
+from tests.rendezvous.rig import link_for
 
 LINK = link_for("news")
 SEEDING = 0.1

@@ -9,9 +9,10 @@ import math
 from collections.abc import Iterator
 from statistics import mean, quantiles
 
-from benchmarks.population.cast import Population, User, is_live, link_for, offer
+from benchmarks.population.cast import Population, User, is_live, offer
 from lanternfish.lab import MBIT
 from lanternfish.lab.simulator import Machine
+from tests.rendezvous.rig import link_for
 
 HOUR = 3600
 TICK = 5

@@ -12,12 +12,13 @@ from lanternfish.archive.mirror import AT_ONCE, CatalogueMirror
 from lanternfish.archive.pointer import LATEST_VERSION, CatalogueLink, Pointer
 from lanternfish.archive.subscriber import Subscriber, place_for
 from lanternfish.archive.subscriptions import Subscriptions
-from lanternfish.lab import MBIT, Weather
+from lanternfish.lab import MBIT
 from lanternfish.lab.world import Original, World
 from lanternfish.manifest import ShareLink
 from lanternfish.node.user import UserNode
 from lanternfish.store import MemoryDisk, Shelf
 from lanternfish.wire import Malformed
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 SECRET = bytes(range(32))
 LINK = CatalogueLink.of(SECRET)
@@ -83,7 +84,7 @@ class Person:
 
 @pytest.fixture
 def world():
-    return World(1, Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05)), relays=10)
+    return World(1, ROUGH_WITHOUT_JITTER, relays=10)
 
 
 def test_a_reader_takes_the_newest_edition_and_never_goes_back(world):

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import shutil
 from pathlib import Path
 from random import Random
@@ -15,31 +14,16 @@ from lanternfish.archive.fixity import Findings, Log, check, expected_at
 from lanternfish.archive.repair import Repair
 from lanternfish.manifest import PIECE
 from lanternfish.store import Destination, Shelf, StoreError
+from tests.store.rig import contents, put, rot
 
 FILES = {"a 100%": b"0123456789", "data/empty": b"", "data/é.tif": Random(0).randbytes(4 * PIECE), "z": b"z"}
-
-
-def contents(root: Path) -> dict[str, bytes]:
-    if root.is_file():
-        return {"": root.read_bytes()}
-    return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if path.is_file()}
-
-
-def rot(path: Path, offset: int = 0) -> None:
-    before, content = path.stat(), bytearray(path.read_bytes())
-    content[offset] ^= 1
-    path.write_bytes(content)
-    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
 class Archive:
     def __init__(self, root: Path, files: dict[str, bytes] = FILES) -> None:
         self.root, self.home, self.original = root, root / "home", root / "origin/maps"
         self.home.mkdir()
-        for name, content in files.items():
-            (self.original / name).parent.mkdir(parents=True, exist_ok=True)
-            (self.original / name).write_bytes(content)
-        self.shelf = Shelf.open(self.original)
+        self.shelf = Shelf.open(put(self.original, files))
 
     def fetch(self, destination: Destination, files=None) -> set[int]:
         with contextlib.closing(destination):

@@ -20,7 +20,7 @@ from lanternfish.rendezvous.peer import mailbox_id
 from lanternfish.rendezvous.topic import SEALED_SIZE
 from lanternfish.wire.reader import sized
 from tests.attackers.floods import TALK, Attacker, lucky_score, modelled_work
-from tests.rendezvous.cast import ROUGH
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 UP, DOWN = 10 * MBIT, 40 * MBIT
 CELLS_PER_SECOND = DOWN / 2 / 1400
@@ -113,7 +113,7 @@ FLOODS = {flood.__name__: flood for flood in (announcements, lookups, polls, int
 def run(flood: str | None, seed: int) -> tuple[int, float]:
     """The bytes that the running download gains in a window, and the seconds that a new one then takes."""
     with modelled_work():
-        world = World(seed, ROUGH, relays=0)
+        world = World(seed, ROUGH_WITHOUT_JITTER, relays=0)
         for _ in range(3):  # so that every circuit of every download crosses the victim
             world.relay(up=UP, down=DOWN)
         film = Original.make("film", [80_000_000])

@@ -27,7 +27,8 @@ from lanternfish.rendezvous.topic import day_of
 from lanternfish.swarm import messages
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
-from tests.rendezvous.cast import ROUGH, Actor, ring_of, topic_of
+from tests.rendezvous.rig import Actor, ring_of, topic_of
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 TRIES_PER_SECOND = 11_500  # one core of the machine that we measured on: 87 us a try
 CORES = 10
@@ -272,7 +273,7 @@ ATTACKS: dict[str, Callable[[World], None]] = {
 def newcomer_waits(attack: str, seed: int) -> float:
     """From a cold start until a small collection is saved."""
     with modelled_work():
-        world = World(seed, ROUGH, relays=16)
+        world = World(seed, ROUGH_WITHOUT_JITTER, relays=16)
         ATTACKS[attack](world)
         newcomer = world.downloader(TALK)
         newcomer.machine.job_seconds = work.TRIES_PER_JOB / TRIES_PER_SECOND

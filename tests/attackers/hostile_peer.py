@@ -20,7 +20,8 @@ from lanternfish.lab.simulator import Machine
 from lanternfish.lab.world import World
 from lanternfish.rendezvous import Meeting, Peer
 from tests.attackers.recording import Auditor
-from tests.rendezvous.cast import ROUGH, Downloader, Seeder
+from tests.rendezvous.rig import Downloader, Seeder
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 CHURN = 0.05  # of relays, each hour
 SEEDERS = 300
@@ -70,7 +71,7 @@ def seconds_once_a_middle(seed: int) -> float:
     """Until the attacker's relay, as the meeting, gets a circuit from itself, and so knows the hop before."""
     auditor = Auditor()
     with auditor.reading_everything():
-        world = World(seed, ROUGH, relays=20)
+        world = World(seed, ROUGH_WITHOUT_JITTER, relays=20)
         seeder = Seeder(world)
         auditor.follow(seeder.machine)
         offer = seeder.offer()

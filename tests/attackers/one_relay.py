@@ -17,7 +17,8 @@ from lanternfish.lab.simulator import Machine
 from lanternfish.lab.world import SHELF, Original, World
 from lanternfish.store import Destination, MemoryDisk, Shelf
 from tests.attackers.recording import Auditor
-from tests.rendezvous.cast import ROUGH, Actor
+from tests.rendezvous.rig import Actor
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 USERS = 12
 START_GAP = 0.3
@@ -44,7 +45,7 @@ def without_sides() -> Iterator[None]:
 class Market:
     def __init__(self, seed: int, auditor: Auditor) -> None:
         self.auditor = auditor
-        self.world = World(seed, ROUGH, relays=8 + seed % 5 * 3)
+        self.world = World(seed, ROUGH_WITHOUT_JITTER, relays=8 + seed % 5 * 3)
         self.sim, self.random = self.world.sim, self.world.sim.random
         self.users = [Actor(self.world) for _ in range(USERS)]
         self.originals = [Original.make(f"note{n}", [500 * 2 ** (n % 6)]) for n in range(USERS)]

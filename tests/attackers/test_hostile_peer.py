@@ -10,13 +10,14 @@ from lanternfish.rendezvous.messages import Request
 from lanternfish.rendezvous.peer import Mailbox, Persona
 from tests.attackers.hostile_peer import Stalker, listing
 from tests.attackers.recording import Auditor
-from tests.rendezvous.cast import LINK, ROUGH, Downloader, Seeder
+from tests.rendezvous.rig import LINK, Downloader, Seeder
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 
 class Scene:
     def __init__(self, auditor):
         self.auditor = auditor
-        self.world = World(1, ROUGH, relays=20)
+        self.world = World(1, ROUGH_WITHOUT_JITTER, relays=20)
         self.sim = self.world.sim
         self.contacted = set()
         for relay in self.world.relays:

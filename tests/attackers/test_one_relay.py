@@ -8,7 +8,8 @@ from lanternfish.directory import Side
 from lanternfish.lab.world import World
 from tests.attackers.one_relay import audit, without_sides
 from tests.attackers.recording import Auditor
-from tests.rendezvous.cast import ROUGH, Actor
+from tests.rendezvous.rig import Actor
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 
 @pytest.mark.parametrize(("seed", "transfers"), [(101, 30), pytest.param(102, 250, marks=pytest.mark.slow)])
@@ -30,7 +31,7 @@ def test_the_check_fails_without_the_sides_rule():
 def test_the_check_fails_if_a_user_sends_its_address_along(spell):
     auditor = Auditor()
     with auditor.reading_everything():
-        world = World(1, ROUGH, relays=8)
+        world = World(1, ROUGH_WITHOUT_JITTER, relays=8)
         user = Actor(world)
         auditor.follow(user.machine)
         circuits = user.node.circuits(Side.DOWNLOAD)

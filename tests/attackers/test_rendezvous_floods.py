@@ -17,8 +17,9 @@ from lanternfish.rendezvous.work import Price, Proof
 from lanternfish.wire.reader import sized
 from tests.attackers.flooded_relay import FLOODS, measure
 from tests.attackers.floods import ATTACKS, modelled_work, newcomer_waits
-from tests.rendezvous.cast import ROUGH, Seeder, ring_of
 from tests.rendezvous.counter import Counter
+from tests.rendezvous.rig import Seeder, ring_of
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 QUICK = ("replica that names nobody", "replica that invents")
 
@@ -32,7 +33,7 @@ def test_a_newcomer_gets_the_collection_within_a_minute(attack):
 
 def test_one_ring_relay_cannot_set_a_seeder_to_work():
     with modelled_work():
-        world = World(1, ROUGH, relays=8)
+        world = World(1, ROUGH_WITHOUT_JITTER, relays=8)
         services = ring_of(world, 1)[0].node.forwarder._services
         prices = (Price(n.to_bytes(8), 10**9) for n in count(1))
         services[Request.ANNOUNCE] = lambda *_: Receipt(False, False, next(prices)).encode()

@@ -24,8 +24,7 @@ from lanternfish.node.directory import DirectoryNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
 from lanternfish.wire import sizes
-
-ROUGH = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05), jitter=0.005)
+from tests.weather import ROUGH
 
 
 def secret(name: object) -> bytes:

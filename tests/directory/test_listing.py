@@ -6,9 +6,8 @@ from lanternfish.directory import Network, Side
 from lanternfish.directory.follower import MEMORY
 from lanternfish.lab import MBIT, Weather
 from lanternfish.lab.world import Original, World
-from tests.directory.rig import ROUGH, Federation, follower, listing, saturate
-
-WORST = Weather(rtt=0.3, loss=0.05, jitter=0.005, burst=2)
+from tests.directory.rig import Federation, follower, listing, saturate
+from tests.weather import ROUGH, WORST_IN_PAIRS
 
 
 def contacts(federation, machine):
@@ -43,7 +42,7 @@ def test_a_dead_relay_leaves_the_list_and_keeps_no_one_else_from_its_place(seed)
 
 
 def test_a_small_saturated_relay_keeps_its_rating_when_the_directories_restart():
-    federation = Federation(1, WORST, relays=2).settled()
+    federation = Federation(1, WORST_IN_PAIRS, relays=2).settled()
     busy, sink = federation.relays
     saturate(federation, busy, sink)
     for directory in federation.a, federation.b, federation.c:
@@ -56,7 +55,7 @@ def test_a_small_saturated_relay_keeps_its_rating_when_the_directories_restart()
 
 
 def test_a_saturated_relay_on_the_worst_link_is_neither_dropped_nor_under_rated():
-    federation = Federation(1, WORST, relays=0)
+    federation = Federation(1, WORST_IN_PAIRS, relays=0)
     busy, sink = federation.relay(5 * MBIT), federation.relay()
     saturate(federation, busy, sink)
     federation.settled()

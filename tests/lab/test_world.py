@@ -2,16 +2,17 @@ from pathlib import Path
 
 import pytest
 
-from lanternfish.lab import Weather, originals
+from lanternfish.lab import originals
 from lanternfish.lab.rehearsal import Rehearsal
 from lanternfish.lab.workload import Cast, Workload
 from lanternfish.lab.world import OUT, Original, World
+from tests.weather import ROUGH
 
 SMOKE = Path(__file__).parents[2] / "yardstick" / "workloads" / "smoke.json"
 
 
 def download(seed):
-    world = World(seed, Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05), jitter=0.005))
+    world = World(seed, ROUGH)
     talk = Original.make("talk", [300_000, 0, 500])
     world.seeder(talk)
     world.settle()

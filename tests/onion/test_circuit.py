@@ -10,7 +10,8 @@ from lanternfish.relay.hop import IDLE_LIMIT
 from lanternfish.relay.last_hop import LastHop
 from lanternfish.relay.transit import Transit
 from lanternfish.wire import sizes
-from tests.onion.testbed import ECHO, MEET, ONCE, REFUSE, SAY, WORST, Bed
+from tests.onion.rig import ECHO, MEET, ONCE, REFUSE, SAY, Bed
+from tests.weather import WORST
 
 
 @pytest.mark.parametrize("path", [(0, 1, 2), (2,), (0, 1, 1), (0, 1, 0)])

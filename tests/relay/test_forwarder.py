@@ -7,7 +7,7 @@ from lanternfish.relay import admission, replays
 from lanternfish.relay.forwarder import DRAIN_SECONDS
 from lanternfish.relay.hop import IDLE_LIMIT
 from lanternfish.relay.transit import Transit
-from tests.onion.testbed import SAY, Bed
+from tests.onion.rig import SAY, Bed
 
 
 def many(bed, count, user=None, path=(0,)):

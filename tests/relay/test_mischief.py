@@ -5,7 +5,7 @@ import pytest
 from lanternfish.lab import Weather
 from lanternfish.link import Kind
 from lanternfish.relay.hop import IDLE_LIMIT
-from tests.onion.testbed import ECHO, MEET, ONCE, REFUSE, SAY, Bed
+from tests.onion.rig import ECHO, MEET, ONCE, REFUSE, SAY, Bed
 
 KINDS = (Kind.CREATE, Kind.CREATED, Kind.DATA, Kind.DESTROY)
 

@@ -7,12 +7,13 @@ from lanternfish.rendezvous import Peer, courier, ring_store
 from lanternfish.rendezvous.messages import Page, Request
 from lanternfish.rendezvous.topic import DAY, day_of
 from lanternfish.wire import Reader
-from tests.rendezvous.cast import LINK, ROUGH, Downloader, Seeder, link_for, machine_of, ring_of, topic_of
 from tests.rendezvous.counter import End
+from tests.rendezvous.rig import LINK, Downloader, Seeder, link_for, machine_of, ring_of, topic_of
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 
 def seeded(seed, relays=12, public=False):
-    world = World(seed, ROUGH, relays=relays)
+    world = World(seed, ROUGH_WITHOUT_JITTER, relays=relays)
     seeder = Seeder(world, public)
     offer = seeder.offer()
     world.sim.run_until(lambda: seeder.findable, 20)
@@ -41,7 +42,7 @@ def test_a_channel_opens_and_carries_cells_both_ways(seed, relays, public):
 
 
 def test_a_running_search_learns_of_fifty_seeders_and_of_their_changes():
-    world = World(3, ROUGH, relays=12)
+    world = World(3, ROUGH_WITHOUT_JITTER, relays=12)
     early = Downloader(world).search()
     seeders = [Seeder(world) for _ in range(50)]
     offers = [seeder.offer(complete=False) for seeder in seeders]
@@ -115,7 +116,7 @@ def test_a_hot_topic_sends_readers_on_and_its_origin_follows(monkeypatch):
 
 def test_relays_that_answer_with_noise_harm_nobody(monkeypatch):
     monkeypatch.setattr(courier, "HIGHEST_BID", 16)  # noise quotes enormous prices
-    world = World(15, ROUGH, relays=8)
+    world = World(15, ROUGH_WITHOUT_JITTER, relays=8)
     random = world.sim.random
 
     def noise():
@@ -154,7 +155,7 @@ def test_a_seeder_that_left_is_forgotten():
 
 @pytest.mark.parametrize("sign", [1, -1])
 def test_clocks_an_hour_off_in_opposite_directions_across_midnight(sign):
-    world = World(9, ROUGH, relays=8)
+    world = World(9, ROUGH_WITHOUT_JITTER, relays=8)
     time = world.directories[0].host.unix_time(world.sim.now)
     links = (link_for(n) for n in range(DAY))
     link = next(each for each in links if day_of(each, time - 600) != day_of(each, time + 600))
@@ -187,7 +188,7 @@ def test_an_introduction_needs_the_link():
 
 
 def test_a_few_collections_have_nothing_in_common_and_many_are_all_found():
-    world = World(12, ROUGH, relays=12)
+    world = World(12, ROUGH_WITHOUT_JITTER, relays=12)
     seeder = Seeder(world)
     offers = [seeder.offer(link_for(n)) for n in range(30)]
     world.sim.run_until(lambda: len(seeder.findable) == 30, 30)

@@ -13,29 +13,10 @@ import pytest
 
 from lanternfish.manifest import PIECE
 from lanternfish.store import Damaged, Destination, LocalDisk, PieceStore, Shelf, StoreError, saved_at
+from tests.store.rig import contents, put, rot
 
 SIZES = {"a": 10, "b/c": 20_000, "b/empty": 0, "b/large": 3 * PIECE + 1, "d": 7}
 FILES = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
-
-
-def put(root: Path, files: dict[str, bytes]) -> Path:
-    for name, content in files.items():
-        (root / name).parent.mkdir(parents=True, exist_ok=True)
-        (root / name).write_bytes(content)
-    return root
-
-
-def contents(root: Path) -> dict[str, bytes]:
-    if root.is_file():
-        return {"": root.read_bytes()}
-    return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if path.is_file()}
-
-
-def rot(path: Path, offset: int) -> None:
-    before, content = path.stat(), bytearray(path.read_bytes())
-    content[offset] ^= 1
-    path.write_bytes(content)
-    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
 class Fetch:

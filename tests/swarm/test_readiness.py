@@ -1,14 +1,13 @@
 """What the daemon asks of the swarm: circuits in reserve, a late choice of files, and jumps in playback."""
 
-from lanternfish.lab import MBIT, Weather
+from lanternfish.lab import MBIT
 from lanternfish.lab.world import OUT, Original, World
 from lanternfish.store import Destination
-
-WEATHER = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05))
+from tests.weather import ROUGH_WITHOUT_JITTER
 
 
 def test_a_download_takes_over_the_reserve_which_is_then_made_good():
-    world, tape = World(1, WEATHER, relays=8), Original.make("tape", [300_000, 5])
+    world, tape = World(1, ROUGH_WITHOUT_JITTER, relays=8), Original.make("tape", [300_000, 5])
     world.seeder(tape)
     world.settle()
     sim, user = world.sim, world.seeder()
@@ -31,7 +30,7 @@ def test_a_download_takes_over_the_reserve_which_is_then_made_good():
 
 
 def test_a_jump_is_served_before_what_lies_between_and_wastes_little():
-    world, tape = World(1, WEATHER, relays=8), Original.make("tape", [8_000_000])
+    world, tape = World(1, ROUGH_WITHOUT_JITTER, relays=8), Original.make("tape", [8_000_000])
     world.seeder(tape, up=3 * MBIT)
     world.settle()
     sim, reader = world.sim, world.downloader(tape)

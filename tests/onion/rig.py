@@ -14,7 +14,6 @@ from lanternfish.relay import Forwarder
 
 ECHO, REFUSE, ONCE, MEET = b"\1", b"\2", b"\3", b"\4"
 SAY = 16
-WORST = Weather(rtt=0.3, loss=0.05, jitter=0.005, burst=3)
 
 
 class BareRelay:

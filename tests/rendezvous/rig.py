@@ -5,15 +5,13 @@ from collections.abc import Callable
 
 from lanternfish.directory import Side
 from lanternfish.host import Host
-from lanternfish.lab import MBIT, Weather
+from lanternfish.lab import MBIT
 from lanternfish.lab.simulator import Machine
 from lanternfish.lab.world import World
 from lanternfish.manifest import ShareLink
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous import Channel, Finder, Listener, Meeting, Offer, Peer
 from lanternfish.rendezvous.topic import Topic, day_of
-
-ROUGH = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05))
 
 
 def link_for(name: object) -> ShareLink:
