@@ -60,7 +60,4 @@ if __name__ == "__main__":
     parser.add_argument("--circuits", type=int, default=50)
     options = parser.parse_args()
     with emulated(options.seed) as net:
-        run(
-            net,
-            options.circuits,
-        )
+        run(net, options.circuits)
