@@ -22,7 +22,7 @@ YOUTH_DEPTH = 2.0
 OVERLOADED = 2.0
 OVERDUE = 3.0
 
-# A slow channel acknowledges only every ten seconds or so, and repairs a loss no sooner. That is too long to
+# A slow channel acknowledges only every several seconds, and repairs a loss no sooner. That is too long to
 # wait for the last few chunks of a parcel.
 STRAGGLERS = 6
 
@@ -119,9 +119,7 @@ class Schedule:
 
     def _chase_stragglers(self, feed: Feed, now: float) -> None:
         for number, asked_at in feed.asked_at.items():
-            if asked_at >= feed.served_up_to:
-                return
-            if self._table.open[number].missing.bit_count() <= STRAGGLERS:
+            if asked_at < feed.served_up_to and self._table.open[number].missing.bit_count() <= STRAGGLERS:
                 feed.receiver.report_losses(now)
                 return
 

@@ -43,6 +43,9 @@ USUAL_SPACING = 32
 ACKS_A_ROUND_TRIP = 2.5
 SLOW_ACK_INTERVAL = 1.5
 SLOW_SPACING = 20
+# Among thousands of circuits even that takes ten seconds, for which repairs and requests wait too.
+CRAWL_ACK_INTERVAL = 5.0
+CRAWL_SPACING = 12
 
 # A new channel has everything to learn, so it hears more often.
 FIRST_SPACING = 4
@@ -242,9 +245,8 @@ class Sender:
 
     def _plan_feedback(self) -> None:
         rate = self._controller.rate
-        wanted = max(
-            rate * self.rtt / ACKS_A_ROUND_TRIP, min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), SLOW_SPACING
-        )
+        least = min(SLOW_SPACING, max(CRAWL_SPACING, rate * CRAWL_ACK_INTERVAL))
+        wanted = max(rate * self.rtt / ACKS_A_ROUND_TRIP, min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), least)
         wanted = min(wanted, max(FIRST_SPACING, rate * FIRST_ACK_INTERVAL) + self._flight.reported / 2)
         self._spacing = every = SPACINGS[bisect(SPACINGS, wanted) - 1]
         self._hold = min(LONGEST_HOLD, max(PROMPT_HOLD, 2 * every / rate))
