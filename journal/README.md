@@ -1,0 +1,29 @@
+# The design journal
+
+One entry for each decision that could have gone another way: the problem, what was tried, the figures with the
+commands behind them, and what went wrong. An entry's figures are those of its day.
+[docs/performance.md](../docs/performance.md) has the current ones.
+
+| entry | the question |
+|---|---|
+| [baseline](baseline.md) | How did the first version that worked perform? |
+| **Links and circuits** | |
+| [circuit-building](circuit-building.md) | Build a circuit in one pass, or hop by hop? |
+| **Directories** | |
+| [relay-list](relay-list.md) | How do three directories agree on one list, and get it to everybody? |
+| [capacity](capacity.md) | How are relays measured, cheaply, when they may lie? |
+| [path-weights](path-weights.md) | How are paths drawn so that all relays fill at one pace? |
+| **Finding seeders** | |
+| [rendezvous](rendezvous.md) | How few round trips lead from a link to a channel? |
+| [floods](floods.md) | How does a real seeder stay findable among fakes? |
+| **Downloading** | |
+| [scheduling](scheduling.md) | Which channel is asked for which chunks, and when? |
+| [fleet-size](fleet-size.md) | How many channels should a download take? |
+| [going-round-trouble](going-round-trouble.md) | How is a dead or slow relay left behind? |
+| **Content** | |
+| [manifests](manifests.md) | How can a piece be checked with nothing but the manifest? |
+| [store](store.md) | Which order of writes survives a power cut? |
+| [archives](archives.md) | How are catalogues kept current, and damaged files repaired? |
+| **On a person's machine** | |
+| [daemon](daemon.md) | What makes a download start quickly, alone and in the daemon? |
+| [web-page](web-page.md) | How is the page built, and a recording played while it downloads? |
