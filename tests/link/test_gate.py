@@ -88,7 +88,7 @@ def test_a_forged_reset_is_ignored():
 
 
 def test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use(monkeypatch):
-    monkeypatch.setattr(links, "MOST_INCOMING_BY_ORIGIN", 3)
+    monkeypatch.setattr(links, "MOST_INCOMING_BY_PARTY", 3)
     rig = Rig()
     relay, user = rig.relay(100), rig.user()
     ends = []
@@ -101,8 +101,8 @@ def test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use(monke
 
 
 def test_ipv6_addresses_are_counted_by_subnet():
-    assert gate.origin(("2001:db8::1", 1)) == gate.origin(("2001:db8::ffff:2", 2))
-    assert gate.origin(("2001:db8::1", 1)) != gate.origin(("2001:db8:0:1::1", 1))
+    assert gate.party_of(("2001:db8::1", 1)) == gate.party_of(("2001:db8::ffff:2", 2))
+    assert gate.party_of(("2001:db8::1", 1)) != gate.party_of(("2001:db8:0:1::1", 1))
 
 
 def test_the_vector_in_the_protocol_document():

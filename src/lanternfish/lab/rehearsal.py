@@ -13,8 +13,9 @@ from lanternfish.lab.internet import MBIT
 from lanternfish.lab.simulator import Machine
 from lanternfish.lab.workload import Cast, Fault, Harm, Member, Outage, percentile, rounded
 from lanternfish.lab.world import SHELF, Original, User, World
+from lanternfish.manifest import BLOCK
 
-BLOCK = 16384
+EXIT_AFTER_S = 0.2  # from saving, as the command would
 TRAFFIC_WINDOW_S = 3  # over which "busiest" is judged
 
 
@@ -144,7 +145,7 @@ class Rehearsal:
 
     def _hear(self, machine: Machine, event: Event) -> None:
         if event["event"] == "saved" and not any(m.stay and self.machines[m] is machine for m in self.users):
-            self.sim.after(0.2, machine.kill)  # the command would exit
+            self.sim.after(EXIT_AFTER_S, machine.kill)
 
     def _rot(self, member: Member) -> None:
         for name in member.collections if member.corrupt_pct else []:

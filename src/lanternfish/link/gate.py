@@ -21,9 +21,9 @@ from lanternfish.wire import Address, Malformed
 # A handshake takes about 0.2 ms.
 UNPROVEN_HANDSHAKES_PER_S = 50  # beyond it cookies are required
 PROVEN_HANDSHAKES_PER_S = 500
-HANDSHAKES_PER_ORIGIN_PER_S = 4
+HANDSHAKES_PER_PARTY_PER_S = 4
 HANDSHAKE_BURST = 256
-ORIGIN_BURST = 16
+PARTY_BURST = 16
 BUSY_LOAD = 0.95
 
 # The most of the uplink that each kind of answer may take.
@@ -36,10 +36,10 @@ COOKIE_PERIOD_S = 120
 
 # In both tables the oldest entry makes way.
 MOST_HALF_OPEN = 2048
-MOST_ORIGINS = 4096
+MOST_PARTIES = 4096
 
 
-def origin(address: Address, testing: bool = False) -> str:
+def party_of(address: Address, testing: bool = False) -> str:
     """What one party can be assumed to hold: an IPv4 address, an IPv6 /64, or under test just a port."""
     if testing:
         return f"{address[0]} {address[1]}"
@@ -79,7 +79,7 @@ class Gate:
         self._by_hello: dict[tuple[bytes, Address], HalfOpen] = {}
         self._reset_key = derive(identity.secret, b"lanternfish reset")  # must outlive a restart
         self._cookie_key = host.random.randbytes(32)
-        self._origins: dict[str, Allowance] = {}
+        self._parties: dict[str, Allowance] = {}
         self._unproven, self._proven = Allowance(HANDSHAKE_BURST), Allowance(HANDSHAKE_BURST)
         # For the answers, with their bursts in cells.
         self._unproven_replies, self._proven_replies = Allowance(128), Allowance(64)
@@ -151,11 +151,11 @@ class Gate:
 
     def _admits_proven(self, source: Address, now: float) -> bool:
         if not self._is_relay(source):
-            party = origin(source, self._testing)
-            if party not in self._origins:
-                self._origins[party] = Allowance(ORIGIN_BURST)
-                trim(self._origins, MOST_ORIGINS)
-            if not self._origins[party].take(HANDSHAKES_PER_ORIGIN_PER_S, now):
+            party = party_of(source, self._testing)
+            if party not in self._parties:
+                self._parties[party] = Allowance(PARTY_BURST)
+                trim(self._parties, MOST_PARTIES)
+            if not self._parties[party].take(HANDSHAKES_PER_PARTY_PER_S, now):
                 return False
         return self._proven.take(PROVEN_HANDSHAKES_PER_S, now) and self._affords(
             self._proven_replies, REPLY_FRACTION, now

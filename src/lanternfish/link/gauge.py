@@ -29,20 +29,20 @@ HOLD_S = 0.2
 
 
 class Baseline:
-    __slots__ = ("_held", "_held_since", "_least", "_least_before", "_origin", "_until")
+    __slots__ = ("_first", "_held", "_held_since", "_least", "_least_before", "_until")
 
     def __init__(self) -> None:
-        self._origin: int | None = None  # the first delay, around which later ones are unwrapped
+        self._first: int | None = None  # the first delay, around which later ones are unwrapped
         self._least = self._least_before = 0
         self._held = 0  # the highest delay since `_held_since`
         self._held_since = self._until = math.inf
 
     def queued_s(self, delay: int, now: float) -> float | None:
         """None the first time, when there is nothing to compare with."""
-        if self._origin is None:
-            self._origin, self._until = delay, now + BASE_PERIOD_S
+        if self._first is None:
+            self._first, self._until = delay, now + BASE_PERIOD_S
             return None
-        delay = (delay - self._origin + WRAP // 4) % WRAP - WRAP // 4
+        delay = (delay - self._first + WRAP // 4) % WRAP - WRAP // 4
         if self._held_since == math.inf:
             self._held, self._held_since = delay, now
         elif delay > self._held:

@@ -41,8 +41,12 @@ READING_BURST = 32
 MOST_READINGS = 512  # beyond it the oldest is forgotten
 STEP_S = 0.05
 PRESSURE_S = 0.3
+FIRST_LAG_S = 0.25
+SHORTEST_DOUBLING_S = 0.15  # while searching
+BEST_KEPT = 0.95  # of the best rate known, at each cut
 
 SETTLE_FRACTION = 0.975  # of the capacity, after a cut
+CREEP, SURGE = 0.005, 0.0003  # what the climb adds to that: with its seconds, and with their fourth power
 SEARCH_ABOVE = 3  # times the capacity with no queue yet: the estimate is obsolete
 # At 4% over the capacity the climb rests, for a queue takes most of a second to be reported and confirmed.
 PLATEAU_AT_S, PLATEAU_S = 3.6, 1.6
@@ -72,7 +76,7 @@ class Governor:
         self._asking_since = -math.inf  # for others to confirm a lone witness
         self._held_back_s = 0.0  # since the last step
         self._pressure = 0.0  # the share of recent time in which cells waited for the shaper
-        self._lag = 0.25  # from sending a cell to reading its report
+        self._lag = FIRST_LAG_S  # from sending a cell to reading its report
         self._capacity: float | None = None  # None while searching
         self._best = ceiling or FIRST_RATE  # the rate may return to this without being needed
         self._calm_s = 0.0  # spent climbing since the last cut
@@ -128,11 +132,11 @@ class Governor:
     def _climb(self, seconds: float, now: float) -> None:
         if self._capacity is None:
             if now - self._reported_at < 2 * self._lag + STEP_S:  # never search blind
-                self._set(self.rate * 2 ** (seconds / max(0.15, 2 * self._lag)))
+                self._set(self.rate * 2 ** (seconds / max(SHORTEST_DOUBLING_S, 2 * self._lag)))
             return
         self._calm_s += seconds * (2 if self._calm_s > HURRY_AFTER_S else 1)
         climbed_s = min(self._calm_s, max(PLATEAU_AT_S, self._calm_s - PLATEAU_S))
-        fraction = SETTLE_FRACTION + 0.005 * climbed_s + 0.0003 * climbed_s**4
+        fraction = SETTLE_FRACTION + CREEP * climbed_s + SURGE * climbed_s**4
         self._set(self._capacity * fraction)
         if fraction > SEARCH_ABOVE:
             self._capacity = None
@@ -187,7 +191,7 @@ class Governor:
         self._cut_at, self._drained_at = now, now + min(drain_s, LONGEST_DRAIN_S)
         self._step_at = self._queue_seen_at = self._drained_at - STEP_S
         self._capacity = capacity
-        self._best = self.ceiling or max(0.95 * self._best, capacity)
+        self._best = self.ceiling or max(BEST_KEPT * self._best, capacity)
         self._calm_s = 0.0
         self._readings.clear()
         self._drain_readings.clear()

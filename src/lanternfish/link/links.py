@@ -8,7 +8,7 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.host import Host
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
-from lanternfish.link.gate import Gate, origin
+from lanternfish.link.gate import Gate, party_of
 from lanternfish.link.governor import Governor
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, Loop
@@ -21,7 +21,7 @@ from lanternfish.wire import Address, sizes
 # At either limit an old link without circuits makes way, and failing that the newcomer is refused.
 # Outgoing links need no limit of their own, as they lead only to listed relays and directories.
 MOST_INCOMING = 5120  # about 8 KB each
-MOST_INCOMING_BY_ORIGIN = 128  # many users may share an address
+MOST_INCOMING_BY_PARTY = 128  # many users may share an address
 EVICTION_SEARCH = 128
 
 WITNESSES_ASKED = 3
@@ -53,7 +53,7 @@ class Links:
         self.held = 0  # cells waiting for links to open
         self._outgoing: dict[tuple[Address, bytes], OutgoingLink] = {}
         self._incoming: dict[SealedLink, None] = {}  # ordered sets
-        self._by_origin: dict[str, dict[SealedLink, None]] = {}
+        self._by_party: dict[str, dict[SealedLink, None]] = {}
         self._loop: Loop | None = None
         self._gate = identity and Gate(
             host, identity, self.uplink, self.new_index, lambda address: self.is_relay(address), testing
@@ -119,9 +119,9 @@ class Links:
         if isinstance(link, OutgoingLink):
             del self._outgoing[link.address, link.key]
             return
-        del self._incoming[link], self._by_origin[link.origin][link]
-        if not self._by_origin[link.origin]:
-            del self._by_origin[link.origin]
+        del self._incoming[link], self._by_party[link.party][link]
+        if not self._by_party[link.party]:
+            del self._by_party[link.party]
 
     def _admit(self, gate: Gate, datagram: bytes, source: Address, now: float) -> None:
         opened = gate.half_open[datagram[:INDEX]]
@@ -130,18 +130,18 @@ class Links:
             self.host.drops["forged or repeated cell"] += 1
             return
         gate.forget(opened.session.index)
-        siblings = self._by_origin.get(origin(opened.address, self.testing), {})
-        fits = self.is_relay(opened.address) or _make_room(siblings, MOST_INCOMING_BY_ORIGIN, now)
+        siblings = self._by_party.get(party_of(opened.address, self.testing), {})
+        fits = self.is_relay(opened.address) or _make_room(siblings, MOST_INCOMING_BY_PARTY, now)
         if not fits or not _make_room(self._incoming, MOST_INCOMING, now):
             self.host.drops["too many links"] += 1
             return
         link = IncomingLink(self, gate, opened, now)
-        self._incoming[link] = self._by_origin.setdefault(link.origin, {})[link] = None
+        self._incoming[link] = self._by_party.setdefault(link.party, {})[link] = None
         link.receive(opened.session, cell, source, now)
 
     def _ask_others(self, witness: str, now: float) -> bool:
         links = itertools.chain(self._outgoing.values(), reversed(self._incoming))
-        others = (link for link in links if link.is_open and link.origin != witness)
+        others = (link for link in links if link.is_open and link.party != witness)
         asked = list(itertools.islice(others, WITNESSES_ASKED))
         for link in asked:
             link.ping(now)

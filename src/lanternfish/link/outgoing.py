@@ -20,6 +20,7 @@ HELLO_ROUNDS = ((2, 0.35), (2, 0.35), (3, 0.4), (3, 0.4), (4, 0.5), (4, 0.5), (5
 MOST_HELD_BY_LINK = 256
 MOST_HELD = 4096
 
+UNMEASURED_RTT_S = 0.3
 IDLE_S = 300  # an open link saves the next circuit a round trip, and costs nothing on the wire
 KEEPALIVE_S = 25  # a NAT may forget a mapping after 30
 REKEY_AFTER_S = 600
@@ -39,7 +40,7 @@ class OutgoingLink(SealedLink):
     def __init__(self, table: Dialler, address: Address, key: bytes, now: float) -> None:
         super().__init__(table, address, True, now)
         self.key = key
-        self.rtt = 0.3  # until measured
+        self.rtt = UNMEASURED_RTT_S
         self._dialler = table
         self._initiator: Initiator | None = None
         self._index = self._token = self._cookie = b""  # `_index` is for the session to come

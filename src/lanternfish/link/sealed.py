@@ -10,7 +10,7 @@ from typing import Protocol
 
 from lanternfish.host import Allowance
 from lanternfish.link.cell import CIRCUIT_MASK, DATA, HEADER, KIND_SHIFT, STAMPED, Kind
-from lanternfish.link.gate import origin
+from lanternfish.link.gate import party_of
 from lanternfish.link.gauge import DelayGauge
 from lanternfish.link.governor import Reading
 from lanternfish.link.link import Link, Switchboard
@@ -39,6 +39,7 @@ UNREPORTED_S = 0.1
 
 ATTEND_EVERY_S = 0.02  # also the least time between stamps, which keeps their tags apart
 STAMP_AT_LEAST_EVERY_S = 0.1  # oftener if the governor is short of reports
+RTT_GROWTH, RTT_GROWTH_S = 1.01, 1e-4  # at each echo, so that a longer route is learnt in time
 OLD_SESSION_S = 10  # cells under the last keys may still be on their way
 
 _read_header, _write_header = HEADER.unpack_from, HEADER.pack
@@ -62,7 +63,7 @@ class SealedLink(Link):
 
     def __init__(self, table: Table, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)
-        self.origin = origin(address, table.testing)
+        self.party = party_of(address, table.testing)
         self._table = table
         self._sessions: list[Session] = []  # the current one, and one beside it at most
         self._control = self.lane(0)
@@ -165,9 +166,9 @@ class SealedLink(Link):
         if echo := self.gauge.read(report, stamped, now):
             sent_at, sent_cells, queued_s = echo
             # An echo waits for a cell to ride in, so it can only show that the round trip is shorter.
-            self.rtt = min(now - sent_at, self.rtt * 1.01 + 1e-4)
+            self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH + RTT_GROWTH_S)
             if queued_s is not None:
-                self._uplink.governor.observe(Reading(sent_at, sent_cells, queued_s, self.origin), now)
+                self._uplink.governor.observe(Reading(sent_at, sent_cells, queued_s, self.party), now)
 
     def _check(self, now: float) -> None:
         if self._round and self.heard_at >= self._doubted_at:

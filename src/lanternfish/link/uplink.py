@@ -35,6 +35,7 @@ WAKE_S = 0.002  # a backlog is served in batches this long, to save wake-ups
 CELLS_PER_TURN = 192  # then the loop gets to read its socket
 
 CENSUS_S = 1.0
+LEAST_ACTIVE = 0.2  # recent cells; a lane with fewer is no longer counted
 PACE_CENSUSES = 8
 CROWDED_SHARE = 10_000 / 8 / WIRE_BYTES
 
@@ -267,7 +268,7 @@ class Uplink:
 
     def _take_census(self, now: float) -> None:
         for lane in self._active:
-            lane._recent = lane._recent / 2 if lane._recent > 0.2 else 0
+            lane._recent = lane._recent / 2 if lane._recent > LEAST_ACTIVE else 0
         self._active = [lane for lane in self._active if lane._recent]
         self._lane_rates = sorted(lane._recent / CENSUS_S for lane in self._active)
         self.utilisation = min(1.0, sum(self._lane_rates) * self.governor.spacing)

@@ -10,7 +10,7 @@ from enum import Enum
 
 from lanternfish.host import Host
 from lanternfish.link import WIRE_BYTES, Link, Links
-from lanternfish.link.gate import origin
+from lanternfish.link.gate import party_of
 from lanternfish.relay.hop import Hop
 from lanternfish.wire import Address
 
@@ -126,7 +126,7 @@ class Admission:
 
     def _source_of(self, link: Link, now: float) -> Source | None:
         listed = self._links.is_relay(link.address)
-        key = link.address if listed else origin(link.address, self._links.testing)
+        key = link.address if listed else party_of(link.address, self._links.testing)
         if key not in self._sources and len(self._sources) < MOST_SOURCES:
             self._sources[key] = Source(RELAY if listed else USER, now)
         return self._sources.get(key)

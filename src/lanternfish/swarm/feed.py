@@ -28,6 +28,11 @@ HOPE_SECONDS = 0.5  # it weighs as much as this much measuring
 # Measuring starts a round trip after the first request. That figure is the seeder's word, so it has a limit.
 LONGEST_GRACE = 5.0
 
+# A first guess at a channel's round trip, as a multiple of that of our own half.
+PUBLIC_RTT, HIDDEN_RTT = 1.4, 2
+HORIZON_RTTS, HORIZON_SLACK = 2.2, 0.3  # see `Feed.horizon`
+# The pause that loss alone may explain, beyond a round trip: these seconds, and the time of these chunks.
+SILENCE_SLACK, LONGEST_RUN_LOST = 0.6, 12
 # An idle channel carries a keepalive every ten seconds, and loses one in three on a bad path.
 IDLE_SILENCE = 45.0
 
@@ -106,7 +111,7 @@ class Feed:
             now,
             wake=self.circuit.wake,
             on_message=partial(on_message, self),
-            rtt=self.circuit.rtt * (1.4 if supplier.peer.public else 2),
+            rtt=self.circuit.rtt * (PUBLIC_RTT if supplier.peer.public else HIDDEN_RTT),
             downlink=downlink,
         )
         self.circuit.source = self.receiver.poll
@@ -120,7 +125,7 @@ class Feed:
         One round trip is in flight, a third of one is being repaired, and a request waits for the next
         acknowledgement, which may be lost. The rest lets the rate grow.
         """
-        return 2.2 * self.receiver.rtt + 0.3 + CHUNKS_PER_ACK / self.rate
+        return HORIZON_RTTS * self.receiver.rtt + HORIZON_SLACK + CHUNKS_PER_ACK / self.rate
 
     def starved(self, now: float) -> bool:
         """Its supplier has nothing that we need."""
@@ -145,7 +150,7 @@ class Feed:
         if not self.outstanding:
             return 2 * (now - max(self.receiver.heard_at, self.opened_at)) / IDLE_SILENCE
         silent = now - max(self.receiver.heard_at, self._expected_since)
-        return silent / (self.receiver.rtt + 0.6 + 12 / self._rate_when_heard)
+        return silent / (self.receiver.rtt + SILENCE_SLACK + LONGEST_RUN_LOST / self._rate_when_heard)
 
     def measure(self, now: float) -> None:
         elapsed, arrived = now - self._counted_at, self.delivered - self._counted

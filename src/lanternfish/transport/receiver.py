@@ -28,12 +28,15 @@ from lanternfish.transport.upstream import Outbox, Run
 from lanternfish.wire.sizes import PAYLOAD
 
 KEEPALIVE = 10.0
+WANT_ANSWER_AFTER = 9.0  # of silence, so that the next keepalive asks for one
 
 # Messages written within this time of each other share a cell.
 GATHER = 0.005
 
 # Unanswered cells are repeated after half a round trip, then ever more slowly, down to this.
 SLOWEST_RETRY = 4.0
+FASTEST_RETRY = 0.02
+BACKOFF = 1.5
 
 # A clock's error in speed is a fingerprint of its machine, so each channel adds a larger one of its own.
 CLOCK_DISGUISE = 100e-6
@@ -211,7 +214,7 @@ class Receiver:
         return self._sealer.seal(ack.encode())
 
     def _unanswered(self, now: float) -> bool:
-        return self._newest < 0 or now - self.heard_at > 0.9 * KEEPALIVE
+        return self._newest < 0 or now - self.heard_at > WANT_ANSWER_AFTER
 
     def _begin_round(self, now: float) -> None:
         self._runs.extend(self._outbox.runs() * self._copies)
@@ -220,7 +223,7 @@ class Receiver:
         self._meter.add(self._unreported, self._end, self.rtt, now)
         wait = KEEPALIVE
         if self._outbox.backlog or self._unanswered(now):
-            retry = min(SLOWEST_RETRY, max(0.02, self.rtt / 2) * 1.5 ** min(self._retries, 16))
+            retry = min(SLOWEST_RETRY, max(FASTEST_RETRY, self.rtt / 2) * BACKOFF ** min(self._retries, 16))
             # The hold is there to save cells on a slow channel, which retries must not undo.
             wait = max(retry, 2 * self._hold if self._unreported else 0)
             self._retries += not self._unreported

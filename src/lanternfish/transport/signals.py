@@ -12,9 +12,12 @@ NEAR_BASELINE = 0.03
 
 # Loss is judged over at least this many cells, and a round trip.
 ROUND_CELLS = 200
+SHORTEST_ROUND = 0.1
 USUAL_LOSS = 0.25  # assumed until measured
+USUAL_LOSS_CELLS = 100.0  # that assumption weighs as much as this many
 WORST_LOSS = 0.4  # more than this is congestion, whatever the path seems to say
 
+CAP_MARGIN = 0.9  # of what got through
 # A cap rises each round, by a share that grows until the cap is gone.
 FIRST_GROWTH = 0.01
 GROWTH_FACTOR = 1.7
@@ -72,7 +75,7 @@ class LossWatch:
     def __init__(self) -> None:
         self.ceiling = math.inf
         self._normal = USUAL_LOSS
-        self._weight = 100.0  # how many cells `_normal` rests on
+        self._weight = USUAL_LOSS_CELLS  # how many cells `_normal` rests on
         self._start: Sample | None = None
         self._valid_from = 0
         self._warned = False  # the last round lost too much
@@ -99,7 +102,7 @@ class LossWatch:
             self._start = sample
             return
         cells, seconds = sample.ordinal - start.ordinal, sample.sent - start.sent
-        if cells < ROUND_CELLS or seconds < max(rtt, 0.1):
+        if cells < ROUND_CELLS or seconds < max(rtt, SHORTEST_ROUND):
             return
         self._start = sample
         received = sample.received - start.received
@@ -115,7 +118,7 @@ class LossWatch:
         elif excessive:
             self._suspect, self._valid_from, self._growth = loss, sent, FIRST_GROWTH
             # The round may have had time without supply in it, so no one cut is deeper than this.
-            self.ceiling = max(rate / 3, 0.9 * received / (1 - self._normal) / seconds)
+            self.ceiling = max(rate / 3, CAP_MARGIN * received / (1 - self._normal) / seconds)
             self._weight = min(self._weight, ROUND_CELLS)
         else:
             if self.ceiling == math.inf or suspect or loss < self._normal + margin / 4:
