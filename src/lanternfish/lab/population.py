@@ -6,7 +6,7 @@ from lanternfish.lab.workload import Collection, Fault, Files, Group, Links, Wor
 
 DOWNLOADS_A_COLLECTION = 20
 DOWNLOADS_A_SEEDER = 3
-FEWEST_SEEDERS = 2
+FEWEST_SEEDERS = 4
 STAYING = 0.7  # of the downloaders
 CHURN_AN_HOUR = 0.05
 CHURN_EVERY_S = 60
