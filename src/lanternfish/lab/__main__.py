@@ -27,6 +27,9 @@ PATH = click.Path(path_type=Path)
 @click.group(context_settings={"show_default": True})
 def lab() -> None:
     """Lanternfish networks to experiment on."""
+    # Either signal must stop our nodes too, even where a shell has started us with SIGINT ignored.
+    for number in signal.SIGINT, signal.SIGTERM:
+        signal.signal(number, signal.default_int_handler)
 
 
 def casting(command: Callable[..., None]) -> Callable[..., None]:
@@ -126,7 +129,6 @@ def machine(
     end = epoch + layout.cast.workload.deadline_s
     rack = Rack(layout, addresses, index, folder, homes, epoch)
     del layout  # or every node would carry the whole population in its memory
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     try:
         rack.run(until=lambda: time.time() > end)
     finally:

@@ -117,7 +117,7 @@ class Roster:
         return None
 
     def lossiest(self, feeds: list[Feed]) -> Feed | None:
-        """A feed that loses clearly more than its like. A lost cell has used the seeder's uplink for nothing."""
+        """A feed that loses clearly more than its like. Each lost cell wastes the seeder's uplink."""
         known = [feed for feed in feeds if feed.delivered > LOSS_SAMPLE and feed.outstanding]
         for feed in sorted(known, key=lambda feed: -feed.loss):
             alike = [other.loss for other in known if other.supplier is feed.supplier]
