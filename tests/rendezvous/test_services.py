@@ -64,6 +64,14 @@ def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
     assert sum(len(relay.read_all(n.to_bytes(32))) for n in range(200)) == 49
 
 
+def test_a_full_store_takes_a_small_topics_newcomer_when_it_is_that_topics_turn(relay, monkeypatch):
+    monkeypatch.setattr(ring_store, "MAX_SLOTS", 2)
+    relay.announce(1)
+    salt = relay.announce(2, position=THERE).price.salt
+    assert relay.announce(3, salt=salt).stored
+    assert relay.read_all() == [1, 3]
+
+
 def test_readers_share_a_bounded_stream_of_pages_evenly(relay):
     for n in range(60):
         relay.announce(n)

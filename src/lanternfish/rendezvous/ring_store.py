@@ -150,7 +150,7 @@ class RingStore:
         while True:  # the topics take turns
             position, other = next(iter(self._boards.items()))
             self._boards.move_to_end(position)
-            if other.slots:
+            if other.slots and other is not board:  # its own might be all seniors
                 return other
 
     def _displace(self, board: _Board, same_topic: bool, bid: int, now: float) -> bool:
