@@ -1,9 +1,13 @@
 """From `Listener.offer` to an open channel, through real relays on lossy links. Times are virtual."""
 
+from random import Random
+
 import pytest
 
+from lanternfish.crypto import Initiator
 from lanternfish.lab.world import World
 from lanternfish.rendezvous import Peer, courier, ring_store
+from lanternfish.rendezvous.introduction import Invitation, label, prologue
 from lanternfish.rendezvous.messages import Page, Request
 from lanternfish.rendezvous.topic import DAY, day_of
 from lanternfish.wire import Reader
@@ -176,6 +180,19 @@ def test_an_introduction_can_go_over_a_channel_and_works_once():
     offer.introduce(passed[0], world.sim.now)
     assert seeder.hellos == [b"hello"]
     assert seeder.host.drops["introduction repeated"] == 1
+
+
+def test_one_ephemeral_key_does_not_show_that_two_collections_have_one_seeder():
+    world, seeder, offer = seeded(10)
+    offers = {LINK: offer, link_for(2): seeder.offer(link_for(2))}
+    world.sim.run_until(lambda: len(seeder.findable) == 2, 20)
+    meeting = seeder.node.follower.current.relays[0]
+    for link, offer in offers.items():
+        day = day_of(link, seeder.host.unix_time(world.sim.now))
+        invitation = Invitation(day, meeting.id, bytes(16), b"hello").encode()
+        message = Initiator(offer.peer.channel_key, prologue(link, offer.key), invitation, Random(1)).message
+        offer.introduce(label(link, offer.key) + message, world.sim.now)
+    assert len(seeder.hellos) == 2
 
 
 def test_an_introduction_needs_the_link():

@@ -90,3 +90,10 @@ def test_a_crowd_takes_fewer_circuits_each_but_only_on_busy_relays():
 
     assert size(200, rivals=50) < size(0, rivals=50) < size(0, rivals=50, left=50)
     assert size(200, rivals=1) == size(0, rivals=1)
+
+
+def test_a_greetings_length_tells_the_meeting_relay_nothing():
+    holdings = [messages.EVERYTHING, 0, 1, bits.first(3200)]
+    greetings = list(map(messages.write_greeting, holdings))
+    assert list(map(messages.read_greeting, greetings)) == holdings
+    assert len(set(map(len, greetings))) == 1

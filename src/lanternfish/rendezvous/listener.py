@@ -100,8 +100,9 @@ class Listener:
     def _answer(self, offer: "Offer", introduction: bytes, now: float) -> str | None:
         """Returns why not, if it does not."""
         message = introduction[LABEL_SIZE:]
-        ephemeral = message[:KEY_SIZE]
-        if ephemeral in self._seen:
+        # With the label, or one ephemeral key sent to two collections would show that they have one seeder.
+        mark = offer._label + message[:KEY_SIZE]
+        if mark in self._seen:
             return "introduction repeated"
         if len(self._joins) >= MOST_JOINS:
             return "too many meetings at once"
@@ -117,7 +118,7 @@ class Listener:
         if meeting is None or (self._public and meeting.side is not Side.SEED):
             return "meeting relay not allowed"
 
-        self._seen[ephemeral] = None
+        self._seen[mark] = None
         trim(self._seen, INTRODUCTIONS_REMEMBERED)
         greeting = offer._admit(invitation.hello, now)
         if greeting is None:

@@ -17,6 +17,7 @@ CHUNKS_IN_PARCEL = LARGEST_PARCEL // CHUNK
 SPANS_IN_MESSAGE = 160
 WORDS_IN_MESSAGE = 110
 WORDS_IN_GREETING = 50
+GREETING_SIZE = 2 + 10 * WORDS_IN_GREETING
 TOKEN = 8
 SHARE_STEPS = (2, 6, 20, 60, 200, 600, 2000)
 
@@ -127,7 +128,9 @@ EVERYTHING = -1  # the set of all numbers
 
 
 def write_greeting(held: int) -> bytes:
-    return b"\1" if held == EVERYTHING else b"\0" + write_set(held, WORDS_IN_GREETING)[0]
+    """Always of one length, since the meeting relay sees that."""
+    greeting = b"\1" if held == EVERYTHING else b"\0" + write_set(held, WORDS_IN_GREETING)[0]
+    return greeting.ljust(GREETING_SIZE, b"\0")
 
 
 def read_greeting(greeting: bytes) -> int:
