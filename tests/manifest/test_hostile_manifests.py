@@ -1,5 +1,7 @@
 """Manifests written by hand, as an attacker would, and not by our own encoder."""
 
+import tracemalloc
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -133,3 +135,33 @@ def test_whatever_is_accepted_has_only_that_encoding(at, cut, insert):
     except BadManifest:
         return
     assert encoding.encode(manifest.name, manifest.files, manifest.is_folder) == manifest.encoded
+
+
+def crowd(count: int, folders: tuple[str, ...], name: str) -> bytes:
+    files = (File((*folders, f"{n:06}{name}"), 1000, n.to_bytes(32)) for n in range(count))
+    return encoding.encode("maps", files, True)
+
+
+def test_many_files_cannot_share_a_very_long_path():
+    with pytest.raises(BadManifest, match="paths so long"):
+        parse(crowd(13_000, ("n" * 250,) * 8, ""))
+
+
+@pytest.mark.slow
+def test_a_hundred_thousand_files_with_long_names_in_deep_folders_are_accepted():
+    assert len(parse(crowd(100_000, ("a folder's name",) * 6, "n" * 70)).files) == 100_000
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("count", "depth", "letters"), [(149_900, 14, 25), (84_000, 32, 0), (51_000, 1, 245)]
+)
+def test_the_heaviest_manifests_weigh_little(count, depth, letters):
+    """One character beyond the basic plane makes Python keep four bytes for every letter of a name."""
+    encoded = crowd(count, ("d",) * (depth - 1), "\N{FISH}" + "n" * letters)
+    tracemalloc.start()
+    manifest = parse(encoded)
+    kept, peak = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    print(f"{len(manifest.encoded) >> 20} MiB encoded, {kept >> 20} parsed, {peak >> 20} meanwhile")
+    assert kept < 85 << 20 and peak < 110 << 20

@@ -12,7 +12,9 @@ from lanternfish.manifest.merkle import PIECE
 from lanternfish.manifest.names import likeness, objection, shown
 
 # These bound the memory that a parsed manifest takes, and what it can make a reader's disk do.
-MOST_ENTRIES = 250_000  # files and folders
+MOST_ENTRIES = 150_000  # files and folders
+MOST_PATH_WEIGHT = 24 << 20  # of all their paths, written out in full
+NAME_WEIGHT = 8  # beside its bytes: what a name costs in each path that it is part of
 DEEPEST_PATH = 32
 LONGEST_PATH = 2048  # bytes; leaves half of Linux's limit for the destination
 
@@ -76,7 +78,7 @@ def decode(encoded: bytes) -> tuple[str, list[File], bool]:
 class _Parser:
     def __init__(self, encoded: bytes) -> None:
         self._encoded = encoded
-        self._entries = 0
+        self._entries = self._weight = 0
         self.at = 0
         self.files: list[File] = []
 
@@ -103,20 +105,23 @@ class _Parser:
     def folder(self, inside: tuple[str, ...], path_length: int) -> None:
         self.expect(b"d")
         previous = ""
-        seen: set[str] = set()
+        seen: set[bytes] = set()  # text can take four bytes for every letter
         while not (previous and self.accept(b"e")):
             name = self.name(inside)
             path = (*inside, name)
             length = path_length + 1 + len(name.encode())
             if name <= previous:
                 raise _malformed()
-            if (alike := likeness(name)) in seen:
+            if (alike := likeness(name).encode()) in seen:
                 raise _refused(path, "is the same as another on disks that ignore case")
             if len(path) > DEEPEST_PATH or length > LONGEST_PATH:
                 raise _refused(path, "is nested too deeply")
             self._entries += 1
             if self._entries > MOST_ENTRIES:
                 raise BadManifest(f"it has more than {MOST_ENTRIES:,} files and folders")
+            self._weight += length + (NAME_WEIGHT - 1) * len(path)
+            if self._weight > MOST_PATH_WEIGHT:
+                raise BadManifest("it has too many files for paths so long")
             seen.add(alike)
             previous = name
             if file := _FILE.match(self._encoded, self.at):

@@ -11,7 +11,7 @@ SCHEME = "lanternfish:"
 CHECKSUM = 4
 
 # A downloader holds a manifest in memory before it can check it. 100,000 files take about 9 MB.
-LARGEST_MANIFEST = 32 << 20
+LARGEST_MANIFEST = 16 << 20
 
 
 @dataclass(frozen=True, slots=True)
