@@ -75,3 +75,10 @@ def test_a_bad_request_gets_an_error_and_the_next_an_answer(tmp_path, monkeypatc
             connection.sendall(line + b"\n")
             assert connection.recv(1000).startswith(b'{"error"')
         assert ask(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == {"a": 1}
+
+
+def test_a_key_restored_with_a_loose_mode_is_made_private(tmp_path):
+    (tmp_path / "relay.key").write_text("ab" * 32)
+    (tmp_path / "relay.key").chmod(0o644)
+    assert Home(tmp_path).secret("relay") == b"\xab" * 32
+    assert (tmp_path / "relay.key").stat().st_mode & 0o077 == 0

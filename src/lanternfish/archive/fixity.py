@@ -84,7 +84,7 @@ class Log:
         self.path = path
 
     def add(self, entry: dict[str, Any]) -> None:
-        with open(self.path, "a+b") as log:
+        with open(self.path, "a+b", opener=lambda path, flags: os.open(path, flags, 0o600)) as log:
             # A line that a crash cut short must not swallow this one.
             torn = log.tell() and os.pread(log.fileno(), 1, log.tell() - 1) != b"\n"
             log.write(b"\n" * torn + json.dumps(entry).encode() + b"\n")

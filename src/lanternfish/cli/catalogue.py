@@ -255,6 +255,7 @@ def _refresh(common: Common, links: list["CatalogueLink"], patience: float) -> N
 def _subscriptions(common: Common) -> "Subscriptions":
     from lanternfish.archive.subscriptions import Subscriptions
 
+    (common.home.folder() / "catalogues.db").touch(0o600)  # the home may be older than we are, and open
     return Subscriptions(common.home.folder())
 
 

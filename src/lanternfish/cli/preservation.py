@@ -69,7 +69,7 @@ class _Inspector:
         self._patience = patience
         self._accept = accept
         self._cache = common.home.folder("hashes")
-        log.touch()  # so that a log that cannot be written is found before hours of reading
+        log.touch(0o600)  # so that a log that cannot be written is found before hours of reading
 
     def watch(self, paths: Sequence[Path], every: float) -> None:
         """The log says when each is due, so a restart neither skips a check nor brings it forward."""

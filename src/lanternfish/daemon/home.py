@@ -58,6 +58,9 @@ class Home:
                 contextlib.suppress(FileExistsError),
             ):
                 os.link(draft, path)
+        with contextlib.suppress(OSError):  # a key that was restored from a backup may have lost its mode
+            if path.stat().st_mode & 0o077:
+                path.chmod(0o600)
         with contextlib.suppress(ValueError):
             secret = bytes.fromhex(path.read_text())
             if len(secret) == SECRET_BYTES:

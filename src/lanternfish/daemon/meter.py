@@ -93,11 +93,12 @@ class Meter:
 def _add(path: Path, month: int, size: int) -> int | None:
     """Returns the month's new total, or None if the disk failed."""
     try:
+        path.touch(0o600)
         with contextlib.closing(sqlite3.connect(path)) as database, database:
             database.execute("CREATE TABLE IF NOT EXISTS usage (month INTEGER PRIMARY KEY, bytes INTEGER)")
             database.execute("INSERT OR IGNORE INTO usage VALUES (?, 0)", (month,))
             database.execute("UPDATE usage SET bytes = bytes + ? WHERE month = ?", (size, month))
             return int(database.execute("SELECT bytes FROM usage WHERE month = ?", (month,)).fetchone()[0])
-    except sqlite3.Error as error:
+    except (sqlite3.Error, OSError) as error:
         log.warning("Cannot record this month's traffic in %s: %s.", path, error)
         return None

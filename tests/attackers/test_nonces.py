@@ -1,0 +1,65 @@
+"""No key encrypts two different things under one nonce, whatever is lost, repeated, rekeyed or restarted."""
+
+from random import SystemRandom
+
+import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from lanternfish.crypto import noise, sealing
+from lanternfish.daemon import Driver, Memory, Udp
+from lanternfish.lab import MBIT, Weather
+from lanternfish.lab.world import Original, World
+from lanternfish.link import incoming, outgoing
+from lanternfish.rendezvous import topic
+
+MANGLED = Weather(rtt=(0.05, 0.15), loss=0.03, garble=0.02, duplicate=0.05)
+TALK = Original.make("talk", [2_000_000])
+
+
+@pytest.fixture
+def encryptions(monkeypatch):
+    """Every AES-GCM encryption of every node, by key and nonce."""
+    seen: dict[tuple[bytes, bytes], int] = {}
+
+    class Witness:
+        def __init__(self, key: bytes) -> None:
+            self._key, self._cipher = key, AESGCM(key)
+            self.decrypt = self._cipher.decrypt
+
+        def encrypt(self, nonce: bytes, plaintext: bytes, associated: bytes | None) -> bytes:
+            sealed = self._cipher.encrypt(nonce, plaintext, associated)
+            assert seen.setdefault((self._key, nonce), hash(sealed)) == hash(sealed), "a nonce was used twice"
+            return sealed
+
+    for module in noise, sealing, topic:
+        monkeypatch.setattr(module, "AESGCM", Witness)
+    return seen
+
+
+def test_no_nonce_repeats_across_restarts_rekeys_and_repeated_handshakes(encryptions, monkeypatch):
+    monkeypatch.setattr(outgoing, "REKEY_AFTER_S", 1)
+    monkeypatch.setattr(outgoing, "KEEPALIVE_S", 3)
+    monkeypatch.setattr(incoming, "REKEY_AT_MOST_EVERY_S", 1)
+    world = World(1, MANGLED, relays=8)
+    seeder = world.seeder(TALK, up=1 * MBIT)
+    world.settle()
+    reader = world.downloader(TALK)
+    for machine in reader.machine, seeder.machine, *world.relays[:3], world.directories[0]:
+        world.sim.run(5)
+        machine.restart()
+    world.sim.run_until(lambda: reader.saved_at, 120)
+    assert len(encryptions) > 20_000
+
+
+def test_the_check_fails_if_a_sealer_steps_back(encryptions, monkeypatch):
+    monkeypatch.setattr(sealing.Sealer, "skip", lambda sealer: setattr(sealer, "count", sealer.count - 1))
+    world = World(1, relays=6)
+    world.seeder(TALK)
+    world.downloader(TALK)
+    with pytest.raises(AssertionError, match="used twice"):
+        world.sim.run(30)
+
+
+def test_real_nodes_draw_on_the_operating_system(tmp_path):
+    driver = Driver(Udp(("127.0.0.1", 0)), Memory(tmp_path / "memory.db"))
+    assert type(driver.host.random) is SystemRandom
