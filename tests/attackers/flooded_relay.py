@@ -110,8 +110,8 @@ FLOODS = {flood.__name__: flood for flood in (announcements, lookups, polls, int
 
 
 @cache
-def run(flood: str | None, seed: int) -> tuple[int, float]:
-    """The bytes that the running download gains in a window, and the seconds that a new one then takes."""
+def run(flood: str | None, seed: int) -> tuple[int, int, float]:
+    """The running download's gains in a window before the flood and in one during it; a new one's time."""
     with modelled_work():
         world = World(seed, ROUGH_WITHOUT_JITTER, relays=0)
         for _ in range(3):  # so that every circuit of every download crosses the victim
@@ -121,7 +121,10 @@ def run(flood: str | None, seed: int) -> tuple[int, float]:
         world.settle()
         attacker, sim = Attacker(world), world.sim
         running = world.downloader(film)
-        sim.run(27)
+        sim.run(15)
+        start = running.verified
+        sim.run(WINDOW)
+        calm = running.verified - start
         if flood:
             address = world.relays[0].address
             FLOODS[flood](
@@ -133,15 +136,18 @@ def run(flood: str | None, seed: int) -> tuple[int, float]:
         gained = running.verified - before
         newcomer = world.downloader(TALK)
         try:
-            return gained, sim.run_until(lambda: newcomer.saved_at, 30, step=0.1)
+            return calm, gained, sim.run_until(lambda: newcomer.saved_at, 30, step=0.1)
         except TimeoutError:
-            return gained, float("inf")
+            return calm, gained, float("inf")
 
 
 def measure(flood: str, seed: int) -> tuple[float, float]:
-    """The running download's speed as a share of the same run's without the flood, and the new one's time."""
-    gained, wait = run(flood, seed)
-    return gained / run(None, seed)[0], wait
+    """The share of its speed that the running download keeps, and the new one's time.
+
+    Its speed is that before the flood, or in the same seconds without one: either can be the higher.
+    """
+    calm, gained, wait = run(flood, seed)
+    return gained / max(calm, run(None, seed)[1]), wait
 
 
 if __name__ == "__main__":
