@@ -65,7 +65,7 @@ def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
 
 
 def test_a_full_store_takes_a_small_topics_newcomer_when_it_is_that_topics_turn(relay, monkeypatch):
-    monkeypatch.setattr(ring_store, "MAX_SLOTS", 2)
+    monkeypatch.setattr(ring_store, "MOST_SLOTS", 2)
     relay.announce(1)
     salt = relay.announce(2, position=THERE).price.salt
     assert relay.announce(3, salt=salt).stored
