@@ -42,8 +42,8 @@ class Topic:
         return nonce + AESGCM(self._key).encrypt(nonce, record, None)
 
     def open(self, sealed: bytes) -> bytes:
-        if len(sealed) != SEALED_SIZE:
-            raise Malformed("not the size of an announcement")
+        if len(sealed) < NONCE_SIZE:
+            raise Malformed("an announcement is cut short")
         try:
             return AESGCM(self._key).decrypt(sealed[:NONCE_SIZE], sealed[NONCE_SIZE:], None)
         except InvalidTag:
