@@ -1,0 +1,147 @@
+"""Fills all of one relay's tables at the same time, and weighs its process. Other floods fill one each.
+
+The relay is alone in a child process, on the attackers' virtual clock, so the machine's speed plays no part.
+Its limits and rations are the real ones. Only proofs of work are waived.
+
+    python -m tests.promises.brimming [SECONDS]
+"""
+
+import copy
+import gc
+import json
+import multiprocessing
+import re
+import sys
+from multiprocessing.connection import Connection
+from pathlib import Path
+from random import Random
+from types import SimpleNamespace
+
+from lanternfish.crypto import PrivateKey
+from lanternfish.daemon.driver import GC_THRESHOLDS
+from lanternfish.directory import Network, Relay, RelayList, Side, public_word
+from lanternfish.host import Host, ignore
+from lanternfish.link import Links
+from lanternfish.link.links import MOST_INCOMING
+from lanternfish.node.relay import RelayNode
+from lanternfish.onion import Circuit
+from lanternfish.onion.layers import PING
+from lanternfish.relay.admission import MOST_HOPS
+from lanternfish.rendezvous import work
+from lanternfish.rendezvous.messages import CLAIM_SIZE, Announcement, Request
+from lanternfish.rendezvous.ring_store import RingStore
+from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
+
+UPLOAD = 50e6 / 8
+KEY = PrivateKey(bytes(range(32)))
+VICTIM = Relay(KEY.public, ("20.0.0.1", 7400), Side.SEED, int(UPLOAD))
+LISTED = 3000
+STEP_S = 0.02
+ROUND_S, FLOOD_S = 140, 8  # each round ends in a flood of cells, which fills the queue
+NOBODY = SimpleNamespace(opened=ignore, ended=ignore)
+
+
+def serve(pipe: Connection, listed: list[Relay]) -> None:
+    import lanternfish.cli  # noqa: F401  # as much code as the real command holds
+
+    work.score = lambda *_: work.HIGHEST_SCORE
+    host = Host(Random(1))
+    network = Network.create([f"{public_word(bytes(32))}@21.0.0.1:7400"], testing=False)
+    node = RelayNode(host, network, KEY, VICTIM.address, UPLOAD, VICTIM.side, 0)
+    node.follower.current = RelayList(1, listed)
+    ring = next(each for each in gc.get_objects() if isinstance(each, RingStore))
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
+    for now, batch in iter(pipe.recv, None):
+        for datagram, source in batch:
+            node.receive(datagram, source, now)
+        while (due := host.timers.deadline()) < now + STEP_S:
+            host.timers.expire(max(due, now))
+        fill = {
+            "peak_mib": int(re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0]) // 1024,
+            "links": node.links.status(now)["links"],
+            "half_open": len(node.links._gate.half_open),
+            "circuits": node.forwarder.circuit_count,
+            "announcements": ring.slot_count,
+            "queued": node.links.uplink.queued,
+        }
+        pipe.send((host.outbox, fill))
+        host.outbox.clear()
+        host.events.clear()
+
+
+class Attackers:
+    def __init__(self) -> None:
+        self.random = Random(2)
+        self.host = Host(self.random)
+        self.sent: list = []
+        self.bots: dict[tuple[str, int], Links] = {}
+        self.listed = [VICTIM]
+        for number in range(MOST_INCOMING):
+            key, address = PrivateKey.generate(self.random), (f"30.{number // 250}.{number % 250}.1", 7400)
+            self.bots[address] = self._links_at(address, key if number < LISTED else None)
+            self.listed += [Relay(key.public, address, Side.SEED, 10**6)] * (number < LISTED)
+        self._turns = list(self.bots.values())
+        self._held: list[Circuit] = []
+        self._count = 0
+
+    def step(self, now: float, flooding: bool) -> None:
+        self._held = [circuit for circuit in self._held if not circuit.closed]
+        for _ in range(6):
+            self._count += 1
+            if len(self._held) < MOST_HOPS - 400 and self._count % 3 == 0:
+                self._held.append(
+                    self._build([VICTIM], Request.LISTEN, self.random.randbytes(CLAIM_SIZE), now)
+                )
+            elif self._count % 12 == 1:  # so that it opens a link to every listed relay
+                self._build([VICTIM, self.listed[1 + self._count // 12 % LISTED]], Request.LISTEN, b"", now)
+            else:
+                self._announce(now)
+        deaf = self._links_at((f"40.0.{self._count % 250}.1", self._count % 60_000), None)
+        deaf.connect(VICTIM.address, VICTIM.key, now)  # a handshake that is never finished
+        for circuit in self.random.choices(self._held, k=300 * flooding):
+            circuit.send(PING, b"", now)
+
+    def _announce(self, now: float) -> None:
+        position, claim, sealed = map(self.random.randbytes, (POSITION_SIZE, CLAIM_SIZE, SEALED_SIZE))
+        body = Announcement(position, claim, 3600, work.Proof(work.NO_SALT, bytes(8)), sealed).encode()
+        circuit = self._build([VICTIM], Request.ANNOUNCE, body, now)
+        circuit._on_open = lambda reply, now: circuit.close(now)
+
+    def _build(self, path: list[Relay], request: Request, body: bytes, now: float) -> Circuit:
+        self._turns.append(links := self._turns.pop(0))
+        link = links.connect(VICTIM.address, VICTIM.key, now)
+        return Circuit(links.host, NOBODY, link, path, bytes([request]) + body, now, ignore, ignore, ignore)
+
+    def _links_at(self, address: tuple[str, int], key: PrivateKey | None) -> Links:
+        host = copy.copy(self.host)  # one clock for all, but each has its own address
+        host.outbox = SimpleNamespace(append=lambda sent: self.sent.append((sent[0], address)))
+        return Links(host, identity=key, ceiling=UPLOAD)
+
+
+def measure(seconds: float) -> dict[str, int]:
+    """The most that each table held."""
+    attackers, (pipe, far_end) = Attackers(), multiprocessing.Pipe()
+    spawn = multiprocessing.get_context("spawn")
+    child = spawn.Process(target=serve, args=(far_end, attackers.listed), daemon=True)
+    child.start()
+    far_end.close()
+    most: dict[str, int] = {}
+    for step in range(int(seconds / STEP_S)):
+        now = step * STEP_S
+        attackers.step(now, flooding=now % ROUND_S > ROUND_S - FLOOD_S)
+        attackers.host.timers.expire(now)
+        pipe.send((now, attackers.sent))
+        attackers.sent.clear()
+        outbox, fill = pipe.recv()
+        for datagram, address in outbox:
+            if address in attackers.bots:
+                attackers.bots[address].receive(datagram, VICTIM.address, now + STEP_S)
+        most = {key: max(value, most.get(key, 0)) for key, value in fill.items()}
+    pipe.send(None)
+    child.join()
+    return most
+
+
+if __name__ == "__main__":
+    print(json.dumps(measure(float(sys.argv[1]) if sys.argv[1:] else ROUND_S)))
