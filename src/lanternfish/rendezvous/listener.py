@@ -182,6 +182,16 @@ class Offer:
         self._notice = Notice(listener._announcer, link, self._persona.secret, complete, self._check_findable)
         self._timer = listener._host.timer(self._update, now)
 
+    @property
+    def waiting(self) -> str | None:
+        """Why downloaders could not find it just now, for people."""
+        follower = self._listener._follower
+        if follower.current is None:
+            return follower.waiting
+        if not self._mailboxes.is_open:
+            return f"no circuit can be built through the {len(follower.current.relays)} listed relays"
+        return None if self._notice.is_stored else "too few relays have taken the announcement"
+
     def introduce(self, introduction: bytes, now: float) -> None:
         """For an introduction that came over a channel."""
         if not self._closed and (refusal := self._listener._answer(self, introduction, now)):

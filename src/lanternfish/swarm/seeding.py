@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import asdict
 from typing import Any
 
 from lanternfish.host import Host
@@ -12,6 +13,7 @@ from lanternfish.swarm import messages
 from lanternfish.swarm.messages import Hello
 from lanternfish.swarm.outlet import Outlet
 from lanternfish.swarm.stock import Cache, Stock
+from lanternfish.swarm.wait import Wait
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK
 
@@ -26,6 +28,7 @@ COPY_WEIGHT = 0.3
 REVIEW_INTERVAL = 0.25
 CENSUS_INTERVAL = 0.7
 DAMAGE_REPORT_INTERVAL = 2.0
+WATCH_INTERVAL = 5.0  # trouble that is seen twice in a row is reported
 
 
 class Seeder:
@@ -100,6 +103,10 @@ class Seeding:
         self._chunks_of_closed = 0
         self._damaged_pieces = 0
         self._damage_report = self._host.timer(self._report_damage)
+        self._trouble: str | None = None
+        self._waiting: Wait | None = None
+        # A download that seeds has a more pressing wait to explain.
+        self._watch_timer = self._host.timer(self._watch, now + WATCH_INTERVAL if self._complete else None)
         self._offer = listener.offer(
             self.manifest.link,
             self._complete,
@@ -123,6 +130,7 @@ class Seeding:
             "name": self.manifest.name,
             "total_bytes": self.manifest.total_bytes,
             "findable": self.findable,
+            "waiting": asdict(self._waiting) if self._waiting else None,
             "downloaders": len({outlet.token for outlet in self._outlets}),
             "channels": len(self._outlets),
             "circuits": [outlet.status() for outlet in self._outlets],
@@ -135,6 +143,7 @@ class Seeding:
         self._offer.close(now)
         self._stock.close()
         self._damage_report.cancel()
+        self._watch_timer.cancel()
         for outlet in list(self._outlets):
             outlet.close(now)
 
@@ -147,8 +156,16 @@ class Seeding:
 
     def _on_findable(self, now: float) -> None:
         if not self.findable:
-            self.findable = True
+            self.findable, self._waiting = True, None
             self._report("sharing")
+
+    def _watch(self, now: float) -> None:
+        self._watch_timer.set(now + WATCH_INTERVAL)
+        before, self._trouble = self._trouble, self._offer.waiting
+        waiting = Wait("announcing", self._trouble) if before and self._trouble else None
+        if waiting and waiting != self._waiting:
+            self._report("waiting", **asdict(waiting))
+        self._waiting = waiting
 
     def _admit(self, hello: bytes, now: float) -> bytes | None:
         try:
