@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
-RELAY_MIB = 128  # what the volunteer's guide asks for
+RELAY_MIB = 128  # under one attacker; brimming.py tries thousands
 ENTRY_RELAYS = 6  # three in use, and three to stand in
 
 Complaints = Iterator[tuple[str, str]]  # about whom, and what

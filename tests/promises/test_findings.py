@@ -108,3 +108,20 @@ def test_a_seeder_that_claims_a_long_round_trip_holds_nothing_hostage(seed):
     with around(Outlet, "_supply", withhold), around(Receiver, "_obey", exaggerate):
         reader = world.downloader(FILM)
         world.sim.run_until(lambda: reader.saved_at, 23, step=0.5)  # the honest seeder alone needs 15 s
+
+
+def test_a_seeder_says_why_it_cannot_be_found():
+    world = World(1, LOSSY)
+    seeder = world.seeder(TALK).machine
+    seeder.cut()
+    world.sim.run(15)
+    seeder.heal()
+    world.settle()
+    world.sim.run(60)
+    assert [wait["cause"].split(":")[0] for wait in seeder.reported("waiting")] == [
+        "no directory has answered"
+    ]
+    seeder.cut()
+    world.sim.run(40)
+    assert "no circuit can be built" in seeder.node.status(world.sim.now)["shares"][0]["waiting"]["cause"]
+    assert len(seeder.reported("waiting")) == 2
