@@ -3,6 +3,7 @@
 import contextlib
 import random
 import shlex
+import signal
 import subprocess
 import sys
 import tempfile
@@ -66,6 +67,8 @@ def demonstrate() -> bool:
 def play(folder: Path) -> None:
     if folder.exists() and any(folder.iterdir()):
         raise click.ClickException(f"{folder} is not empty: remove it, or name another folder.")
+    for number in signal.SIGINT, signal.SIGTERM:  # a shell starts background jobs with SIGINT ignored
+        signal.signal(number, signal.default_int_handler)
     with contextlib.suppress(KeyboardInterrupt), _network(folder.absolute()) as rack:
         _say("The network runs until you press Ctrl-C. In another terminal, try:")
         click.echo(f"\n  export LANTERNFISH_NETWORK={shlex.quote(str(folder.absolute() / 'network.toml'))}")
