@@ -1,4 +1,4 @@
-"""Three ways to order a relay's uplink, under the same traffic, in the simulator.
+"""Four ways to order a relay's uplink, under the same traffic, in the simulator.
 
     python -m experiments.queues
 

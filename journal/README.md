@@ -8,6 +8,10 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 |---|---|
 | [baseline](baseline.md) | How did the first version that worked perform? |
 | **Links and circuits** | |
+| [links](links.md) | How does a link keep floods out, and notice a death without chatter? |
+| [queue](queue.md) | In which order do cells leave, so that a crowd delays nobody? |
+| [governor](governor.md) | How does a node learn its uplink's real rate? |
+| [cell-cost](cell-cost.md) | Where does a cell's processor time go? |
 | [circuit-building](circuit-building.md) | Build a circuit in one pass, or hop by hop? |
 | **Directories** | |
 | [relay-list](relay-list.md) | How do three directories agree on one list, and get it to everybody? |
