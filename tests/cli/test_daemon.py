@@ -153,3 +153,18 @@ def test_bad_requests_are_refused_and_change_nothing(reader, archivist, link):
     assert "already running" in reader.refusal("daemon")
     assert "to the daemon" in reader.refusal("get", link, "--download-limit", "1Mbit")
     assert reader.transfer(id=id)["state"] == "choosing"
+
+
+@pytest.mark.parametrize("with_daemon", [False, True])
+def test_getting_again_keeps_an_edited_file_and_says_where(reader, link, with_daemon):
+    if with_daemon:
+        reader.daemon()
+    reader.ask("get", link)
+    original = reader.has("talks")
+    (reader.folder / "talks/short.wav").write_bytes(edit := bytes(300_000))
+    again = reader.run("get", link)
+    [kept] = reader.folder.glob(".lanternfish/replaced/*/talks/short.wav")
+    assert again.returncode == 0
+    assert str(kept) in again.stderr
+    assert kept.read_bytes() == edit
+    assert reader.has("talks") == original
