@@ -15,7 +15,7 @@ from pathlib import Path
 from random import Random
 
 from benchmarks.crowd import AMPLE
-from benchmarks.emulated import emulated, judge, resident_mib
+from benchmarks.emulated import emulated, judge, mbit_until, resident_mib
 from benchmarks.options import new_parser
 from lanternfish.directory import Network, Side
 from lanternfish.host import Host, ignore
@@ -64,16 +64,15 @@ def measure(net: judge.Network, ports: int, seconds: float) -> dict[str, object]
     net.agenda += [(FLOOD_AT, lambda host=host: host.spawn(argv, net.root / "attack")) for host in attackers]
     memory = []
 
-    def mbit_until(end: float) -> float:
-        since, verified = net.now(), running.verified
-        while net.now() < end:
-            net.wait(min(15, end - net.now()))
-            memory.append(round(max(map(resident_mib, relays))))
-        return round((running.verified - verified) * 8e-6 / (end - since), 1)
+    def weigh() -> None:
+        memory.append(round(max(map(resident_mib, relays))))
 
     net.begin()
     net.wait(15)
-    figures = {"mbit_before": mbit_until(FLOOD_AT), "mbit_during": mbit_until(FLOOD_AT + seconds)}
+    figures = {
+        "mbit_before": mbit_until(net, running, FLOOD_AT, weigh),
+        "mbit_during": mbit_until(net, running, FLOOD_AT + seconds, weigh),
+    }
     statuses = [json.loads(net.ask(relay, "status", "--json")) for relay in relays]
     return figures | {
         "newcomer_s": newcomer.saved_s and round(newcomer.saved_s - NEWCOMER_AT, 1),

@@ -2,7 +2,7 @@
 
 import sys
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -13,6 +13,7 @@ import judge  # noqa: E402
 from wan import Wan  # noqa: E402
 
 TYPICAL_LINKS = {"rtt_ms": (190, 190), "loss_pct": (3, 3)}
+MEANWHILE_EVERY_S = 15
 LANTERNFISH = (sys.executable, "-m", "lanternfish")
 
 
@@ -27,6 +28,17 @@ def emulated(
     """An empty network. Its processes and files are gone afterwards."""
     with tempfile.TemporaryDirectory() as root, Wan(seed, **links) as wan:
         yield network(wan, list(command), Path(root), seed)
+
+
+def mbit_until(
+    net: judge.Network, node: judge.Node, end: float, meanwhile: Callable[[], object] = lambda: None
+) -> float:
+    """Lets the network run, and returns the rate at which that downloader verified."""
+    since, verified = net.now(), node.verified
+    while net.now() < end:
+        net.wait(min(MEANWHILE_EVERY_S, end - net.now()))
+        meanwhile()
+    return round((node.verified - verified) * 8e-6 / (end - since), 1)
 
 
 def resident_mib(node: judge.Node) -> float:

@@ -16,7 +16,7 @@ import struct
 import sys
 import time
 
-from benchmarks.emulated import emulated, judge
+from benchmarks.emulated import emulated, judge, mbit_until
 from benchmarks.options import new_parser
 from lanternfish.crypto import Initiator, PrivateKey
 from lanternfish.host import Host
@@ -96,16 +96,11 @@ def run(net, kind, mbit):
     ]
     net.agenda.append((FLOOD_AT, lambda: attacker.spawn(argv, net.root / "attack")))
 
-    def mbit_until(end):
-        since, verified = net.now(), running.verified
-        net.wait(end - since)
-        return round((running.verified - verified) * 8e-6 / (end - since), 1)
-
     net.begin()
     net.wait(10)
-    figures = {"mbit_before": mbit_until(FLOOD_AT), "mib_before": round(victim.peak_mib)}
+    figures = {"mbit_before": mbit_until(net, running, FLOOD_AT), "mib_before": round(victim.peak_mib)}
     net.wait(5)
-    figures |= {"mbit_during": mbit_until(END), "mib_during": round(victim.peak_mib)}
+    figures |= {"mbit_during": mbit_until(net, running, END), "mib_during": round(victim.peak_mib)}
     print(
         json.dumps(
             figures

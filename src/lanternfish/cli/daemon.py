@@ -56,7 +56,7 @@ def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, l
 
 
 def _log(event: Event, now: float) -> None:
-    """Logs outlive a session, so this one never says what was shared or read."""
+    """Logs are kept for long, so this one never says what was shared or read."""
     match event:
         case {"event": "ready", "page": url}:
             remark("The daemon is running. Open this address in a browser, and keep it to yourself:")
