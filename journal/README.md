@@ -13,6 +13,10 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [governor](governor.md) | How does a node learn its uplink's real rate? |
 | [cell-cost](cell-cost.md) | Where does a cell's processor time go? |
 | [circuit-building](circuit-building.md) | Build a circuit in one pass, or hop by hop? |
+| **Channels** | |
+| [congestion](congestion.md) | How fast may a channel send, when loss says nothing and feedback is old? |
+| [loss-recovery](loss-recovery.md) | Repair losses at the ends or at each hop, and with copies or with a code? |
+| [downlink](downlink.md) | How do a dozen channels leave room for the rest of the household? |
 | **Directories** | |
 | [relay-list](relay-list.md) | How do three directories agree on one list, and get it to everybody? |
 | [capacity](capacity.md) | How are relays measured, cheaply, when they may lie? |

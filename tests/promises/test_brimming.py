@@ -3,7 +3,7 @@ import pytest
 from lanternfish.link.links import MOST_INCOMING
 from lanternfish.link.uplink import MOST_QUEUED_CELLS
 from lanternfish.relay.admission import MOST_HOPS
-from lanternfish.rendezvous.ring_store import MAX_SLOTS
+from lanternfish.rendezvous.ring_store import MOST_SLOTS
 from tests.promises import brimming
 
 
@@ -13,7 +13,7 @@ def test_a_relay_with_every_table_full_fits_in_what_its_service_file_allows():
     limits = {
         "links": MOST_INCOMING,
         "circuits": MOST_HOPS,
-        "announcements": MAX_SLOTS,
+        "announcements": MOST_SLOTS,
         "queued": MOST_QUEUED_CELLS,
     }
     assert all(most[table] > 0.9 * limit for table, limit in limits.items()), most
