@@ -15,7 +15,7 @@ The prediction is a Smith predictor, much as in Keshav's packet-pair flow contro
 
 ## Options
 
-All run with the production sender and receiver on a packet-level model, as means of seeds 1-3:
+All run with the production sender and receiver on a packet-level model, as means of seeds 1-3 (02501de):
 
     python -m experiments.congestion --controllers ours hybrid bbr bbr-compensated ledbat ledbat-fearless
 
@@ -54,7 +54,7 @@ than that. And each point of acknowledgements is about a point of goodput, so th
 On c9c3494, seeds 1, 2 and 3, with no violations:
 
     yardstick/judge.py run yardstick/workloads/NAME.json --seed N
-    python benchmarks/one_circuit.py NAME --seed N
+    python -m benchmarks.one_circuit NAME --seed N
 
 | workload | time / ideal (required) | first verified piece, s | one circuit, Mbit/s | % of its path's limit |
 |---|---|---|---|---|
@@ -69,7 +69,7 @@ circuit is timed from its first verified piece, and from a cold start the figure
 With the seeder's uplink full from the first instant, the three ratios would be 0.92, 0.98 and 1.02. What
 remains is mostly finding and meeting the seeder, and the last repairs.
 
-A data cell costs the sender 3.5 us and the receiver 3.5 us (`python benchmarks/transport_cost.py`).
+A data cell costs the sender 3.5 us and the receiver 3.5 us (`python -m benchmarks.transport_cost`).
 
 ## What went wrong on the way
 
@@ -81,6 +81,8 @@ A data cell costs the sender 3.5 us and the receiver 3.5 us (`python benchmarks/
   congestion loss. It now has 4,096, and gives way only to messages.
 - **Capping the rate after one lossy round** once held a channel at a tenth of its path for 30 s, for a run of
   bad luck. It now takes two rounds in a row, which raised drops behind a 20 ms buffer from 11% to 13%.
+- **Starting at 300 cells/s instead of 100** gained nothing on `fast-lines.json` (ratios of 1.28 and 1.12 against
+  1.25 and 1.12, simulated, seeds 1 and 2), and doubled the drops in the modems of `mobile.json`.
 - **An outage was measured as a very slow path**, and the channel crawled afterwards. A test found it.
 - **A delay target for the downloader's own line** failed in the whole system: see [downlink.md](downlink.md).
 
@@ -97,7 +99,7 @@ the test it is sent less than three times what its path carries. Relays confine 
 
 ## Still weak
 
-- At 2 cells/s feedback comes every 10 s, so a hundredfold rise in share takes half a minute to use.
+- At 2 cells/s feedback comes only every 6-10 s, so a hundredfold rise in share takes about half a minute to use.
 - Behind a very short buffer 13% is dropped, as each cap is outgrown and found again.
 - If a route lengthens by more than 200 ms, the channel takes it for a queue for up to 90 s.
 - A FIFO shared by many channels anywhere but in the user's own downlink is filled: 46% dropped in the
