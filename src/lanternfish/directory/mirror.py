@@ -19,7 +19,7 @@ from lanternfish.directory.messages import (
 )
 from lanternfish.directory.records import Records
 from lanternfish.host import Host, trim
-from lanternfish.link import WIRE_BYTES, Link, Links
+from lanternfish.link import Link, Links
 from lanternfish.wire import Reader
 
 # Both tables forget their oldest. Editions share their records, so each costs 8 bytes a relay.
@@ -57,7 +57,12 @@ class Mirror:
         name = ask.name if ask.name in self._documents else self._prepare(edition, ask)
         serial, parts = self._documents[name]
         begins = len(parts) > FIRST_PARTS and (ask.name != name or FIRST_PARTS in ask.parts)
-        if begins and self._rationed and self._is_swamped() and not self._links.is_relay(link.address):
+        if (
+            begins
+            and self._rationed
+            and self._links.uplink.backlog_s > BUSY_ABOVE_S
+            and not self._links.is_relay(link.address)
+        ):
             self._host.drops["too busy for a whole list"] += 1
             link.send_message(Topic.BUSY, b"", now)
             return
@@ -68,10 +73,6 @@ class Mirror:
             if number < len(parts):
                 part = Part(echo, serial, name, len(parts), number, parts[number])
                 link.send_message(Topic.PART, part.encode(), now)
-
-    def _is_swamped(self) -> bool:
-        uplink = self._links.uplink
-        return uplink.queued * WIRE_BYTES > BUSY_ABOVE_S * uplink.rate
 
     def _prepare(self, edition: Edition, ask: Ask) -> bytes:
         base = self._history.get(ask.digest)

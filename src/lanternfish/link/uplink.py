@@ -100,6 +100,11 @@ class Lane:
         else:
             uplink._enqueue(self, head, body, now)
 
+    @property
+    def waiting(self) -> int:
+        """Cells that were pushed and have not left."""
+        return len(self._cells)
+
     def wake(self, now: float) -> None:
         if not self._link.is_open:
             self._link.hold(self, None)
@@ -148,6 +153,11 @@ class Uplink:
     @property
     def sent_bytes(self) -> int:
         return self.sent_cells * WIRE_BYTES
+
+    @property
+    def backlog_s(self) -> float:
+        """How long all the cells that were pushed will take to leave."""
+        return self.queued * WIRE_BYTES / self.rate
 
     def share(self, now: float) -> float:
         """The cells a second that one more bulk circuit would get: its max-min fair part."""

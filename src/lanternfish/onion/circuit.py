@@ -132,8 +132,8 @@ class Circuit:
         elif now - self._started_at > BUILD_PATIENCE:
             self._end(Closed.TIMED_OUT, now)
         else:
-            # Until the link opens, copies only pile up behind the first two.
-            if self._link.is_open or now - self._started_at < REPEAT_EVERY:
+            # Until the link opens, or the last copy has left, more would only pile up behind it.
+            if not self._lane.waiting and (self._link.is_open or now - self._started_at < REPEAT_EVERY):
                 self._lane.push(Kind.CREATE, self._proposal.create, now)
             self._timer.set(now + REPEAT_EVERY)
 

@@ -10,6 +10,8 @@ from lanternfish.onion.circuit import Circuit, Closed
 from lanternfish.onion.handshake import Report
 from lanternfish.onion.strays import Strays
 
+BACKLOGGED_S = 0.25
+
 
 class Circuits:
     def __init__(self, host: Host, links: Links, paths: Paths) -> None:
@@ -18,6 +20,11 @@ class Circuits:
         self._host = host
         self.links = links
         links.on_stray = Strays(links).disown
+
+    @property
+    def backlogged(self) -> bool:
+        """Our uplink is behind. More circuits would make the others late, and those would be replaced too."""
+        return self.links.uplink.backlog_s > BACKLOGGED_S
 
     def build(
         self,

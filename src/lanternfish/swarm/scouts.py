@@ -67,6 +67,8 @@ class Scouts:
         allowed = int(min(now - self._sent_at, 1) * SCOUTS_PER_SECOND)
         idle = [feed for feed in feeds if not feed.delivered and now > feed.opened_at + TRIAL_SECONDS]
         for supplier in waiting[:allowed]:
+            if self._circuits.backlogged:
+                break
             if len(self._building) + len(self._invited) + len(feeds) >= MOST_SCOUTS:
                 if not idle:
                     break

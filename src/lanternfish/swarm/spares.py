@@ -38,6 +38,8 @@ class Spares:
         for meeting, since in list(self._ready.items()):
             if now > since + shelf_life:
                 self._discard(meeting, now)
+        if self._circuits.backlogged:
+            return
         for seed_side, wanted in (True, for_public), (False, for_hidden):
             for _ in range(wanted - sum(side == seed_side for side in self._seed_side.values())):
                 if now >= self._resume_at and len(self._seed_side) - len(self._ready) < MOST_BUILDING:
