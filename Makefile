@@ -3,7 +3,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo playground test slow-test lint pins clean
+.PHONY: demo playground test slow-test fuzz lint pins clean
 
 ## Download through a small network on this machine, and lose a relay on the way.
 demo: .venv/installed
@@ -20,6 +20,12 @@ test: .venv/installed-dev
 ## The tests that start real processes, or run for long.
 slow-test: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --maxprocesses 16 --dist worksteal -m slow --durations 10
+
+## Fuzz every decoder and state machine for FUZZ_S seconds each. Atheris has wheels for few platforms, so it comes here.
+FUZZ_S ?= 10
+fuzz: .venv/installed-dev
+	$(BIN)/pip install -q --disable-pip-version-check atheris==3.0.0
+	$(BIN)/python -m tests.fuzz --seconds $(FUZZ_S)
 
 lint: .venv/installed-dev
 	$(BIN)/ruff format --check

@@ -1,0 +1,258 @@
+"""Every format that a stranger can write. A decoder may raise its one exception, and nothing else."""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from random import Random
+
+from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.pointer import CatalogueLink, Pointer
+from lanternfish.crypto import Initiator, Opener, PrivateKey, Responder, Sealer
+from lanternfish.crypto.sealing import REPLAY_WINDOW
+from lanternfish.directory import Network, Relay, Side
+from lanternfish.directory.addresses import parse_address, show_address
+from lanternfish.directory.editions import Edition, Signed, decode_records
+from lanternfish.directory.enrolment import describe, read_description
+from lanternfish.directory.messages import Ask, Part
+from lanternfish.directory.records import decode_relay, encode_relay
+from lanternfish.directory.votes import Vote, merge
+from lanternfish.link import handshake
+from lanternfish.link.gauge import DelayGauge
+from lanternfish.manifest import BadManifest, Manifest, ShareLink
+from lanternfish.manifest.encoding import File, encode
+from lanternfish.manifest.names import shown
+from lanternfish.onion import handshake as onion
+from lanternfish.rendezvous.introduction import Invitation
+from lanternfish.rendezvous.messages import Announcement, Page, Receipt
+from lanternfish.rendezvous.peer import Mailbox, Peer, Persona
+from lanternfish.rendezvous.topic import SEALED_SIZE, Topic
+from lanternfish.rendezvous.work import Price, Proof
+from lanternfish.swarm import bits, messages
+from lanternfish.transport.frames import Ack
+from lanternfish.wire import Malformed, Reader, sizes
+from tests.directory.rig import NETWORK, edition_of, made_up, network_of, records_of
+from tests.fuzz.script import Script
+
+KEY = PrivateKey(b"k" * 32)
+LINK = ShareLink(b"l" * 32, 100)
+RELAYS = [
+    made_up(1),
+    made_up(2, family=b"f" * 8),
+    made_up(3, address=("2001:db8::3", 7000)),
+    made_up(4, address6=("2001:db8::4", 7000)),
+]
+EDITION = edition_of(RELAYS)
+HANDOVER = edition_of(RELAYS[1:], EDITION.serial + 1, successor=network_of("abd"), after=EDITION)
+LATER = edition_of(RELAYS[:3], EDITION.serial + 2, by="ad", network=network_of("abd"), after=HANDOVER)
+VOTE = Vote(records_of([*RELAYS[1:], made_up(5)]), bytes(16), bytes(16), network_of("abd"))
+PEER = Persona(b"s" * 32, LINK).sign(False, True, [Mailbox(b"r" * 16, b"m" * 12)], 0)
+TOPIC = Topic.of(LINK, 1)
+PUBLISHER = CatalogueLink.of(b"p" * 32)
+
+Format = tuple[Callable[[bytes], object], bytes]  # a decoder, and something that it accepts
+
+
+def _formats(*formats: Format, refusal: type[Exception] = Malformed) -> Callable[[Script], None]:
+    for decode, genuine in formats:
+        decode(genuine)
+
+    def target(script: Script) -> None:
+        decode, genuine = script.pick(formats)
+        with suppress(refusal):
+            decode(script.rest() if script.flag() else script.spoil(genuine))
+
+    return target
+
+
+def _stable(kind) -> Callable[[bytes], None]:
+    """What was read can be written, and reads the same again."""
+
+    def decode(data: bytes) -> None:
+        value = kind.read(Reader(data))
+        assert kind.read(Reader(value.encode())) == value
+
+    return decode
+
+
+def _text(parse, show=str) -> Callable[[bytes], None]:
+    def decode(data: bytes) -> None:
+        value = parse(data.decode(errors="replace"))
+        assert parse(show(value)) == value
+
+    return decode
+
+
+def _record(data: bytes) -> None:
+    assert encode_relay(decode_relay(data)) == data
+
+
+def _document(data: bytes) -> None:
+    edition = EDITION.read_next(data)
+    assert edition.rank in (EDITION.rank, HANDOVER.rank, LATER.rank), "a forged list was believed"
+    decode_records(edition.records, {})
+
+
+def _vote(data: bytes) -> None:
+    honest = Vote(EDITION.records, bytes(16), bytes(16))
+    _, records = merge(EDITION, {0: honest, 1: honest, 2: Vote.decode(data, EDITION)}, EDITION.serial + 1)
+    assert records == EDITION.records, "one vote changed the list"
+    decode_records(merge(EDITION, dict.fromkeys((0, 1), Vote.decode(data, EDITION)), 1)[1], {})
+
+
+def _peer(data: bytes) -> None:
+    assert Peer.decode(data) == PEER, "a forged record was believed"
+
+
+def _set(data: bytes) -> None:
+    assert messages.read_greeting(data).bit_length() <= 1 << 22
+
+
+def _spans(data: bytes) -> None:
+    spans = messages.read_spans(Reader(data))
+    written = b"".join(message[1:] for message in messages.span_messages(messages.Up.WANT, spans))
+    assert written == data
+
+
+def _catalogue(data: bytes) -> None:
+    catalogue = Catalogue.decode(data)
+    catalogue.search("é")
+    assert Catalogue.decode(catalogue.encode()) == catalogue
+
+
+directory_formats = _formats(
+    (_stable(Ask), Ask(1, bytes(32), bytes(8), (1, 2)).encode()),
+    (_stable(Part), Part(bytes(8), 1, bytes(8), 2, 1, b"data").encode()),
+    (_stable(Network), NETWORK.encode()),
+    (_stable(Signed), HANDOVER.signed.encode()),
+    *((_record, encode_relay(relay)) for relay in RELAYS),
+    (lambda data: read_description(Reader(data)), describe(RELAYS[0], "a family")),
+    (_document, LATER.document(EDITION.serial, EDITION.records)),
+    (lambda data: Edition.blank(NETWORK).read_next(data), EDITION.document()),
+    (_vote, VOTE.encode(EDITION)),
+)
+texts = _formats(
+    (_text(Network.parse, Network.to_toml), NETWORK.to_toml().encode()),
+    (_text(parse_address, show_address), b"[2001:db8::1]:7400"),
+    (_text(ShareLink.parse), str(LINK).encode()),
+    (_text(CatalogueLink.parse), str(PUBLISHER).encode()),
+    refusal=ValueError,
+)
+rendezvous_formats = _formats(
+    (_stable(Announcement), Announcement(bytes(32), bytes(16), 9, Proof(), bytes(SEALED_SIZE)).encode()),
+    (_stable(Receipt), Receipt(True, False, Price(bytes(8), 3)).encode()),
+    (_stable(Page), Page(0, 1, 2, False, (bytes(SEALED_SIZE),)).encode()),
+    (_stable(Invitation), Invitation(1, bytes(16), bytes(16), b"hello").encode()),
+    (_peer, PEER.encode()),
+    (TOPIC.open, TOPIC.seal(PEER.encode(), Random(1))),
+)
+transport_formats = _formats(
+    (Ack.parse, Ack(True, 1, 5, b"\x1f", ((4, 0.5),), 9, 0, (b"abc",)).encode()[:64])
+)
+swarm_formats = _formats(
+    (messages.Hello.decode, messages.Hello(bytes(8), 1, 0.2, True, True, True).encode()),
+    (_set, messages.write_greeting(bits.of([1, 70, 900]))),
+    (_spans, b"\0\0\1\2\3"),
+)
+archive_formats = _formats(
+    (_catalogue, Catalogue("title", "us", (Item("name", str(LINK), 1, 2, "text"),)).encode()),
+    (partial(Pointer.decode, PUBLISHER), Pointer.sign(b"p" * 32, 1, LINK).encode()),
+)
+
+
+def link_formats(script: Script) -> None:
+    """The datagrams outside a session, and the delay reports inside."""
+    hello = handshake.hello(KEY.public, bytes(4), bytes(handshake.MESSAGE), bytes(16))
+    genuine = script.pick(
+        (hello, handshake.cookie_reply(bytes(4), b"m", bytes(16)), handshake.reset(bytes(4), bytes(16)))
+    )
+    datagram = script.spoil(genuine).ljust(sizes.CELL, b"\0")
+    handshake.read_hello(KEY.public, datagram)
+    handshake.read_cookie(b"m", datagram)
+    handshake.read_reset(datagram)
+    gauge, loop = DelayGauge(Random(1)), [0.0]
+
+    def report() -> None:
+        loop[0] += script.byte() ** 2 / 1000
+        reading = gauge.read(script.number(4, gauge.report >> 24 << 12), script.flag(), loop[0])
+        assert 0 <= gauge.inward_s < 5 and (reading is None or 0 <= (reading[2] or 0) < 5)
+
+    script.play(report, lambda: gauge.stamp(1, loop[0]))
+
+
+def replay_window(script: Script) -> None:
+    """Against a model: a genuine cell opens once, if it is not too late, and no other cell opens."""
+    sealer, opener, opened = Sealer(KEY.secret), Opener(KEY.secret), {-1}
+
+    def send() -> None:
+        step = script.pick((1, 1, 31, -31, REPLAY_WINDOW, -REPLAY_WINDOW, 2**31 - 200))
+        number = sealer.count = max(0, max(opened) + step + script.byte() % 64 - 32)
+        cell = sealer.seal(b"cell")
+        sent = script.spoil(cell)
+        fresh = sent == cell and number not in opened and number > max(opened) - REPLAY_WINDOW
+        assert (opener.open(sent) == b"cell") == fresh
+        if fresh:
+            opened.add(number)
+
+    script.play(send)
+
+
+_PATH = [Relay(KEY.public, ("192.0.2.1", 1), Side.SEED, 1)] * sizes.HOPS
+_PROPOSALS = [onion.Proposal(_PATH[: depth + 1], b"request", Random(1)) for depth in range(sizes.HOPS)]
+
+
+def nested_answer(script: Script, create: bytes, keys: Sequence[PrivateKey], random: Random):
+    """What hostile hops could answer to a CREATE: any plaintext, properly sealed. Also gives their keys."""
+    request = onion.Request(keys[0], create)
+    later, inner = [], script.blob()
+    if request.depth:
+        later, inner = nested_answer(script, request.inner, keys[1:], random)
+    report = bytes([script.number(1)]) + script.number(4).to_bytes(4) + script.number(2).to_bytes(2)
+    size = onion.reply_size(request.depth) - 48
+    own, reply = request._responder.reply((report + inner).ljust(size, b"\0")[:size], random)
+    return [own, *later], reply
+
+
+def onion_formats(script: Script) -> None:
+    depth, random = script.byte() % sizes.HOPS, Random(1)
+    if script.flag():
+        proposal = _PROPOSALS[depth]
+        proposal.read(script.spoil(nested_answer(script, proposal.create, [KEY] * sizes.HOPS, random)[1]))
+        return
+    payload = script.blob().ljust(onion._first_message_size(depth) - 48, b"\0")
+    message = Initiator(KEY.public, onion._prologue(depth), payload, random).message
+    with suppress(Malformed):
+        create = script.spoil(depth.to_bytes() + message, sizes.BODY).ljust(sizes.BODY, b"\0")
+        request = onion.Request(KEY, create)
+        assert len(request.answer(onion.Verdict.ACCEPTED, 1, 1, b"", random)[1]) <= sizes.BODY
+    with suppress(Malformed):
+        Responder(KEY, b"", script.rest())
+
+
+_NAMES = ("a", "A", "b", "..", "con", "é", "e\u0301", "a.", "x" * 255)
+
+
+def manifest(script: Script) -> None:
+    def name() -> str:
+        return script.blob().decode(errors="replace") if script.flag() else script.pick(_NAMES)
+
+    def file() -> File:
+        size = script.number(8, script.pick((0, 1, 1 << 14, 1 << 18, 1 << 20, 1 << 40)))
+        return File(tuple(name() for _ in range(1 + script.byte() % 4)), size, bytes(32))
+
+    if script.flag():
+        encoded = script.rest()
+    else:
+        encoded = script.spoil(encode(name(), [file() for _ in range(script.byte() % 5)], script.flag()))
+    try:
+        parsed = Manifest(encoded)
+    except BadManifest as refusal:
+        assert shown(refusal) == str(refusal)
+        return
+    assert encode(parsed.name, parsed.files, parsed.is_folder) == encoded
+    for part in (part for file in parsed.files for part in (parsed.name, *file.path)):
+        assert part.strip(". ") and "/" not in part and shown(part) == part
+    if parsed.piece_count:
+        piece = script.number(3) % parsed.piece_count
+        assert parsed.parcel_size(piece) <= sizes.LARGEST_PARCEL
+        assert sum(span.size for span in parsed.spans(piece)) == parsed.piece_bytes(piece)
+        assert parsed.check(piece, bytes(parsed.parcel_size(piece))), "a forged parcel passed"

@@ -1,0 +1,304 @@
+"""Whole nodes against neighbours who complete every handshake, and then say whatever they like."""
+
+import hashlib
+from dataclasses import replace
+from random import Random
+
+from lanternfish.crypto import Initiator, PrivateKey, Sealer
+from lanternfish.directory import DirectorySecret, Network, Relay, Side
+from lanternfish.directory import follower as following
+from lanternfish.directory.editions import Subject, statement
+from lanternfish.directory.enrolment import credential, describe, encode_any_address
+from lanternfish.directory.gossip import _addressed
+from lanternfish.directory.messages import NO_NAME, Ask, Part, Topic, name_of
+from lanternfish.directory.votes import Vote
+from lanternfish.host import Host
+from lanternfish.link import LARGEST_MESSAGE, Kind, Link, Links, handshake
+from lanternfish.link.cell import KIND_SHIFT, STAMPED
+from lanternfish.node.directory import DirectoryNode
+from lanternfish.node.relay import RelayNode
+from lanternfish.node.user import UserNode
+from lanternfish.onion.handshake import LARGEST_REQUEST, Proposal
+from lanternfish.onion.layers import core
+from lanternfish.rendezvous.messages import Request
+from lanternfish.wire import Address, Malformed, sizes
+from tests.directory.rig import edition_of, network_of, records_of, secret
+from tests.fuzz.decoders import nested_answer
+from tests.fuzz.script import PAUSES, Loop, Script
+from tests.fuzz.services import cheap_work, request
+
+START = 1_800_000_000
+NETWORK = network_of("abc", testing=True)
+SECRETS = {name: DirectorySecret(secret(name)) for name in "abc"}
+KEYS = [PrivateKey(secret(number)) for number in range(3)]
+RELAYS = [
+    Relay(key.public, (f"40.{n}.0.1", 7000), list(Side)[n % 2], 200_000, place=bytes(4))
+    for n, key in enumerate(KEYS)
+]
+OURS, THEIRS, UNLISTED = RELAYS
+EDITION = edition_of([OURS, THEIRS], START - 3, network=NETWORK)
+NEXT = edition_of(RELAYS, START, network=NETWORK)
+# The attacker is two relays, one of them listed, and one directory.
+FOES = {
+    THEIRS.address: KEYS[1],
+    UNLISTED.address: KEYS[2],
+    ("30.99.0.1", 7000): PrivateKey(SECRETS["c"].link_secret),
+}
+SEAT = NETWORK.seat(SECRETS["c"].public)
+
+
+class Siege:
+    """One victim and its foes. These run the real link code, and are made to send anything through it."""
+
+    def __init__(self, script: Script, make, address: Address, key: bytes | None) -> None:
+        self.script, self.address, self.key = script, address, key
+        self.host = Host(Random(1), START, {following.MEMORY: EDITION.document()})
+        self.victim = make(self.host)
+        self.random = Random(2)
+        self.foes = {at: Links(Host(self.random), identity=own, ceiling=1e7) for at, own in FOES.items()}
+        self.loop = Loop(self.host, *(foe.host for foe in self.foes.values()), carry=self._carry)
+        self.cells: list[tuple[Link, Kind, int, bytes]] = []  # that the victim sent
+        self.sent = [bytes(sizes.CELL)]
+        self.deaf = False
+        for foe in self.foes.values():
+            foe.on_stray = lambda *cell: self.cells.append(cell[:4])
+        self.loop.run()
+
+    def _carry(self) -> bool:
+        moved, now = bool(self.host.outbox), self.loop.now
+        outbox = self.host.outbox.copy()
+        self.host.outbox.clear()
+        for datagram, address in outbox:
+            assert len(datagram) == sizes.CELL
+            if address in self.foes and not self.deaf:
+                self.foes[address].receive(datagram, self.address, now)
+        for address, foe in self.foes.items():
+            while foe.host.outbox:
+                moved, (datagram, _) = True, foe.host.outbox.pop(0)
+                self.sent.append(datagram)
+                self.victim.receive(datagram, address, now)
+        return moved
+
+    def link(self) -> Link | None:
+        """In either direction."""
+        foe = self.script.pick(list(self.foes.values()))
+        if self.key and not self.script.flag():
+            link = foe.connect(self.address, self.key, self.loop.now)
+            self.loop.run()
+        else:
+            link = next(iter(foe._incoming), None)
+        return link if link and link.is_open else None
+
+    def send(self, link: Link | None, kind: int, circuit_id: int, body: bytes) -> None:
+        if link and link.is_open:
+            link.transmit(kind << KIND_SHIFT | circuit_id, body[: sizes.BODY], self.loop.now)
+
+    def say(self, topic: Topic, genuine: bytes) -> None:
+        if link := self.link():
+            link.send_message(topic, self.script.spoil(genuine, LARGEST_MESSAGE), self.loop.now)
+
+    def play(self, *moves) -> None:
+        self.script.play(*moves, self.wait, self.any_cell, self.answer_ask, then=self.loop.run)
+        self.loop.run(1)
+        self.victim.status(self.loop.now)
+
+    def wait(self) -> None:
+        trouble = self.script.byte()
+        self.deaf, self.host.load = trouble > 220, float(trouble % 8 == 7)
+        self.loop.run(self.script.pick(PAUSES))
+
+    def any_cell(self) -> None:
+        script = self.script
+        if link := self.link():
+            head = script.byte() % 14 << KIND_SHIFT | script.number(3) | STAMPED * script.flag()
+            link.gauge.report = script.number(4, link.gauge.report)
+            link._host.outbox.append((link._seal(head, script.blob()), self.address))
+
+    def any_datagram(self) -> None:
+        source = self.script.pick([*FOES, ("2001:db8::1", 1)])
+        self.victim.receive(self.script.spoil(self.script.pick(self.sent)), source, self.loop.now)
+
+    def hello(self) -> None:
+        message = Initiator(self.key, handshake.PROLOGUE, self.script.take(4), self.random).message
+        message = self.script.spoil(message, handshake.MESSAGE).ljust(handshake.MESSAGE, b"\0")
+        self.sent.append(handshake.hello(self.key, bytes(4), message, b"").ljust(sizes.CELL, b"\0"))
+        self.victim.receive(self.sent[-1], THEIRS.address, self.loop.now)
+
+    def rekey(self) -> None:
+        if (link := self.link()) and link.outgoing:
+            link._initiator = link._initiator or link._initiate(handshake.REKEY_PROLOGUE)
+            self.send(link, Kind.REKEY, 0, self.script.spoil(link._initiator.message))
+
+    def forget(self) -> None:
+        if link := self.link():
+            link._end(self.loop.now)
+
+    def ask(self) -> None:
+        held = self.script.pick((EDITION.rank, (0, bytes(32))))
+        self.say(Topic.ASK, Ask(*held, NO_NAME, (0, 1, 4)).encode())
+
+    def answer_ask(self) -> None:
+        script = self.script
+        edition = script.pick((NEXT, EDITION))
+        document = script.spoil(edition.document(EDITION.serial, script.pick((None, EDITION.records))))
+        count = script.number(2, 1)
+        echo = script.pick((EDITION, NEXT)).header.digest[:8]
+        part = Part(
+            echo, script.number(8, edition.serial), name_of(document), count, script.number(2), document
+        )
+        self.say(script.pick((Topic.PART,) * 5 + (Topic.BUSY,)), part.encode())
+
+    def answer_cell(self) -> None:
+        """As the next hops of a circuit that the victim began or extended."""
+        if not self.cells:
+            return
+        script = self.script
+        creates = [cell for cell in self.cells if cell[1] is Kind.CREATE]
+        link, kind, circuit_id, body = script.pick(
+            (self.cells if script.flag() else creates or self.cells)[::-1]
+        )
+        keys = []
+        if kind is Kind.CREATE and script.byte() < 200:
+            try:
+                keys, answer = nested_answer(script, body, [KEYS[1]] * sizes.HOPS, self.random)
+            except Malformed:
+                return
+            self.send(link, Kind.CREATED, circuit_id, script.spoil(b"\0" + answer))
+        else:
+            self.send(link, script.byte() % 4, circuit_id, script.blob())
+        self._send_layered(link, circuit_id, [Sealer(each.send) for each in reversed(keys)])
+
+    def _send_layered(self, link: Link, circuit_id: int, sealers: list[Sealer]) -> None:
+        body = core(self.script.pick((0, 1, 2, 16, 17, 18, 19)), self.script.blob())
+        for sealer in sealers:
+            body = sealer.seal(body)
+        self.send(link, Kind.DATA, circuit_id, self.script.spoil(body))
+
+
+def _relay(script: Script) -> Siege:
+    def make(host: Host) -> RelayNode:
+        return RelayNode(host, NETWORK, KEYS[0], OURS.address, OURS.capacity, OURS.side, 0)
+
+    return Siege(script, make, OURS.address, OURS.key)
+
+
+def link(script: Script) -> None:
+    siege = _relay(script)
+
+    def age() -> None:
+        siege.loop.now += script.pick((31, 121, 301, 601))  # as if the machines had slept
+
+    def roam() -> None:
+        ip, port = old = script.pick(list(siege.foes))
+        siege.foes[ip, port + 1] = siege.foes.pop(old)
+
+    siege.play(siege.any_cell, siege.any_datagram, siege.hello, siege.rekey, siege.forget, age, roam)
+
+
+def relay(script: Script) -> None:
+    siege = _relay(script)
+    made: list[tuple[Link, int, Proposal, list[Sealer]]] = []
+
+    def meet() -> None:
+        create(bytes([Request.WAIT]) + bytes(16))
+        create(bytes([Request.JOIN]) + bytes(18))
+
+    def create(asked: bytes = b"") -> None:
+        path = [OURS] + [script.pick(RELAYS) for _ in range(script.byte() % 3)]
+        proposal = Proposal(path, asked or request(script)[:LARGEST_REQUEST], siege.random)
+        if link := siege.link():
+            made.append((link, script.number(3, len(made) + 1), proposal, []))
+            siege.send(link, Kind.CREATE, made[-1][1], script.spoil(proposal.create))
+
+    def use() -> None:
+        if not made:
+            return
+        link, circuit_id, proposal, sealers = script.pick(made)
+        kind = script.pick((Kind.DATA,) * 3 + (Kind.CREATE, Kind.CREATED, Kind.DESTROY))
+        if kind is not Kind.DATA:
+            siege.send(link, kind, circuit_id, proposal.create)
+            return
+        for cell in siege.cells:
+            if not sealers and cell[:3] == (link, Kind.CREATED, circuit_id):
+                sealers += [Sealer(report.keys.send) for report in reversed(proposal.read(cell[3][1:]))]
+        siege._send_layered(link, circuit_id, sealers)
+
+    def as_directory() -> None:
+        badge = bytes([SEAT]) + SECRETS["c"].sign(credential(OURS.key))
+        topic = script.pick((Topic.PROBE, Topic.GAUGE, Topic.VERDICT))
+        siege.say(topic, badge * (topic is not Topic.VERDICT) + script.take(8))
+
+    def leave() -> None:
+        script.pick((siege.victim.leave, siege.victim.rejoin))(siege.loop.now)
+
+    with cheap_work():
+        siege.play(create, meet, use, use, siege.answer_cell, siege.ask, as_directory, siege.forget, leave)
+
+
+def directory(script: Script) -> None:
+    ours = NETWORK.directories[NETWORK.seat(SECRETS["a"].public)]
+    siege = Siege(
+        script, lambda host: DirectoryNode(host, NETWORK, secret("a"), 0), ours.address, ours.key.link
+    )
+
+    def enrol() -> None:
+        relay = script.pick((THEIRS, UNLISTED))
+        name = relay.key + encode_any_address(relay.address)
+        address6 = script.pick((None, ("2001:db8::1", 1)))
+        relay = replace(relay, capacity=script.number(4, 9), side=script.pick(list(Side)), address6=address6)
+        topic = script.pick((Topic.KNOCK, Topic.DESCRIPTION))
+        siege.say(topic, name + describe(relay, None) * (script.byte() < 230))
+
+    def train() -> None:
+        link = siege.link()
+        for outgoing in list(siege.victim.links._outgoing.values()):
+            for circuit_id in list(outgoing.circuits) * (script.byte() % 20):
+                siege.send(link, Kind.DATA, circuit_id, b"")
+
+    def gossip() -> None:
+        """Two seats' keys, so that lists get signed too."""
+        follower, signer = siege.victim.office.follower, SECRETS[script.pick("cb")]
+        network, seat = follower.network, NETWORK.seat(signer.public)
+        serial = (START + int(siege.loop.now)) // 3 * 3 + script.pick((0, 0, 3, -3))
+        subject = script.pick(list(Subject))
+        body, digest = b"", script.take(1) * 32
+        sitting = siege.victim.office.council._sittings.get(serial)
+        if subject is Subject.VOTE:
+            successor: Network | None = script.pick((None, None, network_of("abd", True), network_of("d")))
+            vote = Vote(records_of(RELAYS[: script.byte() % 4]), bytes(16), bytes(16), successor)
+            body = script.spoil(vote.encode(follower.edition), 1000)
+            digest = hashlib.sha256(body).digest()
+        elif sitting and sitting.outcome and not script.flag():
+            digest = sitting.outcome[0].digest
+        label = bytes([subject, seat, 1]) + serial.to_bytes(8) + digest
+        label += signer.sign(statement(subject, network, serial, digest))
+        content = script.spoil(bytes([seat]) + script.number(8, serial).to_bytes(8) + label + b"\0" + body)
+        siege.say(Topic.GOSSIP, signer.sign(_addressed(ours, content)) + content)
+
+    siege.play(enrol, enrol, train, gossip, gossip, siege.ask, siege.wait, siege.forget)
+
+
+def circuit(script: Script) -> None:
+    """A user whose every hop is hostile."""
+    siege = Siege(script, lambda host: UserNode(host, NETWORK, 0), ("50.0.0.1", 1), None)
+    circuits = siege.victim.circuits(script.pick(list(Side)))
+    built = []
+
+    def build() -> None:
+        def ignore(*_: object) -> None: ...
+
+        path = [THEIRS] * script.pick((3, 1))
+        built.append(
+            circuits.build(path, b"", siege.loop.now, on_open=ignore, on_cell=ignore, on_close=ignore)
+        )
+        built[-1].watch(script.pick((30, 1)), siege.loop.now)
+
+    def use() -> None:
+        if built and script.flag():
+            script.pick(built).close(siege.loop.now)
+        elif built:
+            script.pick(built).send(0, b"", siege.loop.now)
+
+    build()
+    siege.loop.run(0.01)
+    siege.play(build, use, siege.answer_cell, siege.answer_cell, siege.any_datagram, siege.forget)

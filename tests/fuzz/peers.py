@@ -1,0 +1,368 @@
+"""A downloader and a seeder against hostile peers and last hops, who hold the right keys.
+
+Everything above a circuit is real. Circuits are stand-ins that do what the script says.
+"""
+
+import math
+from contextlib import suppress
+from functools import partial
+from random import Random
+
+from lanternfish.crypto import Initiator, Keys, Opener, Responder, Sealer
+from lanternfish.directory import follower as following
+from lanternfish.host import Host
+from lanternfish.lab.world import OUT, SHELF, Original
+from lanternfish.node.user import UserNode
+from lanternfish.onion import CARRY, Circuit, Closed, circuits
+from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, label, prologue
+from lanternfish.rendezvous.messages import Command, Page, Receipt, Request
+from lanternfish.rendezvous.peer import Mailbox, Persona
+from lanternfish.rendezvous.topic import Topic, day_of
+from lanternfish.rendezvous.work import Price
+from lanternfish.store import Destination, MemoryDisk, Shelf
+from lanternfish.swarm import messages
+from lanternfish.swarm.messages import Down, Hello, Up
+from lanternfish.transport import Receiver, Sender, frames
+from lanternfish.wire import Malformed, Reader, sizes
+from lanternfish.wire.reader import sized
+from tests.directory.rig import NETWORK, edition_of, made_up
+from tests.fuzz.script import PAUSES, Loop, Script
+from tests.fuzz.services import changed, cheap_work
+
+START = 1_800_000_000
+RELAYS = [made_up(number) for number in range(10)]
+LIST = edition_of(RELAYS, START).document()
+ORIGINAL = Original.make("talk", [270_000, 20_000, 0, 900])
+LINK = ORIGINAL.link
+DAY = day_of(LINK, START)
+TOPIC = Topic.of(LINK, DAY)
+PERSONAS = [Persona(bytes([number]) * 32, LINK) for number in range(3)]
+
+
+def _shelf() -> Shelf:
+    disk = MemoryDisk()
+    disk.put(SHELF / ORIGINAL.name, ORIGINAL.files)
+    return Shelf.open(SHELF / ORIGINAL.name, None, disk=disk)
+
+
+SOURCE = _shelf()
+PARCELS = [SOURCE.manifest.encoded, *map(SOURCE.read, range(SOURCE.manifest.piece_count))]
+
+
+class Foe:
+    """The hostile end of a channel."""
+
+    def __init__(self, script: Script, keys: Keys) -> None:
+        self._script, self._sealer, self._opener = script, Sealer(keys.send), Opener(keys.receive)
+        self.heard: list[tuple[int, float]] = []
+        self._messages = 0
+
+    def hear(self, payload: bytes, now: float) -> None:
+        assert len(payload) == sizes.PAYLOAD and self._opener.open(payload)
+        self.heard.append((self._opener.number, now))
+
+    def data(self, message: bytes, honest: bool = False) -> bytes:
+        head = frames.header(frames.DATA, 4, 0.02, 0.2, 0)
+        if not honest:
+            self._sealer.count = self._script.number(4, self._sealer.count)
+            head = bytes(self._script.number(1, field) for field in head)
+            head = bytes([head[0] ^ self._script.pick((0, 0, 0, 1, 2)) << 4]) + head[1:]
+        return self._seal(head + message)
+
+    def ack(self, said: list[bytes], now: float) -> bytes:
+        script, heard = self._script, self.heard[-200:]
+        lost, hurry = script.pick((0, 0, 2, 3, 10)), script.pick((1, 1, 0, 0.01, 5))
+        heard = [(number, at * hurry) for number, at in heard if not lost or number % lost]
+        end = heard[-1][0] + 1 if heard else 0
+        bitmap = sum(1 << end - 1 - number for number, _ in heard).to_bytes(200)
+        marks = [(number, at) for number, at in heard[-frames.MARKS :]]
+        if script.flag():
+            marks = [(number, max(0, now * hurry - script.number(4) / 1e6)) for number, _ in marks]
+        first, self._messages = script.number(4, self._messages), self._messages + len(said)
+        allowance = script.pick((math.inf, math.inf, 0, 3, 60_000))
+        ack = frames.Ack(
+            script.flag(),
+            now * hurry,
+            script.number(4, end),
+            bitmap,
+            tuple(marks),
+            allowance,
+            first,
+            tuple(said),
+        )
+        return self._seal(script.spoil(ack.encode()))
+
+    def _seal(self, plaintext: bytes) -> bytes:
+        return self._sealer.seal(plaintext[: frames.PLAINTEXT].ljust(frames.PLAINTEXT, b"\0"))
+
+
+def transport(script: Script) -> None:
+    """One sender and one receiver, with nothing above them."""
+    host, keys = Host(Random(1)), Keys(b"a" * 32, b"b" * 32)
+    up, down = (Foe(script, Keys(keys.receive, keys.send)) for _ in range(2))
+    supply = [b"message"] * 50
+
+    def carry() -> bool:
+        for end, foe in (sender, up), (receiver, down):
+            while payload := end.poll(loop.now):
+                foe.hear(payload, loop.now)
+        assert sender.rate > 0 and sender.rtt >= 0 and 0 <= receiver.loss <= 1
+        return False
+
+    def ignore(*_: object) -> None: ...
+
+    loop = Loop(host, carry=carry)
+    receiver = Receiver(host, keys, 0, wake=ignore, on_message=ignore, rtt=script.byte() / 100)
+    sender = Sender(
+        host,
+        keys,
+        0,
+        wake=ignore,
+        supply=lambda now: supply.pop() if supply else None,
+        on_message=ignore,
+        on_dead=ignore,
+        share=script.number(2, 200),
+        rtt=script.byte() / 100,
+    )
+
+    def acknowledge() -> None:
+        loop.run(script.pick(PAUSES[:9]))
+        sender.receive(up.ack([script.blob()] * (script.byte() % 3), loop.now), loop.now)
+
+    def own_move() -> None:
+        supply[:] = [b"message"] * script.byte()
+        sender.copies = script.pick((1, 1, 2))
+        if script.byte() > 200:
+            sender.withdraw(lambda _: True)
+        sender.nudge(loop.now)
+        receiver.send(bytes(script.byte() * 3), loop.now, urgent=script.flag())
+        receiver.report_losses(loop.now)
+
+    script.play(
+        acknowledge,
+        acknowledge,
+        own_move,
+        lambda: receiver.receive(down.data(script.blob()), loop.now),
+        lambda: loop.run(script.pick(PAUSES)),
+        then=loop.run,
+    )
+
+
+class Puppet(Circuit):
+    weight = 1.0
+
+    def __init__(self, stage, host, owner, link, path, request, now, on_open, on_cell, on_close) -> None:
+        self.path, self.request = tuple(path), request
+        self.is_open = self.closed = self.woken = False
+        self.share, self.rtt, self.failed_at, self.source = 0.0, 0.0, None, None
+        self.on_cell, self.on_close, self._on_open, self._owner = on_cell, on_close, on_open, owner
+        self.foe: Foe | None = None
+        stage.puppets.append(self)
+
+    def open(self, reply: bytes, share: float, rtt: float, now: float) -> None:
+        self.is_open, self.share, self.rtt = True, share, rtt
+        self._on_open(reply, now)
+
+    def deliver(self, command: int, payload: bytes, now: float) -> None:
+        if self.is_open:
+            self.on_cell(command, payload[: sizes.PAYLOAD].ljust(sizes.PAYLOAD, b"\0"), now)
+
+    def send(self, command: int, payload: bytes, now: float) -> None:
+        assert len(payload) <= sizes.PAYLOAD
+
+    def wake(self, now: float) -> None:
+        self.woken = True
+
+    def watch(self, interval: float, now: float) -> None: ...
+
+    def _end(self, why: Closed | None, now: float) -> None:
+        if not self.closed:
+            self.closed, self.is_open = True, False
+            self._owner.ended(self, why, now)
+            if why is not None:
+                self.on_close(why, now)
+
+
+class Stage:
+    def __init__(self, script: Script) -> None:
+        self.script, self.random = script, Random(2)
+        self.host = Host(Random(1), START, {following.MEMORY: LIST})
+        self.node = UserNode(self.host, NETWORK, 0)
+        self.node.follower._timer.cancel()
+        self.node.follower.hurry = lambda *_: None
+        self.node.links.connect = lambda *_: None
+        self.puppets: list[Puppet] = []
+        self.loop = Loop(self.host, carry=self._carry)
+
+    def _carry(self) -> bool:
+        self.puppets[:] = [puppet for puppet in self.puppets if not puppet.closed]
+        for puppet in [puppet for puppet in self.puppets if puppet.woken]:
+            while puppet.is_open and puppet.source and (payload := puppet.source(self.loop.now)):
+                puppet.foe.hear(payload, self.loop.now)
+            puppet.woken = False
+        return False
+
+    def built(self, kind: Request) -> list[Puppet]:
+        return [puppet for puppet in self.puppets if puppet.request[0] == kind and not puppet.closed]
+
+    def open(self, kind: Request, reply: bytes = b"") -> None:
+        share, rtt = self.script.number(4, 50_000) / 256, self.script.pick((0.1, 0.3, 0.0, 8.0))
+        for puppet in self.built(kind):
+            if not puppet.is_open and not puppet.closed:
+                puppet.open(reply, share, rtt, self.loop.now)
+
+    def channel(self) -> Puppet | None:
+        channels = [puppet for puppet in self.puppets if puppet.foe and puppet.is_open]
+        return self.script.pick(channels) if channels else None
+
+    def price(self) -> Price:
+        return Price(self.script.take(1) * 8, self.script.number(4))
+
+    def play(self, *moves) -> None:
+        script = self.script
+
+        def wreck() -> None:
+            if self.puppets:
+                puppet = script.pick(self.puppets)
+                puppet.failed_at = script.pick((None, *range(len(puppet.path))))
+                puppet._end(script.pick(list(Closed)), self.loop.now)
+
+        def any_cell() -> None:
+            if self.puppets:
+                script.pick(self.puppets).deliver(
+                    script.pick((CARRY, *Command)), script.blob(), self.loop.now
+                )
+
+        def wait() -> None:
+            self.loop.run(script.pick(PAUSES[:-1]))
+
+        self.loop.run()
+        script.play(*moves, wreck, any_cell, wait, then=self.loop.run)
+        self.loop.run(1)
+        self.node.status(self.loop.now)
+
+
+def _staged(target):
+    def run(script: Script) -> None:
+        stage = Stage(script)
+        with cheap_work(), changed(circuits, Circuit=partial(Puppet, stage)):
+            target(script, stage)
+
+    return run
+
+
+@_staged
+def downloader(script: Script, stage: Stage) -> None:
+    loop, disk = stage.loop, MemoryDisk()
+    download = stage.node.get(
+        LINK, Destination(LINK, OUT, disk=disk), 0, seed=script.byte() > 200, circuits=script.pick((None, 2))
+    )
+
+    if script.byte() > 230:
+        stage.node.ping(LINK, 0.5, 0)
+
+    def announce() -> None:
+        persona = script.pick(PERSONAS)
+        persona._version = script.number(5)
+        mailboxes = [Mailbox(script.pick(RELAYS).id, bytes(12)) for _ in range(script.pick((3, 1, 0)))]
+        record = persona.sign(script.flag(), script.flag(), mailboxes, 0).encode()
+        page = Page(0, 1, script.number(4, 1), script.byte() > 230, (TOPIC.seal(record, stage.random),))
+        encoded = script.spoil(page.encode())
+        for puppet in stage.built(Request.LOOK_UP):
+            puppet.deliver(Command.PAGE, encoded, loop.now)
+        stage.open(Request.LOOK_UP, encoded)
+        stage.open(Request.WAIT)
+        loop.run(0.5)
+
+    def greet() -> None:
+        greeting = script.spoil(messages.write_greeting(script.pick((messages.EVERYTHING, 0, 5))), 600)
+        for courier in stage.built(Request.INTRODUCE):
+            message = Reader(courier.request[29:]).sized()[LABEL_SIZE:]
+            for persona in PERSONAS:
+                with suppress(Malformed):
+                    meet(Responder(persona.channel_key, prologue(LINK, persona.key), message), greeting)
+
+    def meet(responder: Responder, greeting: bytes) -> None:
+        cookie = Invitation.read(Reader(responder.payload)).cookie
+        for puppet in stage.built(Request.WAIT):
+            if puppet.request[1:] == cookie and puppet.is_open and not puppet.foe:
+                keys, reply = responder.reply(greeting, stage.random)
+                puppet.foe = Foe(script, keys)
+                puppet.deliver(Command.GREETING, sized(reply), loop.now)
+
+    def say() -> None:
+        if puppet := stage.channel():
+            news = bytes([script.pick(list(Down))]) + messages.write_set(script.number(8), 9)[0]
+            puppet.deliver(CARRY, puppet.foe.data(script.spoil(news)), loop.now)
+
+    def serve() -> None:
+        for number in script.pick(((0,), (1,), (2,), (3,), range(len(PARCELS)))):
+            send(number)
+
+    def send(number: int) -> None:
+        if puppet := stage.channel():
+            parcel, (start, step) = PARCELS[number], script.pick(((0, 1), (0, 1), (0, 2), (1, 2), (3, 99)))
+            chunks = messages.chunk_messages(number, parcel, (1 << messages.chunk_count(len(parcel))) - 1)
+            chunks[0] = script.spoil(chunks[0])
+            for chunk in chunks[start::step]:
+                puppet.deliver(CARRY, puppet.foe.data(chunk, honest=True), loop.now)
+            loop.run(0.11)
+
+    def report() -> None:
+        stage.open(Request.INTRODUCE, script.spoil(bytes([script.byte() % 3]) + stage.price().encode()))
+
+    loop.run()
+    announce()
+    greet()
+    stage.play(announce, greet, say, say, serve, serve, serve, report)
+    assert not download.saved or disk.contents(download.saved) == ORIGINAL.files, "wrong bytes were saved"
+
+
+@_staged
+def seeder(script: Script, stage: Stage) -> None:
+    loop = stage.loop
+    offer = stage.node.share(SOURCE, 0, public=script.flag())._offer
+    latest: list[Initiator] = []
+
+    def introduction() -> bytes:
+        flags = script.byte()
+        hello = Hello(
+            script.take(1) * 8, script.number(2, 200), script.byte() / 10, *(flags >> n & 1 for n in range(3))
+        )
+        invitation = Invitation(DAY, script.pick(RELAYS).id, bytes(16), hello.encode()).encode()
+        key = offer._persona.channel_key.public
+        latest.append(Initiator(key, prologue(LINK, offer.key), script.spoil(invitation, 500), stage.random))
+        return label(LINK, offer.key) + latest[-1].message
+
+    def introduce() -> None:
+        stage.open(Request.LISTEN)
+        for mailbox in stage.built(Request.LISTEN)[:1]:
+            mailbox.deliver(Command.INTRODUCTIONS, script.spoil(sized(introduction())), loop.now)
+
+    def join() -> None:
+        for puppet in stage.built(Request.JOIN):
+            for initiator in latest if not puppet.foe else ():
+                with suppress(Malformed):
+                    puppet.foe = Foe(script, initiator.finish(Reader(puppet.request[17:]).sized())[0])
+                    break
+        stage.open(Request.JOIN)
+
+    def message() -> bytes:
+        kind = script.pick([Up.WANT, *Up])
+        span = script.number(3, 1).to_bytes(3) + bytes([script.number(1), script.byte()])
+        return script.spoil(bytes([kind]) + (introduction() if kind is Up.INTRODUCE else span), 250)
+
+    def ask() -> None:
+        if puppet := stage.channel():
+            said = [message() for _ in range(script.byte() % 3)]
+            puppet.deliver(CARRY, puppet.foe.ack(said, loop.now), loop.now)
+            loop.run(script.pick(PAUSES[:8]))
+
+    def receipt() -> None:
+        stage.open(
+            Request.ANNOUNCE, script.spoil(Receipt(script.flag(), script.flag(), stage.price()).encode())
+        )
+
+    for move in loop.run, introduce, loop.run, join:
+        move()
+    stage.play(introduce, join, ask, ask, ask, ask, receipt)

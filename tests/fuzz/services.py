@@ -1,0 +1,93 @@
+"""A relay's ring, mailboxes and meetings against hostile users, with limits low enough to be reached."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from random import Random
+
+from lanternfish.host import Host
+from lanternfish.onion import LARGEST_REPLY
+from lanternfish.rendezvous import introduction_point, ring_store, services, work
+from lanternfish.rendezvous.introduction import SMALLEST_INTRODUCTION
+from lanternfish.rendezvous.messages import Announcement, Command, Request
+from lanternfish.rendezvous.peer import mailbox_id
+from lanternfish.rendezvous.topic import SEALED_SIZE
+from lanternfish.wire import sizes
+from lanternfish.wire.reader import sized
+from tests.fuzz.script import PAUSES, Loop, Script
+
+
+@contextmanager
+def changed(module: object, **values: object) -> Iterator[None]:
+    before = {name: getattr(module, name) for name in values}
+    vars(module).update(values)
+    try:
+        yield
+    finally:
+        vars(module).update(before)
+
+
+def cheap_work():
+    """A proof's nonce says its score."""
+    return changed(work, score=lambda subject, salt, nonce: min(int.from_bytes(nonce), work.HIGHEST_SCORE))
+
+
+def request(script: Script, salts: tuple[bytes, ...] = (work.NO_SALT,)) -> bytes:
+    def name(size: int) -> bytes:
+        return bytes([script.byte() % 6]) * size
+
+    def proof() -> work.Proof:
+        return work.Proof(script.pick(salts), script.number(8, 20).to_bytes(8))
+
+    match kind := script.pick([Request.ANNOUNCE, Request.INTRODUCE, *Request]):
+        case Request.ANNOUNCE:
+            body = Announcement(name(32), name(16), script.number(2, 9), proof(), name(SEALED_SIZE)).encode()
+        case Request.INTRODUCE:
+            introduction = bytes(SMALLEST_INTRODUCTION + 2 * script.byte())
+            body = mailbox_id(name(16)) + proof().encode() + sized(introduction)
+        case Request.JOIN:
+            body = name(16) + sized(bytes(script.byte() * 5))
+        case _:
+            body = name(32)
+    return script.spoil(bytes([kind]) + body)
+
+
+class End:
+    def __init__(self) -> None:
+        self.on_cell = self.on_close = lambda *_: None
+
+    def send(self, command: int, payload: bytes, now: float) -> None:
+        assert len(payload) <= sizes.PAYLOAD
+
+    def splice(self, other: "End") -> None: ...
+
+
+def ring(script: Script) -> None:
+    host = Host(Random(1))
+    loop, served, ends = Loop(host), services(host), []
+    salts = [work.NO_SALT]
+
+    def ask() -> None:
+        asked, end = request(script, tuple(salts[-3:]))[:1100], End()
+        if asked and asked[0] in served and (reply := served[asked[0]](end, asked[1:], loop.now)) is not None:
+            assert len(reply) <= LARGEST_REPLY
+            ends.append(end)
+            if len(reply) in (13, 14) and reply[-12:-4] not in salts:
+                salts.append(reply[-12:-4])
+
+    def poll() -> None:
+        if ends:
+            script.pick(ends).on_cell(script.number(1, Command.POLL), script.number(4).to_bytes(4), loop.now)
+
+    def close() -> None:
+        if ends:
+            ends.pop(script.byte() % len(ends)).on_close(loop.now)
+
+    with (
+        cheap_work(),
+        changed(
+            ring_store, MOST_SLOTS=7, MOST_SLOTS_PER_TOPIC=3, SENIOR_SLOTS=1, HOT_READERS=3, PAGE_BURST=1
+        ),
+        changed(introduction_point, MOST_WAITING=4, MOST_WAITING_PER_MAILBOX=3, SPENT_PROOFS_KEPT=2),
+    ):
+        script.play(ask, ask, ask, ask, poll, close, lambda: loop.run(script.pick((*PAUSES, 70))))
+        loop.run(11)
