@@ -51,3 +51,8 @@ that said "busy" extended an invitation's patience fourfold, which would have sl
 - The search for addresses in plaintext raised the alarm in two of 40 worlds. The simulator's addresses are 10.n.0.1, and the last two bytes
   of a hash followed by a count of 1 spell one; a directory message with such a hash was sent 14 and 19 times. Users now get addresses
   without small bytes, the threshold is unchanged, and all 40 worlds were run again.
+
+**These three changes were checked by somebody who did not make them.** The search still fails when entry relays pass on a user's
+packed address. Each flood arrives at 98-104% of the stated rate, and the test still fails without the ration of handshakes (12%) or
+of repeats (2%). The new baseline, however, was not always the stricter: with seed 1 the download had since become faster before the
+flood than in the later seconds (12.6 against 11.0 MB). The test now takes whichever is higher.

@@ -29,8 +29,15 @@ Those that could escape, collide or deceive are refused when sharing as well as 
 hears of it and not the reader. A collection's own name may not start with a dot: `get --to ~` must not make `~/.ssh`.
 
 **What it costs** (`python -m benchmarks.store FOLDER 100000 2000`). The manifest of 100,000 files is 8.0 MB and is parsed
-in 0.46 s, off the network loop. The heaviest hostile one that we could think of (249,900 files, 32 deep, 32 MB)
-takes 1.7 s and 164 MiB on top of its own bytes, so with a full window of pieces it would pass 300 MiB.
+in 0.46 s, off the network loop.
+
+**The limits** were first 32 MiB, 250,000 entries and 1 TiB, and two hostile manifests broke the client's 300 MiB. One had 249,900
+files, 32 deep, with an emoji in each name, so that Python keeps four bytes for every letter: 180 MiB parsed, and 257 meanwhile. The
+other was about 130 bytes long and claimed one file of 1 TiB: sets of its four million pieces took a downloader to 807 MiB.
+
+They are now 16 MiB, 150,000 entries, 24 MiB of paths and 256 GiB. 100,000 files with names of 76 letters, seven deep, still fit. The
+heaviest that we can make takes 75 MiB parsed and 89 meanwhile (`pytest -s tests/manifest -k heaviest`). A downloader that has opened
+one file of 256 GiB weighs 164 MiB, and with 149,700 files as well, 252. Bitmaps in place of those sets would allow a terabyte again.
 
 **What is still short.** The list of files has one hash, so all of it must arrive before any data: 8 MB for
 100,000 files. Splitting it would have meant giving up the link being the BitTorrent info hash.

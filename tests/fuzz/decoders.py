@@ -236,7 +236,7 @@ def manifest(script: Script) -> None:
         return script.blob().decode(errors="replace") if script.flag() else script.pick(_NAMES)
 
     def file() -> File:
-        size = script.number(8, script.pick((0, 1, 1 << 14, 1 << 18, 1 << 20, 1 << 40)))
+        size = script.number(8, script.pick((0, 1, 1 << 14, 1 << 18, 1 << 20, 1 << 38)))
         return File(tuple(name() for _ in range(1 + script.byte() % 4)), size, bytes(32))
 
     if script.flag():

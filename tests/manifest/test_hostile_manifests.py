@@ -76,7 +76,7 @@ HOSTILE = {
     "path too long": info(nested(9, "n" * 255)),
     "negative size": info({"a": file(-1)}),
     "absurd size": info({"a": file(2**62)}),
-    "absurd sum": info({"a": file(2**39), "b": file(2**39 + 1)}),
+    "absurd sum": info({"a": file(2**37), "b": file(2**37 + 1)}),
     "endless digits": info({"a": file(7)}).replace(b"i7e", b"i" + b"9" * 100_000 + b"e"),
     "leading zero": info({"a": file(7)}).replace(b"i7e", b"i07e"),
     "root of an empty file": info({"a": file(0)}),
@@ -90,7 +90,7 @@ HOSTILE = {
 
 
 def test_the_harmless_neighbours_of_these_are_accepted():
-    tree = {".hidden": file(), "Notes: who? etc.": file(2**39), "console": file()} | nested(32)
+    tree = {".hidden": file(), "Notes: who? etc.": file(2**37), "console": file()} | nested(32)
     assert len(parse(info(tree)).files) == 4
 
 

@@ -73,7 +73,7 @@ def test_a_parcel_is_good_only_in_its_own_place_and_at_its_own_length():
             assert ours.manifest.check(piece, impostor)
 
 
-@pytest.mark.parametrize("sizes", [[2**40], [BLOCK + 1] * 40, [1] * 1000, [PIECE] * 3])
+@pytest.mark.parametrize("sizes", [[2**38], [BLOCK + 1] * 40, [1] * 1000, [PIECE] * 3])
 def test_every_parcel_fits_the_wire(sizes):
     manifest = Manifest.build("n", [File((str(n),), size, bytes(32)) for n, size in enumerate(sizes)])
     assert max(manifest.parcel_size(piece) for piece in range(min(3, manifest.piece_count))) <= LARGEST_PARCEL

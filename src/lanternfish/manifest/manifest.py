@@ -14,7 +14,7 @@ from lanternfish.manifest.encoding import BadManifest, File, decode, encode
 from lanternfish.manifest.merkle import BLOCK, HASH, PIECE, count
 from lanternfish.manifest.sharelink import LARGEST_MANIFEST, ShareLink
 
-MOST_PIECES = 1 << 22  # 1 TiB; peers keep a little state for every piece
+MOST_PIECES = 1 << 20  # 256 GiB; a downloader keeps some 130 bytes for every piece, whether or not it exists
 MOST_FILES_IN_PIECE = 256  # bounds the files that one read opens
 
 
@@ -71,7 +71,7 @@ class Manifest:
                 self._leaves.append(0)
                 self.piece_count += count(size, PIECE)
                 if self.piece_count > MOST_PIECES:
-                    raise BadManifest(f"it is larger than {MOST_PIECES * PIECE >> 40} TiB")
+                    raise BadManifest(f"it is larger than {MOST_PIECES * PIECE >> 30} GiB")
             self._content[-1] += size
             if size <= PIECE:
                 self._leaves[-1] += _leaves_size(size, size)
