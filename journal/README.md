@@ -24,6 +24,9 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | **Finding seeders** | |
 | [rendezvous](rendezvous.md) | How few round trips lead from a link to a channel? |
 | [floods](floods.md) | How does a real seeder stay findable among fakes? |
+| **Attacks** | |
+| [cryptography-review](cryptography-review.md) | What did a second reader find in the cryptography? |
+| [fuzzing](fuzzing.md) | How is code behind the encryption fuzzed, and what broke? |
 | **Downloading** | |
 | [scheduling](scheduling.md) | Which channel is asked for which chunks, and when? |
 | [fleet-size](fleet-size.md) | How many channels should a download take? |
