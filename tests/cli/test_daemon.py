@@ -6,6 +6,8 @@ import os
 import pytest
 
 from lanternfish.daemon import Refused, ask
+from lanternfish.daemon.turns import MOST_AT_ONCE
+from lanternfish.manifest import ShareLink
 
 pytestmark = pytest.mark.slow
 
@@ -168,3 +170,13 @@ def test_getting_again_keeps_an_edited_file_and_says_where(reader, link, with_da
     assert str(kept) in again.stderr
     assert kept.read_bytes() == edit
     assert reader.has("talks") == original
+
+
+def test_many_downloads_take_turns(reader, link):
+    reader.daemon()
+    lost = [str(ShareLink(os.urandom(32), 100)) for _ in range(MOST_AT_ONCE)]
+    ids = [call(reader, "get", link=each, to=str(reader.folder))["id"] for each in lost]
+    last = call(reader, "get", link=link, to=str(reader.folder))
+    assert (last["state"], last["waiting"]["stage"]) == ("waiting", "queue")
+    call(reader, "remove", id=ids[0])
+    reader.transfer(id=last["id"], state="saved")

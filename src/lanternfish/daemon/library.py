@@ -18,6 +18,7 @@ from lanternfish.daemon.errors import Refused, explain
 from lanternfish.daemon.home import Home
 from lanternfish.daemon.meter import Meter
 from lanternfish.daemon.transfers import Get, Record, Share, Transfer
+from lanternfish.daemon.turns import Turns
 from lanternfish.daemon.units import show_size
 from lanternfish.directory import Network, Side
 from lanternfish.host import Event, ignore
@@ -56,6 +57,7 @@ class Library:
         self._lasting = lasting
         self._closed = False
         self._held_back = False
+        self._turns = Turns(Get.is_stuck)
         self._text = self._written = ""
         self._writing = threading.Lock()
         self._timer = self._host.timer(self._review, now)
@@ -109,10 +111,12 @@ class Library:
         if wait and not self._held_back:
             self._host.report("waiting", **wait)
         self._held_back = bool(wait)
+        ready = [t for t in self.transfers.values() if not (wait or t.record.paused or t.error or t.finished)]
+        fetching = [transfer for transfer in ready if isinstance(transfer, Get) and transfer.needs_seeders]
+        wanted = set(ready) - self._turns.must_wait(fetching, now)
         for transfer in self.transfers.values():
-            wanted = not (wait or transfer.record.paused or transfer.error or transfer.finished)
-            if wanted != transfer.running:
-                (transfer.start if wanted else transfer.stop)(now)
+            if (transfer in wanted) != transfer.running:
+                (transfer.start if transfer in wanted else transfer.stop)(now)
         if self._lasting:
             self.user.stand_by(not wait, now)
             self._note_records()

@@ -187,6 +187,16 @@ class Get(Transfer):
             self._download = None
         self._release(now)
 
+    @property
+    def needs_seeders(self) -> bool:
+        choosing = self.manifest and self.record.files == [] and not self.record.only
+        return not (self.record.saved or choosing)
+
+    def is_stuck(self, now: float) -> bool:
+        """For want of a seeder."""
+        waiting = self._download.status(now)["waiting"] if self._download else None
+        return waiting is not None and waiting["stage"] not in ("disk", "checking")
+
     def discard(self) -> None:
         """Once stopped: deletes the unfinished data."""
         self._host.run(self._queue, lambda: self._take_claim().discard(), ignore, ignore)

@@ -9,6 +9,7 @@ from lanternfish.daemon.driver import Driver
 from lanternfish.daemon.library import RETRY_S, Library
 from lanternfish.daemon.meter import DATAGRAM_BYTES
 from lanternfish.daemon.transfers import Get, Transfer
+from lanternfish.daemon.turns import MOST_AT_ONCE
 from lanternfish.manifest import PIECE, Manifest
 
 HISTORY_S = 120
@@ -137,7 +138,12 @@ class Views:
             return {"state": "saved"}
         if transfer.record.paused:
             return {"state": "paused"}
-        return {"state": "waiting", "waiting": self._library.limit_wait(now)}
+        queued = {
+            "stage": "queue",
+            "cause": f"{MOST_AT_ONCE} downloads are running",
+            "retry_s": None,
+        }
+        return {"state": "waiting", "waiting": self._library.limit_wait(now) or queued}
 
     def _sample(self, now: float) -> None:
         self._timer.set(now + 1)
