@@ -16,25 +16,25 @@ These are the sums of runs of 10 to 600 s on one day, during which both the code
 | `archive-formats` | decoders | 3,243,395 | 35 |
 | `directory-formats` | decoders | 699,615 | 210 |
 | `link-formats` | decoders | 938,896 | 43 |
-| `manifest` | decoders | 1,476,464 | 146 |
+| `manifest` | decoders | 4,592,769 | 148 |
 | `onion-formats` | decoders | 342,314 | 61 |
 | `rendezvous-formats` | decoders | 4,581,481 | 29 |
 | `replay-window` | decoders | 944,080 | 21 |
 | `swarm-formats` | decoders | 1,091,646 | 29 |
 | `texts` | decoders | 904,915 | 83 |
 | `transport-formats` | decoders | 4,367,428 | 14 |
-| `link` | a relay's links: any cell, replays, new keys, new addresses, overload | 20,516 | 893 |
+| `link` | a relay's links: any cell, replays, new keys, new addresses, overload | 35,566 | 921 |
 | `relay` | a whole relay: circuits through it, its services, a hostile directory | 47,288 | 1,362 |
 | `directory` | a whole directory: relays that knock, and colleagues' signed gossip | 27,168 | 1,344 |
-| `circuit` | a user's circuits and list, when every hop is hostile | 20,836 | 1,066 |
-| `ring` | announcements, mailboxes and meetings, with tiny limits | 136,453 | 230 |
-| `transport` | a sender and a receiver | 60,382 | 486 |
+| `circuit` | a user's circuits and list, when every hop is hostile | 41,790 | 1,087 |
+| `ring` | announcements, mailboxes and meetings, with tiny limits | 518,309 | 230 |
+| `transport` | a sender and a receiver | 126,679 | 492 |
 | `seeder` | a seeder: introductions, requests, acknowledgements, receipts | 63,279 | 1,252 |
 | `downloader` | a download: pages, greetings, news and chunks, down to the saved bytes | 28,880 | 2,080 |
-| all | | 18,995,036 | |
+| all | | 22,595,498 | |
 
-The total flatters: 18,590,234 inputs went to decoders, most of which have no new edge to give after a few seconds. The state machines had
-404,802, of up to 80 moves each, and the larger ones were still finding edges. They are where more time should go.
+The total flatters: 21,706,539 inputs went to decoders, most of which have no new edge to give after a few seconds. The state machines had
+888,959, of up to 80 moves each, and the larger ones were still finding edges. They are where more time should go.
 
 ## What it found
 
@@ -43,7 +43,8 @@ The total flatters: 18,590,234 inputs went to decoders, most of which have no ne
   hashes a slot. Random scripts found it in the first second, because `ring` has limits of 3 to 7 where a relay has thousands.
 - A sealed announcement of under eight bytes raised the wrong exception. No page can carry one.
 
-Three other runs ended on mistakes in the harness.
+It also signed a seeder's record by itself, with zeros for both key and signature. Anybody can sign for a key of small order, which is
+no more than they can do with a key of their own, so this stays allowed. Three other runs ended on mistakes in the harness.
 
 ## What it does not reach
 

@@ -33,7 +33,7 @@ in 0.46 s, off the network loop.
 
 **The limits** were first 32 MiB, 250,000 entries and 1 TiB, and two hostile manifests broke the client's 300 MiB. One had 249,900
 files, 32 deep, with an emoji in each name, so that Python keeps four bytes for every letter: 180 MiB parsed, and 257 meanwhile. The
-other was about 130 bytes long and claimed one file of 1 TiB: sets of its four million pieces took a downloader to 807 MiB.
+other was 146 bytes long and claimed one file of 1 TiB: sets of its four million pieces took a downloader to 807 MiB.
 
 They are now 16 MiB, 150,000 entries, 24 MiB of paths and 256 GiB. 100,000 files with names of 76 letters, seven deep, still fit. The
 heaviest that we can make takes 75 MiB parsed and 89 meanwhile (`pytest -s tests/manifest -k heaviest`). A downloader that has opened
