@@ -6,6 +6,7 @@ and a fresh start finishes the job.
 
 import errno
 import itertools
+import operator
 from pathlib import Path
 from random import Random
 
@@ -89,7 +90,8 @@ class Story:
     def assert_finishes(self, random: Random) -> None:
         self.run()
         self.disk.cut_power(random)
-        assert self.disk.contents(FINAL) == self.files
+        # Not `==`: when that fails, as it must in one test below, pytest takes minutes to diff the bytes.
+        assert operator.eq(self.disk.contents(FINAL), self.files)
 
 
 STORIES = ["folder", "lone file", "some files first", "adoption", "repair", "lone repair"]

@@ -92,6 +92,10 @@ class Outlet:
         return bool(self._wanted or self._ready)
 
     @property
+    def in_flight(self) -> int:
+        return self._sender.unacknowledged
+
+    @property
     def only_copying(self) -> bool:
         return self._sender.copies > 1 and not self.busy
 

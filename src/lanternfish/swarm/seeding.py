@@ -22,6 +22,9 @@ from lanternfish.wire.sizes import CHUNK
 MOST_OUTLETS = 512
 IDLE_ENOUGH_TO_EVICT = 20.0
 
+# Chunks kept for repeating: 100 MB, or 400 Mbit/s for two seconds. Beyond it the fullest channel is closed.
+MOST_IN_FLIGHT = 80_000
+
 # Copies of what is in flight come after chunks that have not been sent at all.
 COPY_WEIGHT = 0.3
 
@@ -74,6 +77,8 @@ class Seeder:
             outlet.offer_news(now)
         if now >= self._census_at:
             self._census_at = now + CENSUS_INTERVAL
+            while sum(outlet.in_flight for outlet in self._outlets) > MOST_IN_FLIGHT:
+                max(self._outlets, key=lambda outlet: outlet.in_flight).close(now)
             waited = Counter(outlet.token for outlet in self._outlets if outlet.waited_for_uplink())
             for outlet in self._outlets:
                 if 2 * waited[outlet.token] > channels[outlet.token]:
