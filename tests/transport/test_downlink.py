@@ -89,3 +89,18 @@ def test_a_line_is_followed_down_and_up():
     home.line.rate = LINE
     home.run(12)
     assert home.run(5)[0] > 0.8 * LINE
+
+
+def test_many_channels_are_held_to_a_thin_line():
+    class Crawling:
+        rtt, rate, heard_at = 1.0, 0.4, math.inf
+
+    world, members = World(1), [Crawling() for _ in range(50)]
+    downlink = Downlink(world.host, lambda now: 1.0)
+    for member in members:
+        downlink.join(member)
+    for tenth in range(1, 50):
+        downlink.arrived += 2
+        downlink.allowance(members[0], world.now)
+        world.run(tenth / 10)
+    assert 10 < sum(downlink.allowance(member, world.now) for member in members) <= 20

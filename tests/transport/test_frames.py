@@ -13,7 +13,7 @@ from lanternfish.wire import Malformed
 def test_the_vectors_of_the_specification():
     assert frames.header(frames.DATA, 32, 0.512, 1.024, 259).hex() == "0a90a003"
     ack = Ack(False, 2.0, 10, b"\x03\xdf", ((9, 1.99),), 500, 3, (b"hi",))
-    vector = "00 00000000001e8480 0000000a 01f4 01 00000003 01 00000009 00002710 0002 6869 0002 03df"
+    vector = "00 00000000001e8480 0000000a 5fd0 01 00000003 01 00000009 00002710 0002 6869 0002 03df"
     assert ack.encode() == bytes.fromhex(vector).ljust(frames.PLAINTEXT, b"\0")
     assert Ack.parse(ack.encode()) == ack
 
@@ -53,3 +53,9 @@ def test_a_seeder_holds_little_behind_a_message_that_never_comes():
     for number in range(1, 2 * WINDOW_MESSAGES):
         assert inbox.accept(number, [bytes(LARGEST_UPSTREAM)]) == []
     assert 1 < len(inbox.accept(0, [b""])) <= WINDOW_CELLS + 2
+
+
+@pytest.mark.parametrize("allowance", [-1.0, float("-inf")])
+def test_a_negative_allowance_is_malformed(allowance):
+    with pytest.raises(Malformed):
+        Ack.parse(Ack(False, 2.0, 10, b"", (), allowance, 0, ()).encode())

@@ -43,6 +43,7 @@ FORGET_LOOPS = 6
 # This part of the budget is shared equally, so that new channels grow. The rest goes by what each delivers.
 EQUAL_PART = 0.25
 LEAST_ALLOWANCE = 4.0
+LEAST_BUDGET = 16.0  # those floors together, or many channels would overfill a thin line
 ACTIVE_FOR = 3.0
 
 
@@ -84,7 +85,8 @@ class Downlink:
         """The cells a second that may arrive on that channel."""
         self._timer.set_by(now + TICK)
         earned = min(1.0, member.rate / self._active_rate) if self._active_rate else 1 / self._active
-        return max(LEAST_ALLOWANCE, self.budget * (EQUAL_PART / self._active + (1 - EQUAL_PART) * earned))
+        least = min(LEAST_ALLOWANCE, LEAST_BUDGET / self._active)
+        return max(least, self.budget * (EQUAL_PART / self._active + (1 - EQUAL_PART) * earned))
 
     def _tick(self, now: float) -> None:
         active = [member for member in self._members if now < member.heard_at + ACTIVE_FOR]

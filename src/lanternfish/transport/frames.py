@@ -30,12 +30,12 @@ MARKS = 16
 
 LARGEST_UPSTREAM = 900
 
-_ACK = struct.Struct(">BQIHBIB")
+_ACK = struct.Struct(">BQIeBIB")
 _MARK = struct.Struct(">II")
 MESSAGE_ROOM = PLAINTEXT - _ACK.size - MARKS * _MARK.size - 2 - _SHORTEST_BITMAP
 
 _LONGEST_AGE = 2**32 - 1
-_NO_ALLOWANCE = 2**16 - 1
+_LARGEST_ALLOWANCE = 65504  # it is a half-precision float, for it may be well under a cell a second
 
 # A duration in one byte: from a millisecond to a minute, in steps of 4%.
 DURATIONS = tuple(0.001 * 2 ** (code / 16) for code in range(256))
@@ -74,7 +74,7 @@ class Ack:
             KEEPALIVE if self.wants_answer else ACK,
             round(self.time * 1e6),
             self.end,
-            round(min(_NO_ALLOWANCE, self.allowance)),
+            self.allowance if self.allowance <= _LARGEST_ALLOWANCE else math.inf,
             len(self.marks),
             self.first_message,
             len(self.messages),
@@ -87,7 +87,7 @@ class Ack:
     def parse(cls, plaintext: bytes) -> "Ack":
         reader = Reader(plaintext)
         kind, micros, end, allowance, mark_count, first, count = _ACK.unpack(reader.take(_ACK.size))
-        if kind not in (ACK, KEEPALIVE) or mark_count > MARKS:
+        if kind not in (ACK, KEEPALIVE) or mark_count > MARKS or not allowance >= 0:
             raise Malformed("not an acknowledgement")
         marks = _MARK.iter_unpack(reader.take(mark_count * _MARK.size))
         messages = tuple([reader.sized() for _ in range(count)])
@@ -97,7 +97,7 @@ class Ack:
             end,
             reader.sized(),
             tuple([(number, (micros - age) / 1e6) for number, age in marks]),
-            math.inf if allowance == _NO_ALLOWANCE else allowance,
+            allowance,
             first,
             messages,
         )
