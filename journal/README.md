@@ -27,6 +27,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | **Attacks** | |
 | [cryptography-review](cryptography-review.md) | What did a second reader find in the cryptography? |
 | [fuzzing](fuzzing.md) | How is code behind the encryption fuzzed, and what broke? |
+| [checking-promises](checking-promises.md) | Do the promises hold when everything fails, and can the checks fail? |
 | **Downloading** | |
 | [scheduling](scheduling.md) | Which channel is asked for which chunks, and when? |
 | [fleet-size](fleet-size.md) | How many channels should a download take? |

@@ -1,0 +1,61 @@
+# Checking the promises
+
+The authors' tests share the authors' blind spots. So someone who had written none of the code listed
+[the promises](../docs/promises.md), built a check that looks only from outside, and then read the code for ways to
+break them.
+
+## The check
+
+One storm (`tests/promises/storm.py`) and one set of checks (`record.py`) serve two stages. Real commands show
+what only an operating system can: signals, locks, SQLite, exit codes, memory. The simulator runs outages of minutes,
+and looks at the disk before every change to it. Real processes use the lab's emulated line, so they need no root.
+
+- **Downloaders are struck by their progress, not by the clock.** Otherwise a fast machine finishes before the fault,
+  and a slow one has nothing to lose yet.
+- **A power cut without root:** the launcher notes every write and `fsync`, and the checker zeroes what was never synced.
+- **Delay is asserted only in virtual time.** On real processes it is just recorded.
+- **The bugs planted in real processes share one network**, one to a node. That takes one run instead of twelve, and also shows that
+  no innocent node is blamed.
+
+Two plants had to be done again. A first-come, first-served queue starved the pings altogether, which any check would notice;
+plain round robin is the subtler bug. And a downloader that never replaced a channel still finished, on invitations that
+it had sent before the seeder died, so the seeder now stays away until those have failed.
+
+## What it found
+
+**The storms found nothing**, on the first run or since. Nor did 19 kinds of disaster with three seeds each, nor about 100
+runs of a throwaway script in which seeders and a downloader sent plausible nonsense. Everything below came from reading the code, and then
+building the case. Each was reproduced before it was fixed, and `tests/promises/test_findings.py` keeps the first five.
+
+| what happened | why | what we did |
+|---|---|---|
+| Get one edition, move it away, get a newer one of the same name, and run the first command again. It **overwrote the newer edition's files, or mixed the two**, and said `saved` | The ledger took whatever stood under the name for its own, and a difference for damage | Before it mends anything or accepts extra files, the store looks at which link was last saved there |
+| A download **stopped for good** after the only seeder's disk failed for a moment (2 of 8 seeds) | LACK went out on the channel that asked, but HAVE goes only to the watching one, which had never heard of the loss | A download with nothing to do asks again every 15 s for all that each peer holds |
+| A seeder restarted with its clock 20 minutes back, as one without a battery does. A running download **ignored it until the clock caught up** | Record versions follow the clock | After four failed invitations, any record of that peer is accepted |
+| A seeder that claimed a round trip of a minute, and withheld chunks, stretched a 13 s download to as much as 64 s | A channel was not measured until one claimed round trip had passed | That grace is 5 s at most. The same twelve seeds then took 12.5 to 16 s |
+| `share` **never said why** it could not be found | Only downloads and relays explained their waits | It reports `waiting` too |
+| Two hundred downloads at once on a 1 Mbit/s uplink: **none finished** in 300 s. A hundred took 44 s | Their lookups and spare circuits alone fill the uplink, time out, and are built again | The daemon runs 32 at a time, and one that gets nothing for a minute goes to the back (`daemon/turns.py`) |
+| The volunteer's guide asked for 128 MB. With every table full, a relay weighs **202 MiB**, and 216 after five floods in 700 s | Each table had been flooded and weighed alone | The guide says 256 MB, as the service file already did |
+
+For the many downloads we first tried holding lookups back while the uplink is behind. That was worse: a hundred took 106 s, and
+of three hundred, five finished. Probably the lookups that did get through still took the whole uplink with their polls.
+
+We filled the ring store, and still missed a way to crash a relay whose store is full. [Fuzzing](fuzzing.md) found it.
+
+## Tests that were changed after they were written
+
+We read the history of every assertion, limit and seed under `tests/`, and ran the earlier version wherever it might be stricter.
+
+| test | the change | verdict |
+|---|---|---|
+| a saturated relay is not under-rated (`directory/test_listing.py`) | 5 Mbit/s instead of 2, and no restart of the directories | A different case, not a stricter one. Both pass on seeds 1 to 8, and the old one is back beside the new |
+| a flooded relay (`attackers/flooded_relay.py`) | Compared with the same window of a calm run, not with an earlier one | Fair. The old measure passes too, at 51 to 85% against a limit of 50 |
+| acknowledgements beside seeding (`link/test_uplink.py`) | The median instead of the maximum | **Loosened.** The old assertion fails, 352 ms against 215, while a thin uplink is first probed. The maximum is now asserted from 20 s on, and the first seconds are a [known limit](governor.md) |
+| new keys lose no cell (`link/test_links.py`) | Gaps instead of a count | As strict, once the link is open |
+
+## Noticed, and left
+
+- By our reading, if a majority of the directories sign with clocks that are a day ahead, no newer list can follow until that day comes.
+  Downloads go on with the last one.
+- A peer can name piece four million in its holdings, and so make each operation on them handle half a megabyte. It is bounded,
+  and we did not measure what it costs.
