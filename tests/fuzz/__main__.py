@@ -17,13 +17,13 @@ RUNS = Path("runs/fuzz")
 LIMITS = ("-timeout=30", "-rss_limit_mb=1024", "-max_len=1400", "-len_control=20", "-print_final_stats=1")
 
 
-def fuzz(target: str, seconds: int) -> bool:
+def fuzz(target: str, seconds: int, seed: int) -> bool:
     found = RUNS / target
     found.mkdir(parents=True, exist_ok=True)
     for number, data in enumerate(corpus(target)):
         (found / f"kept-{number}").write_bytes(data)
     command = [sys.executable, "-m", "tests.fuzz.worker", target, *LIMITS, str(found)]
-    command += [f"-max_total_time={seconds}", f"-artifact_prefix={found}-"]
+    command += [f"-max_total_time={seconds}", f"-seed={seed}", f"-artifact_prefix={found}-"]
     run = subprocess.run(
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace"
     )
@@ -71,6 +71,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("targets", nargs="*", metavar="TARGET", help=", ".join(TARGETS))
     parser.add_argument("--seconds", type=int, default=10, help="for each target")
+    parser.add_argument("--seed", type=int, default=0, help="0 draws one")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument(
         "--keep", action="store_true", help="make the corpus the fewest inputs that reach all"
@@ -78,7 +79,7 @@ if __name__ == "__main__":
     options = parser.parse_args()
     targets = options.targets or TARGETS
     with ThreadPoolExecutor(options.jobs) as pool:
-        if not all(list(pool.map(lambda target: fuzz(target, options.seconds), targets))):
+        if not all(list(pool.map(lambda target: fuzz(target, options.seconds, options.seed), targets))):
             sys.exit(1)
     for target in targets if options.keep else ():
         keep_fewest(target)
