@@ -25,10 +25,11 @@ it had sent before the seeder died, so the seeder now stays away until those hav
 
 **The storms found nothing**, on the first run or since. Nor did 19 kinds of disaster with three seeds each, nor about 100
 runs of a throwaway script in which seeders and a downloader sent plausible nonsense. Everything below came from reading the code, and then
-building the case. Each was reproduced before it was fixed, and `tests/promises/test_findings.py` keeps the first five.
+building the case. Each was reproduced before it was fixed, and `tests/promises/test_findings.py` keeps the first six.
 
 | what happened | why | what we did |
 |---|---|---|
+| Another program cut an unfinished file short, or wrote in it, while the download ran. It was **saved with wrong bytes** | Pieces of the current run were never read again, and later writes gave the file its right size | A large draft whose size or time is not as we left it is read again before it is saved |
 | Get one edition, move it away, get a newer one of the same name, and run the first command again. It **overwrote the newer edition's files, or mixed the two**, and said `saved` | The ledger took whatever stood under the name for its own, and a difference for damage | Before it mends anything or accepts extra files, the store looks at which link was last saved there |
 | A download **stopped for good** after the only seeder's disk failed for a moment (2 of 8 seeds) | LACK went out on the channel that asked, but HAVE goes only to the watching one, which had never heard of the loss | A download with nothing to do asks again every 15 s for all that each peer holds |
 | A seeder restarted with its clock 20 minutes back, as one without a battery does. A running download **ignored it until the clock caught up** | Record versions follow the clock | After four failed invitations, any record of that peer is accepted |

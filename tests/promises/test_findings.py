@@ -6,7 +6,7 @@ import pytest
 
 from lanternfish.lab import MBIT, Weather
 from lanternfish.lab.world import OUT, SHELF, Original, World
-from lanternfish.store import Destination, MemoryDisk, Shelf, StoreError
+from lanternfish.store import Damaged, Destination, MemoryDisk, Shelf, StoreError
 from lanternfish.swarm import stock
 from lanternfish.swarm.messages import Down
 from lanternfish.swarm.outlet import Outlet
@@ -125,3 +125,19 @@ def test_a_seeder_says_why_it_cannot_be_found():
     world.sim.run(40)
     assert "no circuit can be built" in seeder.node.status(world.sim.now)["shares"][0]["waiting"]["cause"]
     assert len(seeder.reported("waiting")) == 2
+
+
+@pytest.mark.parametrize("before", [1, 3], ids=["midway", "just before it is saved"])
+@pytest.mark.parametrize("length", [1, 700_000], ids=["cut short", "written over"])
+def test_a_draft_that_something_else_changes_while_we_run_is_not_saved(before, length):
+    disk, content = MemoryDisk(), b"x" * 700_000
+    disk.put(SHELF / "tape", {"": content})
+    shelf = Shelf.open(SHELF / "tape", disk=disk)
+    store = Destination(shelf.manifest.link, OUT, disk=disk).open(shelf.manifest)
+    store.commit({piece: shelf.read(piece) for piece in range(before)})
+    disk.write(store._places.draft, 0, b"y", length)
+    store.commit({piece: shelf.read(piece) for piece in range(before, 3)})
+    with pytest.raises(Damaged) as damage:
+        store.publish()
+    store.commit({piece: shelf.read(piece) for piece in damage.value.pieces})
+    assert disk.contents(store.publish()) == {"": content}

@@ -11,7 +11,7 @@ from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
 from lanternfish.manifest import PIECE, Manifest, Tree, merkle
-from lanternfish.store.disk import Disk
+from lanternfish.store.disk import Disk, Stat
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.places import Places
 from lanternfish.store.saved import note_saved, saved_at
@@ -46,7 +46,8 @@ class PieceStore:
             ledger.remove(self._held)
             self._held.clear()
         self._unaudited = set(self._held)
-        self._take_stock()
+        self._as_left: dict[int, Stat | None] = {}  # large drafts, to notice anybody else's writing
+        self._note([file for file in self._take_stock() if manifest.files[file].size > PIECE])
 
     def pieces(self) -> set[int]:
         return set(self._held)
@@ -78,11 +79,8 @@ class PieceStore:
         spans = [part for piece in pieces for part in self.manifest.unpack(piece, parcels[piece])]
         drafts = {s.file: places.path_of(s.file) for s, _ in spans if s.file not in places.in_view}
         large = [file for file in drafts if files[file].size > PIECE]
-        for file in large:
-            if not self._disk.stat(drafts[file]):
-                # If somebody deleted it, we are about to make a file of the right size with holes in it.
-                self._named.discard(file)
-                self._doubt(file)
+        # If somebody deleted one or cut it short, we are about to give it the right size, and holes.
+        self._doubt_changed(large)
         unnamed = [file for file in drafts if file not in self._named]
         folders = places.prepare(places.draft, unnamed) if unnamed else []
         for span, content in spans:
@@ -90,6 +88,7 @@ class PieceStore:
                 self._disk.write(drafts[span.file], span.offset, content, files[span.file].size)
         places.sync([*drafts.values(), *folders])
         self._named.update(large)
+        self._note(large)
         self._ledger.add({piece: parcels[piece][: self.manifest.proof_size(piece)] for piece in pieces})
         self._held.update(pieces)
 
@@ -139,6 +138,16 @@ class PieceStore:
         content = read_or_nothing(self._disk, self._places.path_of(index), 0, size + 1)
         return len(content) == size and merkle.top(merkle.leaves(content), size) == root
 
+    def _note(self, files: Iterable[int]) -> None:
+        self._as_left.update({file: self._disk.stat(self._places.path_of(file)) for file in files})
+
+    def _doubt_changed(self, files: Iterable[int]) -> None:
+        for file in files:
+            entry = self._disk.stat(self._places.path_of(file))
+            if entry is None or entry != self._as_left.get(file):
+                self._named.discard(file)
+                self._doubt(file)
+
     def _doubt(self, file: int) -> None:
         self._unaudited.update(self._held.intersection(self.manifest.pieces_of(file)))
 
@@ -151,6 +160,7 @@ class PieceStore:
             for file in self._files:
                 if file not in places.in_view and drafts.get(file) != files[file].size:
                     self._doubt(file)
+            self._doubt_changed(self._as_left)
             wanted = self.wanted()
             self.audit(sorted(self._unaudited & wanted))
             if missing := wanted - self._held:
