@@ -23,9 +23,10 @@ slow-test: .venv/installed-dev
 
 ## Fuzz every decoder and state machine for FUZZ_S seconds each. Atheris has wheels for few platforms, so it comes here.
 FUZZ_S ?= 10
+FUZZ_SEED ?= 1
 fuzz: .venv/installed-dev
 	$(BIN)/pip install -q --disable-pip-version-check atheris==3.0.0
-	$(BIN)/python -m tests.fuzz --seconds $(FUZZ_S)
+	$(BIN)/python -m tests.fuzz --seconds $(FUZZ_S) --seed $(FUZZ_SEED)
 
 lint: .venv/installed-dev
 	$(BIN)/ruff format --check

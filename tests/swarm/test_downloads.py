@@ -43,13 +43,16 @@ def test_a_restart_fetches_only_what_is_missing():
     assert table.received_chunks * 1250 < 1.02 * (reader.download.total_bytes - kept)
 
 
-def test_pieces_damaged_while_it_was_down_are_fetched_again():
+@pytest.mark.parametrize("restart", [True, False])
+def test_pieces_damaged_on_disk_are_fetched_again(restart):
     world, _, reader = halfway(2)
     piece = min(reader.download.held)
-    reader.machine.kill()
+    if restart:
+        reader.machine.kill()
     files = [(entry.size, parts) for parts, entry in walk(reader.disk, OUT) if entry.kind is Kind.FILE]
     reader.disk.rot(OUT.joinpath(*max(files)[1]), piece * 262_144 + 5)
-    reader.machine.restart()
+    if restart:
+        reader.machine.restart()
     world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
     world.sim.run_until(lambda: reader.saved_at)
     assert reader.machine.reported("repairing")[0]["pieces"] == 1

@@ -95,6 +95,9 @@ class PieceStore:
     def unaudited(self) -> list[int]:
         return sorted(self._unaudited)
 
+    def doubt_everything(self) -> None:
+        self._unaudited.update(self._held)
+
     def audit(self, pieces: Iterable[int]) -> list[int]:
         """Reads pieces back, and forgets and returns those that are damaged."""
         held = [piece for piece in pieces if piece in self._held]

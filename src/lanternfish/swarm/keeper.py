@@ -20,6 +20,10 @@ LARGEST_COMMIT = 24
 # Pieces from an earlier run are checked between commits, this many at a time.
 AUDIT_BATCH = 64
 
+# With about this many pieces to go, all are read back. That is done again if the rest then takes this long.
+NEAR_THE_END = 32
+REREAD_LASTS = 60.0
+
 
 class Owner(Protocol):
     def on_durable(self, pieces: list[int], now: float) -> None: ...
@@ -47,6 +51,8 @@ class Keeper:
         self._checked: dict[int, bytes] = {}  # bounded by the worktable, which counts these as in memory
         self._suspected: list[int] = []
         self._audited = False
+        self._fetched = False  # anything, in this run
+        self._reread_at: float | None = None  # when everything held was last read back
         self._saved = False
         self._committed_at = float("-inf")
         self._timer = host.timer(self.proceed)
@@ -74,6 +80,9 @@ class Keeper:
             self._errand.run(partial(self._forget, pieces), self._on_damaged)
         elif not self._audited:
             self._errand.run(self._audit, self._on_audited)
+        elif self._reread_is_due(now):
+            self._audited, self._reread_at = False, now
+            self._errand.run(self._store.doubt_everything, lambda _, now: self.proceed(now))
         elif self._checked:
             self._timer.set_by(commit_at)
         elif not self._lacking and not self._saved:
@@ -82,7 +91,16 @@ class Keeper:
     def close(self) -> None:
         self._timer.cancel()
 
+    def _reread_is_due(self, now: float) -> bool:
+        """A download can take days, and its disk can rot meanwhile. Most of the reading overlaps its end."""
+        if self._saved or not self._fetched:
+            return False
+        if self._reread_at is None:
+            return len(self._lacking) <= min(len(self._wanted) / 8, NEAR_THE_END + len(self._wanted) / 50)
+        return not self._lacking and now > self._reread_at + REREAD_LASTS
+
     def _on_committed(self, pieces: list[int], _: None, now: float) -> None:
+        self._fetched = True
         self._lacking.difference_update(pieces)
         self._owner.on_durable(pieces, now)
         self.proceed(now)
@@ -100,6 +118,8 @@ class Keeper:
 
     def _on_audited(self, result: tuple[list[int], bool], now: float) -> None:
         damaged, self._audited = result
+        if self._reread_at is not None:
+            self._reread_at = now
         self._on_damaged(damaged, now)
 
     def _on_damaged(self, pieces: list[int], now: float) -> None:
