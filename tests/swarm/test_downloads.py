@@ -53,8 +53,11 @@ def test_pieces_damaged_on_disk_are_fetched_again(restart):
     reader.disk.rot(OUT.joinpath(*max(files)[1]), piece * 262_144 + 5)
     if restart:
         reader.machine.restart()
+    else:  # it becomes a long download
+        reader.machine.cut()
+        world.sim.after(60, reader.machine.heal)
     world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
-    world.sim.run_until(lambda: reader.saved_at)
+    world.sim.run_until(lambda: reader.saved_at, 60 if restart else 120)
     assert reader.machine.reported("repairing")[0]["pieces"] == 1
 
 

@@ -3,6 +3,7 @@
 It does one thing at a time. When the disk fails it keeps what it was given, says so, and tries again.
 """
 
+import math
 from functools import partial
 from pathlib import Path
 from typing import Protocol
@@ -20,9 +21,9 @@ LARGEST_COMMIT = 24
 # Pieces from an earlier run are checked between commits, this many at a time.
 AUDIT_BATCH = 64
 
-# With about this many pieces to go, all are read back. That is done again if the rest then takes this long.
+# A download that lasts longer than this reads everything back, starting with about this many pieces to go.
+FRESH_FOR = 45.0
 NEAR_THE_END = 32
-REREAD_LASTS = 60.0
 
 
 class Owner(Protocol):
@@ -51,10 +52,10 @@ class Keeper:
         self._checked: dict[int, bytes] = {}  # bounded by the worktable, which counts these as in memory
         self._suspected: list[int] = []
         self._audited = False
-        self._fetched = False  # anything, in this run
-        self._reread_at: float | None = None  # when everything held was last read back
+        self._fresh_until = math.inf  # by then, some piece will have lain unread for too long
+        self._reread = False
         self._saved = False
-        self._committed_at = float("-inf")
+        self._committed_at = -math.inf
         self._timer = host.timer(self.proceed)
 
     def keep(self, piece: int, parcel: bytes, now: float) -> None:
@@ -81,7 +82,7 @@ class Keeper:
         elif not self._audited:
             self._errand.run(self._audit, self._on_audited)
         elif self._reread_is_due(now):
-            self._audited, self._reread_at = False, now
+            self._audited, self._reread = False, True
             self._errand.run(self._store.doubt_everything, lambda _, now: self.proceed(now))
         elif self._checked:
             self._timer.set_by(commit_at)
@@ -93,14 +94,10 @@ class Keeper:
 
     def _reread_is_due(self, now: float) -> bool:
         """A download can take days, and its disk can rot meanwhile. Most of the reading overlaps its end."""
-        if self._saved or not self._fetched:
-            return False
-        if self._reread_at is None:
-            return len(self._lacking) <= min(len(self._wanted) / 8, NEAR_THE_END + len(self._wanted) / 50)
-        return not self._lacking and now > self._reread_at + REREAD_LASTS
+        near_the_end = len(self._lacking) <= NEAR_THE_END + len(self._wanted) / 50 and not self._reread
+        return not self._saved and now > self._fresh_until and (near_the_end or not self._lacking)
 
     def _on_committed(self, pieces: list[int], _: None, now: float) -> None:
-        self._fetched = True
         self._lacking.difference_update(pieces)
         self._owner.on_durable(pieces, now)
         self.proceed(now)
@@ -118,8 +115,7 @@ class Keeper:
 
     def _on_audited(self, result: tuple[list[int], bool], now: float) -> None:
         damaged, self._audited = result
-        if self._reread_at is not None:
-            self._reread_at = now
+        self._fresh_until = now + FRESH_FOR
         self._on_damaged(damaged, now)
 
     def _on_damaged(self, pieces: list[int], now: float) -> None:
