@@ -23,19 +23,18 @@ from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
 
 HOSTS = 10
-REQUESTS_PER_S = 150  # from each host. With their repeats, they take half the entry relay's downlink
 FLOOD_AT, NEWCOMER_AT = 30, 70
 TURN_S = 0.02
 
 
-def attack(network: Network, ports: int) -> None:
+def attack(network: Network, ports: int, requests: int) -> None:
     random, nodes = Random(os.urandom(8)), []
     for _ in range(ports):
         node = UserNode(Host(random, time.time() - time.monotonic()), network, time.monotonic())
         nodes.append((node, socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)))
     while True:
         now = time.monotonic()
-        for _ in range(round(REQUESTS_PER_S * TURN_S)):
+        for _ in range(round(requests * TURN_S)):
             circuits = random.choice(nodes)[0].circuits(Side.DOWNLOAD)
             if path := circuits.paths.choose(now):
                 request = bytes([Request.WAIT]) + random.randbytes(COOKIE_SIZE)
@@ -52,7 +51,7 @@ def attack(network: Network, ports: int) -> None:
         time.sleep(max(0, now + TURN_S - time.monotonic()))
 
 
-def measure(net: judge.Network, ports: int, seconds: float) -> dict[str, object]:
+def measure(net: judge.Network, ports: int, requests: int, seconds: float) -> dict[str, object]:
     net.make_collection("bulk", [{"count": 1, "bytes": [1_500_000_000] * 2}])
     net.make_collection("note", [{"count": 1, "bytes": [100_000] * 2}])
     net.start_relays([{"count": 3, "up_mbit": 50, "down_mbit": 100}])
@@ -60,7 +59,15 @@ def measure(net: judge.Network, ports: int, seconds: float) -> dict[str, object]
     running = net.add_downloader(AMPLE | {"start_s": 0}, "bulk")
     newcomer = net.add_downloader(AMPLE | {"start_s": NEWCOMER_AT}, "note")
     attackers, relays = [net.add("attacker", AMPLE).host for _ in range(HOSTS)], net.of("relay")
-    argv = [sys.executable, "-m", "benchmarks.circuit_flood", "attack", net.root / "network.toml", ports]
+    argv = [
+        sys.executable,
+        "-m",
+        "benchmarks.circuit_flood",
+        "attack",
+        net.root / "network.toml",
+        ports,
+        requests,
+    ]
     net.agenda += [(FLOOD_AT, lambda host=host: host.spawn(argv, net.root / "attack")) for host in attackers]
     memory = []
 
@@ -87,10 +94,11 @@ def measure(net: judge.Network, ports: int, seconds: float) -> dict[str, object]
 
 if __name__ == "__main__":
     if sys.argv[1:2] == ["attack"]:
-        attack(Network.parse(Path(sys.argv[2]).read_text()), int(sys.argv[3]))
+        attack(Network.parse(Path(sys.argv[2]).read_text()), *map(int, sys.argv[3:]))
     parser = new_parser(__doc__)
+    parser.add_argument("--requests", type=int, default=50, help="a second from each host, in steps of 50")
     parser.add_argument("--ports", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=150)
     options = parser.parse_args()
     with emulated(options.seed) as net:
-        print(json.dumps(vars(options) | measure(net, options.ports, options.seconds)))
+        print(json.dumps(vars(options) | measure(net, options.ports, options.requests, options.seconds)))

@@ -13,6 +13,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [governor](governor.md) | How does a node learn its uplink's real rate? |
 | [cell-cost](cell-cost.md) | Where does a cell's processor time go? |
 | [circuit-building](circuit-building.md) | Build a circuit in one pass, or hop by hop? |
+| [crowd](crowd.md) | What goes wrong with 2,000 circuits on one relay? |
 | **Channels** | |
 | [congestion](congestion.md) | How fast may a channel send, when loss says nothing and feedback is old? |
 | [loss-recovery](loss-recovery.md) | Repair losses at the ends or at each hop, and with copies or with a code? |

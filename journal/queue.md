@@ -23,6 +23,7 @@ when two cells fall within one round, which real traffic does all the time.
 
 ## Details that mattered
 
+- **Credit depends on habit,** from 8 cells to 16. [crowd](crowd.md) says why.
 - **Endpoints are pulled.** A seeder makes a cell when its turn comes, so nothing goes stale in its own queue, and the local uplink
   never looks like a congested relay to its transport.
 - **Cells may wait 1.5 s,** and the last eight any time. We began with 0.5 s and four, but feedback takes longer than that, and a dropped
