@@ -1,0 +1,60 @@
+"""Whatever the documents and comments point at must exist: links, files, tests and runnable modules."""
+
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).parents[1]
+FOLDERS = ("benchmarks", "docs", "experiments", "journal", "src", "tests", "yardstick")
+DOCUMENTS = [*ROOT.glob("*.md"), *(path for name in FOLDERS for path in (ROOT / name).rglob("*.md"))]
+CODE = [path for name in FOLDERS if name != "yardstick" for path in (ROOT / name).rglob("*.py")]
+PACKAGES = [path.name for path in (ROOT / "src/lanternfish").iterdir() if path.is_dir()]
+
+
+def cited(pattern: str, paths: list[Path]) -> list[tuple[Path, str]]:
+    found = [(path, name) for path in paths for name in re.findall(pattern, path.read_text())]
+    assert found
+    return found
+
+
+def anchors(path: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def test_relative_links_lead_somewhere():
+    def leads_somewhere(document: Path, link: str) -> bool:
+        name, _, anchor = link.partition("#")
+        target = document.parent / name if name else document
+        return target.exists() and (not anchor or anchor in anchors(target))
+
+    assert [each for each in cited(r"\]\((?!\w+:)([^)\s]+)\)", DOCUMENTS) if not leads_somewhere(*each)] == []
+
+
+def test_cited_files_exist():
+    pattern = rf"(?<![\w/.-])(?:{'|'.join([*FOLDERS, *PACKAGES])})/[a-z\d_/-]+\.(?:py|md|json|png)\b"
+    places = ROOT, ROOT / "src/lanternfish", ROOT / "tests"
+    found = cited(pattern, DOCUMENTS + CODE)
+    assert [(path, name) for path, name in found if not any((at / name).exists() for at in places)] == []
+
+
+def test_cited_tests_exist():
+    known = {name for _, name in cited(r"def (test_\w+)", CODE)} | {path.stem for path in CODE}
+    assert [(path, name) for path, name in cited(r"\btest_\w+", DOCUMENTS) if name not in known] == []
+
+
+def test_cited_modules_can_be_run():
+    def runnable(name: str) -> bool:
+        path = ROOT / ("src" if name.startswith("lanternfish") else "") / name.replace(".", "/")
+        return path.with_suffix(".py").exists() or (path / "__main__.py").exists()
+
+    found = cited(
+        r"python3? -m ((?:benchmarks|experiments|lanternfish|tests)(?:\.[a-z_]+)*)", DOCUMENTS + CODE
+    )
+    assert [(path, name) for path, name in found if not runnable(name)] == []
+
+
+def test_the_indexes_are_whole():
+    for folder, kind in ("journal", "*.md"), ("benchmarks", "*.py"), ("experiments", "*.py"):
+        index = (ROOT / folder / "README.md").read_text()
+        names = [path.stem for path in (ROOT / folder).glob(kind) if path.stem != "README"]
+        assert [name for name in names if not re.search(rf"[`(]{name}[`.]", index)] == []
