@@ -9,32 +9,32 @@ are stand-ins; the rest is the production code.
 
     python -m tests.fuzz [TARGET ...] --seconds 300 [--keep]
 
-These are the sums of runs of 10 to 600 s on one day, during which both the code and the harness changed. Edges are those of the last run.
+These are the sums of runs of 10 to 360 s on one day, during which both the code and the harness changed. Edges are those of the last run.
 
 | target | what it attacks | inputs | edges |
 |---|---|---|---|
-| `archive-formats` | decoders | 3,243,395 | 35 |
-| `directory-formats` | decoders | 699,615 | 210 |
-| `link-formats` | decoders | 938,896 | 43 |
-| `manifest` | decoders | 4,592,769 | 148 |
-| `onion-formats` | decoders | 342,314 | 61 |
-| `rendezvous-formats` | decoders | 4,581,481 | 29 |
-| `replay-window` | decoders | 944,080 | 21 |
-| `swarm-formats` | decoders | 1,091,646 | 29 |
-| `texts` | decoders | 904,915 | 83 |
-| `transport-formats` | decoders | 4,367,428 | 14 |
-| `link` | a relay's links: any cell, replays, new keys, new addresses, overload | 35,566 | 921 |
-| `relay` | a whole relay: circuits through it, its services, a hostile directory | 47,288 | 1,362 |
-| `directory` | a whole directory: relays that knock, and colleagues' signed gossip | 27,168 | 1,344 |
-| `circuit` | a user's circuits and list, when every hop is hostile | 41,790 | 1,087 |
-| `ring` | announcements, mailboxes and meetings, with tiny limits | 518,309 | 230 |
-| `transport` | a sender and a receiver | 126,679 | 492 |
-| `seeder` | a seeder: introductions, requests, acknowledgements, receipts | 63,279 | 1,252 |
-| `downloader` | a download: pages, greetings, news and chunks, down to the saved bytes | 28,880 | 2,080 |
-| all | | 22,595,498 | |
+| `archive-formats` | decoders | 4,648,938 | 35 |
+| `directory-formats` | decoders | 1,957,935 | 210 |
+| `link-formats` | decoders | 1,393,056 | 43 |
+| `manifest` | decoders | 4,689,914 | 148 |
+| `onion-formats` | decoders | 840,884 | 61 |
+| `rendezvous-formats` | decoders | 7,147,957 | 29 |
+| `replay-window` | decoders | 1,452,599 | 21 |
+| `swarm-formats` | decoders | 1,853,374 | 29 |
+| `texts` | decoders | 1,571,186 | 83 |
+| `transport-formats` | decoders | 6,606,306 | 12 |
+| `link` | a relay's links: any cell, replays, new keys, new addresses, overload | 47,711 | 956 |
+| `relay` | a whole relay: circuits through it, its services, a hostile directory | 70,092 | 1,373 |
+| `directory` | a whole directory: relays that knock, and colleagues' signed gossip | 37,780 | 1,369 |
+| `circuit` | a user's circuits and list, when every hop is hostile | 59,982 | 1,090 |
+| `ring` | announcements, mailboxes and meetings, with tiny limits | 946,024 | 230 |
+| `transport` | a sender and a receiver | 191,149 | 493 |
+| `seeder` | a seeder: introductions, requests, acknowledgements, receipts | 92,905 | 1,290 |
+| `downloader` | a download: pages, greetings, news and chunks, down to the saved bytes | 43,420 | 2,097 |
+| all | | 33,651,212 | |
 
-The total flatters: 21,706,539 inputs went to decoders, most of which have no new edge to give after a few seconds. The state machines had
-888,959, of up to 80 moves each, and the larger ones were still finding edges. They are where more time should go.
+The total flatters: 32,162,149 inputs went to decoders, most of which have no new edge to give after a few seconds. The state machines had
+1,489,063, of up to 80 moves each, and the larger ones were still finding edges. They are where more time should go.
 
 ## What it found
 
