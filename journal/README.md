@@ -40,3 +40,5 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | **On a person's machine** | |
 | [daemon](daemon.md) | What makes a download start quickly, alone and in the daemon? |
 | [web-page](web-page.md) | How is the page built, and a recording played while it downloads? |
+| **At scale** | |
+| [many-machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |
