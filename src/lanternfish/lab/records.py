@@ -91,6 +91,8 @@ def digest(folder: Path, homes: Path) -> Digest:
             folder / "originals" / collection, homes / name / "out" / collection
         )
         life.checked = not wrong and not missing
+        if life.saved_s is None and name in summary.gained_s:
+            life.longest_stall_s = max(life.longest_stall_s, result.end_s - summary.gained_s[name])
         if wrong or (missing and life.saved_s is not None):
             life.violations.append(f"{wrong} wrong files, {missing} missing")
     return result
@@ -103,7 +105,7 @@ class _Summary:
         self.drops: Counter[str] = Counter()
         self.wanted: dict[str, str] = {}
         self._samples: dict[str, Event] = {}  # the last from each running process
-        self._gained_s: dict[str, float] = {}  # when each downloader last verified more, since its start
+        self.gained_s: dict[str, float] = {}  # when each downloader last verified more, since its start
 
     def hear(self, event: Event) -> None:
         who, kind, t = event["who"], event["event"], event["t"]
@@ -120,7 +122,7 @@ class _Summary:
             case "started":
                 life.starts.append(t)
                 self._samples.pop(who, None)
-                self._gained_s.pop(who, None)
+                self.gained_s.pop(who, None)
             case "wiped":
                 life.verified, life.saved_s = 0, None
             case "ready" | "sharing" if life.ready_s is None:
@@ -162,12 +164,12 @@ class _Summary:
         who, t, verified = event["who"], event["t"], event["verified_bytes"]
         if verified < life.verified:
             life.violations.append(f"lost {life.verified - verified} verified bytes at {t:.0f} s")
-        if life.verified and who not in self._gained_s:
+        if life.verified and who not in self.gained_s:
             life.resumed.append((life.verified, verified))
-            self._gained_s[who] = t
+            self.gained_s[who] = t
         if verified > life.verified:
-            life.longest_stall_s = max(life.longest_stall_s, round(t - self._gained_s.get(who, t), 1))
-            self._gained_s[who] = t
+            life.longest_stall_s = max(life.longest_stall_s, round(t - self.gained_s.get(who, t), 1))
+            self.gained_s[who] = t
             self._add("verified", t, verified - life.verified)
             if life.first_verified_s is None:
                 life.first_verified_s = t

@@ -89,9 +89,7 @@ class Report:
             for member in self.judged
             if member.name in self.lives
         ]
-        list_waits = [
-            life.online_s - life.starts[0] for life in self.lives.values() if life.online_s is not None
-        ]
+        list_waits = [life.online_s - life.starts[0] for life in downloads if life.online_s is not None]
         resumed = [pair for life in downloads for pair in life.resumed]
         roles = "relay", "seeder", "downloader"
         violations = self._violations()
@@ -102,7 +100,7 @@ class Report:
             "machines": self.machines,
             "relays": len(relays),
             "relays_listed": sum(life.ready_s is not None for life in relays),
-            "users_online": len(list_waits),
+            "users_online": sum(life.online_s is not None for life in self.lives.values()),
             **{f"first_list_s_p{p}": percentile(list_waits, p) for p in (50, 95)},
             "most_downloads_at_once": max((count for _, count in self.under_way()), default=0),
             "downloads_surviving": len(self.survivors),
