@@ -41,6 +41,7 @@ building the case. Each was reproduced before it was fixed, and `tests/promises/
 For the many downloads we first tried holding lookups back while the uplink is behind. That was worse: a hundred took 106 s, and
 of three hundred, five finished. Probably the lookups that did get through still took the whole uplink with their polls.
 
+The storms are small: they missed a livelock that took thin uplinks and a hundred seeders, which the lab's full population showed.
 We filled the ring store, and still missed a way to crash a relay whose store is full. [Fuzzing](fuzzing.md) found it.
 
 ## Tests that were changed after they were written
@@ -50,8 +51,10 @@ We read the history of every assertion, limit and seed under `tests/`, and ran t
 | test | the change | verdict |
 |---|---|---|
 | a saturated relay is not under-rated (`directory/test_listing.py`) | 5 Mbit/s instead of 2, and no restart of the directories | A different case, not a stricter one. Both pass on seeds 1 to 8, and the old one is back beside the new |
-| a flooded relay (`attackers/flooded_relay.py`) | Compared with the same window of a calm run, not with an earlier one | Fair. The old measure passes too, at 51 to 85% against a limit of 50 |
+| a flooded relay (`attackers/flooded_relay.py`) | Compared with the same window of a calm run, not with an earlier one | The old measure passed too, at 51 to 85% against a limit of 50. It now takes the higher of the two baselines, which is stricter than either |
 | acknowledgements beside seeding (`link/test_uplink.py`) | The median instead of the maximum | **Loosened.** The old assertion fails, 352 ms against 215, while a thin uplink is first probed. The maximum is now asserted from 20 s on, and the first seconds are a [known limit](governor.md) |
+| damaged pieces are fetched again (`swarm/test_downloads.py`) | The case without a restart now has a 60 s outage | **Narrowed, with the code:** a download shorter than 45 s is no longer read back. The case with a restart is unchanged |
+| power cuts (`store/test_crashes.py`) | `operator.eq` instead of `==` | The same comparison |
 | new keys lose no cell (`link/test_links.py`) | Gaps instead of a count | As strict, once the link is open |
 
 ## Noticed, and left
