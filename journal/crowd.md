@@ -94,5 +94,7 @@ feedback, and offer each meeting relay twice its uplink.
 | 227 Mbit/s (`--requests 150`) | 88 MiB | 37% | 7.5 s |
 | 346 Mbit/s from 200 addresses (`--requests 150 --ports 20`, at 22bfe09) | 91 MiB | 18% | 8.6 s |
 
+One shorter run (`--seconds 45`) of an earlier form of this benchmark, at 100 Mbit/s on a busy machine, left the download 11%.
+
 These fill one table. With all of a relay's tables full at once it weighs about 200 MiB
 (`python -m tests.promises.brimming`), so the bound under any load is 256 MiB, not 128.

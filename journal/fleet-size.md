@@ -65,3 +65,21 @@ These differences are within the noise between versions, so we kept only a mild 
 When relay capacity is the limit, the ratio cannot go below about 1.8: the ideal charges three relays for a
 byte, and a hidden seeder's path has five, with more losses. Downloads that overlap then queue behind each other
 as well, which is how `scarce-relays.json` reaches 3-4.4 with the relays 85-93% busy while all are alive.
+
+## A last look at scarce relays
+
+Under the judge, the shipped rules did worse on `scarce-relays.json` than those figures from the simulator. The slowest download is
+an early one, which fails to finish before the others arrive and is then dragged along with them. `ratio_p95`, one run to a machine:
+
+| | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| **shipped** (two runs each) | 5.46, 5.61 | 3.75, 3.41 | 5.06, 4.82 |
+| only small fetches start with 15 channels | 5.59 | 3.41 | 5.16 |
+| and channels double at each step, up to 32, with a steeper preference for the nearly done | 3.87 | 3.35 | 4.17 |
+| an early version, which opened 24 channels at once | 3.29 | 3.21 | 3.55 |
+
+So cautious growth, which saves waste everywhere else, costs the first arrivals here. The third row is `experiments/keep_the_lead.patch`.
+It was a little better on `small-beside-large.json` (1.32-1.53 against 1.36-1.57), a little worse on `worst-links.json` (1.18-1.20
+against 1.15-1.17) and `smoke.json` (1.34-1.36 against 1.20-1.23), and alike on the others that we ran. We have no run of it on
+`swarm.json` on a quiet machine, so it is not shipped. That run is the next thing to do. An earlier round of this comparison put
+three runs on each machine, which overloaded them, and told us nothing.
