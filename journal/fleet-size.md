@@ -26,12 +26,14 @@ Setting `MOST_CIRCUITS` and `FEWEST_CIRCUITS` to one number gives the fixed flee
 | 48 for a swarm, 3 to 16 each | 1.06 / 2.45 | 1.03 / 1.42 | 1.05 / 1.07 |
 | 96, and slow channels never replaced | 1.09 / 1.36 | 0.98 / 1.21 | 1.08 / 1.36 |
 
-Under the judge at full size, seed 1, the swarm's budget took 1.16 / 1.39 to 0.92 / 0.95. The 2.45 was one user
-with a very slow line, whose many channels flooded it; see the next list.
+Under the judge at full size, seed 1, the baseline gave 1.16 / 1.39 and a version with the swarm's budget 0.92 / 0.95. That
+is no clean comparison: other changes lie between them, and the baseline's machine was overloaded. A later version, with the
+first bonus described below, gave 1.12 / 1.28, also overloaded. The 2.45 was one user who stood still for 340 s. We did not
+trace it, and guess that its channels flooded a slow line; see the next list.
 
 **More channels are not more speed.** A lone download opened 20 channels to one seeder whose uplink was full
-with six. Each then ran at 40 cells a second, which doubles the share of acknowledgements, and pieces took
-three times as long to finish. So a download now asks what the limit is:
+with six. Each then ran at 40 cells a second, which doubles the share of acknowledgements, and makes each
+piece take longer. So a download now asks what the limit is:
 
 - *The seeder's uplink.* It says so (FULL), and gets few, thick channels.
 - *Our own downlink.* `transport.Downlink` knows, and the fleet shrinks.

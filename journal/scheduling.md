@@ -29,7 +29,7 @@ Measured in the simulator with six seeding downloaders, a 25 MB collection (96 p
 | first | not after 200 s; no piece was whole after 24 s | 162 pieces by 112 s |
 | return untouched pieces, finish the nearest to done first, few channels to one peer | 112 s | 1.65 copies |
 | and the origin tells which pieces others have *asked for* (TAKEN) | 112 s | 1.68 copies |
-| and TAKEN counts a piece only once it is *being sent*; the origin's channels are not dropped as slow | about 90 s | 1.25 copies |
+| and TAKEN counts a piece only once it is *being sent*; the origin's channels are not dropped as slow | between 86 and 92 s | 1.25 copies by 86 s |
 
 - New feeds assumed 200 chunks a second and asked for four pieces each. With 24 feeds, each downloader opened
   80 of the 96 pieces, then cancelled most of each, and crept through all of them at once. Rarest-first was
