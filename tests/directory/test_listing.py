@@ -110,6 +110,18 @@ def test_a_user_follows_the_list_through_its_own_entries_alone():
     assert follower(user).current.serial >= follower(federation.a).current.serial - 9
 
 
+def test_a_user_at_rest_asks_half_as_often_and_catches_up_when_it_needs_a_path():
+    federation = Federation(1, Weather(), relays=6, testing=False).settled(timeout=3600)
+    user, sim = federation.user(), federation.sim
+    sim.run(10)
+    first = follower(user).current.serial
+    sim.run(1.5 * follower(user).periods.follow)
+    assert follower(user).current.serial == first
+    user.node.circuits(Side.DOWNLOAD).paths.choose(sim.now)
+    sim.run(2)
+    assert follower(user).current.serial > first
+
+
 def test_a_user_whose_entries_have_all_gone_goes_back_to_the_directories():
     federation = Federation().settled()
     user = federation.user()

@@ -26,6 +26,7 @@ NEXT_LARGE_INQUIRY_AFTER = 6.0  # a whole list comes from one source at a time, 
 LONGEST_ROUND = MINUTE
 SHORTEST_PAUSE = 0.5  # between rounds, however often we are hurried
 UNHURRIED = 3  # relays and directories hear of each new list, so their own rounds are only a backstop
+AT_REST = 2  # a user who chooses no paths asks this much less often, as each round costs a handshake
 LONGEST_RETRY = 8.0
 LONGEST_WAIT_FOR_A_TURN = 2 * MINUTE
 SILENT_ROUNDS_BEFORE_DIRECTORIES = 2
@@ -67,6 +68,7 @@ class Follower:
         self._preferred: Address | None = None
         self._in_round = self._thorough = False
         self._began = self._ended = self._next_source_at = -math.inf
+        self._due_if_used = math.inf
         self._answers = self._source_count = self._silent_rounds = 0
         self._turned_away = False  # since the last answer
         self._busy_rounds = 0
@@ -108,6 +110,11 @@ class Follower:
         if not self._in_round:
             self._preferred = source
             self._timer.set_by(max(now, self._ended + SHORTEST_PAUSE))
+
+    def used(self, now: float) -> None:
+        """A path is being chosen from the list, so its age matters again."""
+        if not self._in_round:
+            self._timer.set_by(max(now, self._due_if_used))
 
     def accept(self, edition: Edition, now: float) -> None:
         """Moves to an edition whose signatures have been checked, if it is newer."""
@@ -248,8 +255,10 @@ class Follower:
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
         self._turned_away &= not self._answers
         self._busy_rounds = self._busy_rounds + 1 if self._turned_away else 0
-        pause = self._pause()
-        self._timer.set(now + pause * self._host.random.uniform(0.9, 1.1))
+        pause = self._pause() * self._host.random.uniform(0.9, 1.1)
+        may_rest = self._mirrors is not None and self.current is not None and self._answers > 0
+        self._due_if_used = now + pause
+        self._timer.set(now + pause * (AT_REST if may_rest else 1))
         self._catch_up(now)
 
     def _pause(self) -> float:

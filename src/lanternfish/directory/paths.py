@@ -71,6 +71,7 @@ class Paths:
         busy: Mapping[bytes, int] = NOT_BUSY,
     ) -> Path | None:
         """A path that ends at `last`, or else at any relay of `last_side`. None if the list allows none."""
+        self._follower.used(now)
         for entry in self._ranked(self.entries(now), lambda relay: relay.capacity, busy, now):
             end = last or self._draw(self._weights.others[last_side], [entry], busy, now)
             if end and not self._related(entry, [end]) and (middle := self._middle([entry, end], busy, now)):
@@ -79,12 +80,14 @@ class Paths:
 
     def towards(self, meeting: Relay, now: float, busy: Mapping[bytes, int] = NOT_BUSY) -> Path | None:
         """A path to a relay that a stranger chose. Avoiding that relay would tell the stranger about ours."""
+        self._follower.used(now)
         for entry in self._ranked(self.entries(now), lambda relay: relay.capacity, busy, now):
             if middle := self._middle([entry], busy, now):
                 return entry, middle, meeting
         return None
 
     def pick(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
+        self._follower.used(now)
         self._review(now)
         return self._draw(self._weights.others[side], list(avoid), NOT_BUSY, now)
 
