@@ -24,7 +24,7 @@ from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
 
 HOSTS = 10
 FLOOD_AT, NEWCOMER_AT = 30, 70
-TURN_S = 0.02
+TURN_TIME = 0.02
 
 
 def attack(network: Network, ports: int, requests: int) -> None:
@@ -34,7 +34,7 @@ def attack(network: Network, ports: int, requests: int) -> None:
         nodes.append((node, socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)))
     while True:
         now = time.monotonic()
-        for _ in range(round(requests * TURN_S)):
+        for _ in range(round(requests * TURN_TIME)):
             circuits = random.choice(nodes)[0].circuits(Side.DOWNLOAD)
             if path := circuits.paths.choose(now):
                 request = bytes([Request.WAIT]) + random.randbytes(COOKIE_SIZE)
@@ -48,7 +48,7 @@ def attack(network: Network, ports: int, requests: int) -> None:
             for datagram, address in node.host.outbox:
                 sock.sendto(datagram, address)
             node.host.outbox.clear()
-        time.sleep(max(0, now + TURN_S - time.monotonic()))
+        time.sleep(max(0, now + TURN_TIME - time.monotonic()))
 
 
 def measure(net: judge.Network, ports: int, requests: int, seconds: float) -> dict[str, object]:

@@ -19,8 +19,8 @@ from benchmarks.instrumented import ARRIVAL
 from benchmarks.options import new_parser
 
 AMPLE = {"count": 1, "up_mbit": 200, "down_mbit": 200, "public": True}
-IDLE, JOINING, LOADED_FROM, IMPAIRED_S = (15, 60), [60, 90], 130, 70
-FETCH_EVERY_S = 4
+IDLE, JOINING, LOADED_FROM, IMPAIRED_TIME = (15, 60), [60, 90], 130, 70
+FETCH_EVERY = 4
 Window = tuple[float, float]
 
 
@@ -47,7 +47,7 @@ class Crowd:
 
     def fetch_during(self, since: float, until: float) -> None:
         """Each is a new process with an empty home."""
-        for at in range(int(since), int(until) - 10, max(FETCH_EVERY_S, int(until - since) // 20)):
+        for at in range(int(since), int(until) - 10, max(FETCH_EVERY, int(until - since) // 20)):
             self.fetchers.append(self.net.add_downloader(AMPLE | {"start_s": at}, "page"))
 
     def run_until(self, end: float) -> None:
@@ -103,7 +103,7 @@ def measure(net: judge.Network, circuits: int, flood: bool, seconds: float) -> d
         net.start(pinger)
     crowd.run_until(loaded[1])
     quarter = len(crowd.honest) // 4
-    impaired = loaded[1], loaded[1] + IMPAIRED_S
+    impaired = loaded[1], loaded[1] + IMPAIRED_TIME
     if not flood:
         crowd.impair(crowd.honest[:quarter])
     crowd.run_until(net.now() + 5 if flood else impaired[1] + 5)

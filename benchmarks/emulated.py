@@ -13,7 +13,7 @@ import judge  # noqa: E402
 from wan import Wan  # noqa: E402
 
 TYPICAL_LINKS = {"rtt_ms": (190, 190), "loss_pct": (3, 3)}
-MEANWHILE_EVERY_S = 15
+MEANWHILE_EVERY = 15
 LANTERNFISH = (sys.executable, "-m", "lanternfish")
 
 
@@ -36,7 +36,7 @@ def mbit_until(
     """Lets the network run, and returns the rate at which that downloader verified."""
     since, verified = net.now(), node.verified
     while net.now() < end:
-        net.wait(min(MEANWHILE_EVERY_S, end - net.now()))
+        net.wait(min(MEANWHILE_EVERY, end - net.now()))
         meanwhile()
     return round((node.verified - verified) * 8e-6 / (end - since), 1)
 

@@ -20,7 +20,7 @@ from benchmarks.options import new_parser
 THIS_PROGRAM = (sys.executable, "-m", "benchmarks.household")
 PORT = 7500
 SECONDS = 20
-SETTLE_S = 25
+SETTLE_TIME = 25
 AMPLE = {"count": 1, "up_mbit": 100, "down_mbit": 200}
 HOMES = {"relay": {"up_mbit": 10, "down_mbit": 50}, "downloader": {"up_mbit": 5, "down_mbit": 20}}
 
@@ -114,7 +114,7 @@ def run(net, role):
     measure("alone")
     net.agenda = agenda
     net.begin()
-    net.wait(SETTLE_S)
+    net.wait(SETTLE_TIME)
     measure("beside")
     print(json.dumps({"lateness": net.wan.lateness(), "violations": net.violations}))
 

@@ -10,7 +10,7 @@ from lanternfish.lab import MBIT
 from lanternfish.lab.world import Original, World
 from tests.weather import ROUGH
 
-ROW_SECONDS = 30
+ROW_TIME = 30
 
 
 def main() -> None:
@@ -20,7 +20,7 @@ def main() -> None:
     options = parser.parse_args()
     rate = options.mbit * MBIT
     world = World(options.seed, ROUGH, relays=16)
-    original = Original.make("film", [int(rate * ROW_SECONDS * options.rows)])
+    original = Original.make("film", [int(rate * ROW_TIME * options.rows)])
     for public in True, False, False:
         world.seeder(original, public=public)
     world.settle()
@@ -28,12 +28,12 @@ def main() -> None:
     line = user.machine.down
     for row in range(options.rows):
         carried, verified, delays = line.bytes, user.verified, []
-        for _ in range(10 * ROW_SECONDS):
+        for _ in range(10 * ROW_TIME):
             world.sim.run(0.1)
             delays.append(1000 * line.delay(world.sim.now))
         print(
-            f"{row * ROW_SECONDS:4} s: line {(line.bytes - carried) / rate / ROW_SECONDS:.1%} used,",
-            f"{(user.verified - verified) / rate / ROW_SECONDS:.1%} verified, {line.dropped} drops;",
+            f"{row * ROW_TIME:4} s: line {(line.bytes - carried) / rate / ROW_TIME:.1%} used,",
+            f"{(user.verified - verified) / rate / ROW_TIME:.1%} verified, {line.dropped} drops;",
             f"ping gains {statistics.median(delays):.0f} ms,",
             f"p95 {statistics.quantiles(delays, n=20)[-1]:.0f} ms",
         )

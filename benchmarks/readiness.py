@@ -14,8 +14,8 @@ from lanternfish.store import Destination
 from lanternfish.swarm import reserve
 from tests.weather import ROUGH_WITHOUT_JITTER
 
-IDLE_S = 120
-MONTH_S = 30 * 86400
+IDLE_TIMEOUT = 120
+MONTH = 30 * 86400
 TAPE = Original.make("tape", [3_000_000])
 
 
@@ -34,8 +34,8 @@ def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
         machine.node.stand_by(True, sim.now)
         sim.run(10)
         before = machine.up.bytes + machine.down.bytes
-        sim.run(IDLE_S)
-        idle = (machine.up.bytes + machine.down.bytes - before) / IDLE_S
+        sim.run(IDLE_TIMEOUT)
+        idle = (machine.up.bytes + machine.down.bytes - before) / IDLE_TIMEOUT
         machine.node.get(TAPE.link, Destination(TAPE.link, OUT, disk=user.disk), sim.now)
     began = sim.now
     sim.run_until(lambda: user.saved_at, 120)
@@ -51,7 +51,7 @@ def main() -> None:
         manifest, saved, idle = zip(*(trial(seed, of_each_kind) for seed in range(trials)), strict=True)
         name = "cold start" if of_each_kind is None else 2 * of_each_kind
         times = "".join(f"{statistics.median(one):18.2f} s {max(one):5.2f} s" for one in (manifest, saved))
-        print(f"{name:>10}{times}{statistics.mean(idle) * MONTH_S / 1e9:15.1f}", flush=True)
+        print(f"{name:>10}{times}{statistics.mean(idle) * MONTH / 1e9:15.1f}", flush=True)
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ from benchmarks.options import new_parser
 
 SPANS = ((0, 2), (2, 5), (5, 10), (10, 30), (30, 1000))  # seconds from the first bulk traffic
 BULK_PACKETS = 40  # in a tenth of a second
-TAIL_S = 8  # the download's end, when there is little left to send
+TAIL_TIME = 8  # the download's end, when there is little left to send
 
 
 class Watched(judge.Network):
@@ -46,7 +46,7 @@ def main():
         print(json.dumps(judge.run_workload(net, workload) | net.finish()))
     record, mbit = net.record, net.of("seeder")[0].shape[0]
     start = next(a["t"] for a, b in pairwise(record) if b["packets"] - a["packets"] > BULK_PACKETS)
-    end = record[-1]["t"] - (0 if options.seconds else TAIL_S)
+    end = record[-1]["t"] - (0 if options.seconds else TAIL_TIME)
     print(f"bulk traffic from {start:.1f} s")
     for since, until in [(s, s + 1) for s in range(int(end))] if options.seconds else SPANS:
         span = [each for each in record if start + since - 0.1 < each["t"] <= min(start + until, end)]

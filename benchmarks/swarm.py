@@ -14,7 +14,7 @@ from lanternfish.lab.internet import MBIT
 from lanternfish.lab.rehearsal import Rehearsal
 from lanternfish.lab.workload import Cast, Workload
 
-STEP_S = 10
+STEP_TIME = 10
 
 
 def timeline(rehearsal: Rehearsal) -> None:
@@ -24,7 +24,7 @@ def timeline(rehearsal: Rehearsal) -> None:
     print("   t active feeds idle  relays full bytes/byte  dup%  origins")
     while not done and rehearsal.now < rehearsal.cast.workload.deadline_s:
         began = rehearsal.now
-        done = rehearsal.play(STEP_S)
+        done = rehearsal.play(STEP_TIME)
         seconds = rehearsal.now - began
         lately = {machine: machine.up.bytes - sent[machine] for machine in [*relays, *origins]}
         sent.update(lately)

@@ -14,8 +14,8 @@ from lanternfish.link import Kind, Uplink, links
 from tests.link.rig import Rig, arrivals, cells_per_second, delays
 
 MBITS = 50
-WARM_S, MEASURED_S = 30, 30
-ONE_WAY_S = 0.095
+WARM_TIME, MEASURED_TIME = 30, 30
+ONE_WAY_DELAY = 0.095
 
 
 class RoundRobin(Uplink):
@@ -79,9 +79,9 @@ def measure(discipline, circuits, floods):
     for _ in range(flooding):
         poisson(rig, relay, other, 2 * cells_per_second(MBITS) / flooding)
     quiet = [poisson(rig, relay, other, 1) for _ in range(10)]
-    rig.run(WARM_S + MEASURED_S)
-    waits = [1000 * (delay - ONE_WAY_S) for end in quiet for delay in delays(end, other, WARM_S)]
-    kept = sum(len(arrivals(end, other, WARM_S)) for end in honest) / len(honest) / MEASURED_S / fair
+    rig.run(WARM_TIME + MEASURED_TIME)
+    waits = [1000 * (delay - ONE_WAY_DELAY) for end in quiet for delay in delays(end, other, WARM_TIME)]
+    kept = sum(len(arrivals(end, other, WARM_TIME)) for end in honest) / len(honest) / MEASURED_TIME / fair
     return f"{percentile(waits, 99):.0f} ms, {kept:.0%}"
 
 

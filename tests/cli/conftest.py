@@ -14,11 +14,11 @@ import pytest
 
 import lanternfish
 
-PATIENCE_S = 120
+PATIENCE = 120
 RELAYS = 8
 
 
-def wait_for(condition, patience=PATIENCE_S):
+def wait_for(condition, patience=PATIENCE):
     deadline = time.monotonic() + patience
     while not (outcome := condition()):
         assert time.monotonic() < deadline, "gave up waiting"
@@ -49,7 +49,7 @@ class Running:
 
     def terminate(self):
         self.process.terminate()
-        return self.process.wait(PATIENCE_S)
+        return self.process.wait(PATIENCE)
 
     def kill(self):
         self.process.kill()
@@ -79,7 +79,7 @@ class Person(contextlib.ExitStack):
             input=stdin,
             capture_output=True,
             text=True,
-            timeout=PATIENCE_S,
+            timeout=PATIENCE,
         )
 
     def ask(self, *argv, **details):

@@ -15,7 +15,7 @@ from playwright.sync_api import expect, sync_playwright
 pytestmark = pytest.mark.slow
 
 PATIENCE_MS = 90_000
-TAPE_S = 1200
+TAPE_TIME = 1200
 HOSTILE_NAME = "<img src=x onerror=alert(1)>.html"
 SCRIPT = b"<script>document.title = 'ran'</script>"
 
@@ -24,7 +24,7 @@ def recording():
     with io.BytesIO() as file:
         with wave.open(file, "wb") as sound:
             sound.setparams((1, 2, 8000, 0, "NONE", ""))
-            sound.writeframes(os.urandom(16000 * TAPE_S))
+            sound.writeframes(os.urandom(16000 * TAPE_TIME))
         return file.getvalue()
 
 
@@ -177,9 +177,9 @@ def test_by_keyboard_alone_a_reader_chooses_files_and_seeks_in_a_recording(page,
     press(page, "button", "Play tape.wav")
     player = page.locator("audio")
     reader.wait_for(lambda: player.evaluate("audio => audio.currentTime") > 0.2)
-    player.evaluate(f"audio => audio.currentTime = {0.8 * TAPE_S}")
-    reader.wait_for(lambda: player.evaluate("audio => audio.currentTime") > 0.8 * TAPE_S + 1)
-    assert reader.transfer()["verified_bytes"] < 0.7 * 16000 * TAPE_S
+    player.evaluate(f"audio => audio.currentTime = {0.8 * TAPE_TIME}")
+    reader.wait_for(lambda: player.evaluate("audio => audio.currentTime") > 0.8 * TAPE_TIME + 1)
+    assert reader.transfer()["verified_bytes"] < 0.7 * 16000 * TAPE_TIME
     expect(page.locator("#left")).to_have_text(re.compile(r"\d+ (s|min)"))
     expect(page.locator("#pieces .all").first).to_be_visible()
     expect(page.locator("#circuits .circuit").first).to_be_attached()

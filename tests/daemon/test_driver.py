@@ -10,7 +10,7 @@ import pytest
 from lanternfish.daemon import Driver, Memory, Refused, Udp
 from lanternfish.wire import sizes
 
-PATIENCE_S = 20
+PATIENCE = 20
 
 
 class Echo:
@@ -52,7 +52,7 @@ def port(driver, family):
 @pytest.mark.parametrize(("family", "address"), [(socket.AF_INET, "127.0.0.1"), (socket.AF_INET6, "::1")])
 def test_datagrams_come_and_go_with_plain_addresses(driver, family, address):
     with running(driver) as node, socket.socket(family, socket.SOCK_DGRAM) as other:
-        other.settimeout(PATIENCE_S)
+        other.settimeout(PATIENCE)
         try:
             other.bind((address, 0))
         except OSError:
@@ -65,14 +65,14 @@ def test_datagrams_come_and_go_with_plain_addresses(driver, family, address):
 
 def test_an_overlong_datagram_is_not_cut_down_to_a_cell(driver):
     with running(driver), socket.socket(type=socket.SOCK_DGRAM) as other:
-        other.settimeout(PATIENCE_S)
+        other.settimeout(PATIENCE)
         other.sendto(bytes(5000), ("127.0.0.1", port(driver, socket.AF_INET)))
         assert len(other.recv(9000)) > sizes.CELL
 
 
 def test_a_refused_send_is_counted_and_the_rest_leave(driver):
     with running(driver), socket.socket(type=socket.SOCK_DGRAM) as other:
-        other.settimeout(PATIENCE_S)
+        other.settimeout(PATIENCE)
         other.bind(("127.0.0.1", 0))
         outbox = [(b"lost", ("127.0.0.1", 0)), (b"next", other.getsockname())]
         driver.call(lambda now: driver.host.outbox.extend(outbox))
@@ -121,7 +121,7 @@ def test_a_stuck_queue_holds_up_only_itself_and_keeps_its_order(driver):
         elif name == "second":
             driver.stop(now)
 
-    driver.host.run("disk", lambda: gate.wait(PATIENCE_S) and "first", done)
+    driver.host.run("disk", lambda: gate.wait(PATIENCE) and "first", done)
     driver.host.run("disk", lambda: "second", done)
     driver.host.run("elsewhere", lambda: "other", done)
     driver.run(Echo(driver.host))

@@ -127,7 +127,7 @@ def test_a_restarted_neighbours_new_clock_is_not_taken_for_a_queue(seed):
 
 
 def test_new_keys_lose_no_cell(monkeypatch):
-    monkeypatch.setattr(outgoing, "REKEY_AFTER_S", 40)
+    monkeypatch.setattr(outgoing, "REKEY_AFTER", 40)
     rig, user, relay = pair()
     indices = set()
     rig.taps.append(lambda sender, to, datagram, now: (sender is user and indices.add(datagram[:4])) or None)
@@ -182,7 +182,7 @@ def test_a_user_keeps_its_nat_open_and_unused_links_expire():
     rig.run(1)
     assert len(end.cells) == 2
     end.link.circuits.clear(), relay.node.sinks[end.id].link.circuits.clear()
-    rig.run(2 * incoming.IDLE_S)
+    rig.run(2 * incoming.IDLE_TIMEOUT)
     assert user.node.status(rig.now)["links"] == relay.node.status(rig.now)["links"] == 0
 
 

@@ -36,8 +36,8 @@ UPLOAD = 50e6 / 8
 KEY = PrivateKey(bytes(range(32)))
 VICTIM = Relay(KEY.public, ("20.0.0.1", 7400), Side.SEED, int(UPLOAD))
 LISTED = 3000
-STEP_S = 0.02
-ROUND_S, FLOOD_S = 140, 8  # each round ends in a flood of cells, which fills the queue
+STEP_TIME = 0.02
+ROUND_TIME, FLOOD_TIME = 140, 8  # each round ends in a flood of cells, which fills the queue
 NOBODY = SimpleNamespace(opened=ignore, ended=ignore)
 
 
@@ -55,7 +55,7 @@ def serve(pipe: Connection, listed: list[Relay]) -> None:
     for now, batch in iter(pipe.recv, None):
         for datagram, source in batch:
             node.receive(datagram, source, now)
-        while (due := host.timers.deadline()) < now + STEP_S:
+        while (due := host.timers.deadline()) < now + STEP_TIME:
             host.timers.expire(max(due, now))
         fill = {
             "peak_mib": int(re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0]) // 1024,
@@ -127,16 +127,16 @@ def measure(seconds: float) -> dict[str, int]:
     child.start()
     far_end.close()
     most: dict[str, int] = {}
-    for step in range(int(seconds / STEP_S)):
-        now = step * STEP_S
-        attackers.step(now, flooding=now % ROUND_S > ROUND_S - FLOOD_S)
+    for step in range(int(seconds / STEP_TIME)):
+        now = step * STEP_TIME
+        attackers.step(now, flooding=now % ROUND_TIME > ROUND_TIME - FLOOD_TIME)
         attackers.host.timers.expire(now)
         pipe.send((now, attackers.sent))
         attackers.sent.clear()
         outbox, fill = pipe.recv()
         for datagram, address in outbox:
             if address in attackers.bots:
-                attackers.bots[address].receive(datagram, VICTIM.address, now + STEP_S)
+                attackers.bots[address].receive(datagram, VICTIM.address, now + STEP_TIME)
         most = {key: max(value, most.get(key, 0)) for key, value in fill.items()}
     pipe.send(None)
     child.join()
@@ -144,4 +144,4 @@ def measure(seconds: float) -> dict[str, int]:
 
 
 if __name__ == "__main__":
-    print(json.dumps(measure(float(sys.argv[1]) if sys.argv[1:] else ROUND_S)))
+    print(json.dumps(measure(float(sys.argv[1]) if sys.argv[1:] else ROUND_TIME)))

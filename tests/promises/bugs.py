@@ -90,7 +90,7 @@ def gives_another_link() -> Patch:
 
 
 def queues_without_limit() -> Patch:
-    return patch.multiple(uplink, STALE_S=math.inf, MOST_QUEUED_CELLS=math.inf)
+    return patch.multiple(uplink, STALE_AFTER=math.inf, MOST_QUEUED_CELLS=math.inf)
 
 
 def serves_round_robin() -> Patch:

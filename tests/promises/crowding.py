@@ -18,7 +18,7 @@ from tests.promises.bugs import around
 from tests.promises.record import percentile
 
 USERS, PINGERS = 12, 4
-PHASE_S = 20
+PHASE_TIME = 20
 
 
 def measure(seed: int, circuits: int = 96) -> dict[str, float]:
@@ -41,7 +41,7 @@ def measure(seed: int, circuits: int = 96) -> dict[str, float]:
     def phase(name: str, users: list) -> dict[str, float]:
         began = sim.now
         arrivals.clear()
-        sim.run(PHASE_S)
+        sim.run(PHASE_TIME)
         echoes = [e["rtt_ms"] for pinger in pingers for e in pinger.reported("pong") if e["at"] > began]
         feeds = [feed for user in users for feed in user.download.fetch.fleet.feeds]
         # The ends of the phase count, or a circuit that stalled for good would show no gap.
@@ -56,7 +56,7 @@ def measure(seed: int, circuits: int = 96) -> dict[str, float]:
     figures = phase("idle", [])
     crowd = [world.downloader(bulk, circuits=circuits // USERS) for _ in range(USERS)]
     victims, bystanders = crowd[: USERS // 4], crowd[USERS // 4 :]
-    sim.run(PHASE_S)
+    sim.run(PHASE_TIME)
     with around(Receiver, "_record", note_arrival):
         figures |= phase("loaded", bystanders)
         for victim in victims:

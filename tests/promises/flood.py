@@ -16,7 +16,7 @@ from lanternfish.onion import CARRY, Circuit
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
 from lanternfish.wire import Address, sizes
 
-TURN_S = 0.02
+TURN_TIME = 0.02
 CELLS, JUNK = 100, 5  # in each turn, with one circuit and one handshake
 CARRIERS = 8
 
@@ -29,7 +29,7 @@ class Flooder(UserNode):
         self._timer = self.host.timer(self._turn, now)
 
     def _turn(self, now: float) -> None:
-        self._timer.set(now + TURN_S)
+        self._timer.set(now + TURN_TIME)
         relays = list(self.follower.current.relays) if self.follower.current else []
         for victim in [relay for relay in relays if relay.address[1] == self._port]:
             others = self.host.random.sample([relay for relay in relays if relay != victim], 2)

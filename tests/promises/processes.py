@@ -27,7 +27,7 @@ from tests.promises.storm import Storm, figures, look, usual_cast
 
 REPOSITORY = Path(__file__).parents[2]
 SIZES = [3_000_000, 0, 1, 16_384, 262_145, 70_000, 1_000_000, 900]
-PATIENCE_S = 600  # only a hang takes this long, however busy the machine
+PATIENCE = 600  # only a hang takes this long, however busy the machine
 FLOOD_CELLS = 150_000  # 200 MB: a relay that kept them would be far over its bound
 
 
@@ -200,7 +200,7 @@ class Processes:
             for node in nodes:
                 node.start()
             while not all(self.record.find(event, node=node.part.name) for node in nodes):
-                assert self.now() < PATIENCE_S and not self.record.find("exited"), self.record.lines[-9:]
+                assert self.now() < PATIENCE and not self.record.find("exited"), self.record.lines[-9:]
                 self.wait(0.1)
 
     def _of(self, *roles: str) -> list[Command]:
@@ -247,7 +247,7 @@ def weather_a_storm(seed: int) -> Record:
             return storm.is_over() and ended and bool(flood) and flood[-1]["cells"] >= FLOOD_CELLS
 
         storm.blow(rounds=1)
-        storm.wait(PATIENCE_S, lambda: all_is_done() or any(line["status"] for line in record.find("exited")))
+        storm.wait(PATIENCE, lambda: all_is_done() or any(line["status"] for line in record.find("exited")))
     return record
 
 

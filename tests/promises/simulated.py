@@ -19,7 +19,7 @@ from tests.promises import bugs
 from tests.promises.record import Part, Record
 from tests.promises.storm import Storm, figures, look, usual_cast
 
-PATIENCE_S = 150  # after the last outage has ended; a whole download takes about 10
+PATIENCE = 150  # after the last outage has ended; a whole download takes about 10
 SCALE = 0.25  # of users' lines, to save time
 
 
@@ -160,7 +160,7 @@ def weather_a_storm(seed: int) -> Record:
     gap_s, longest_s = random.choice([(0.5, 5), (1, 20), (2, 40), (4, 150)])
     storm = Storm(stage, random, gap_s, longest_s)
     storm.blow(rounds=random.choice([1, 2]))
-    while not storm.is_over() and stage.now() < storm.mended_at + PATIENCE_S:
+    while not storm.is_over() and stage.now() < storm.mended_at + PATIENCE:
         storm.wait(1)
     return stage.record
 

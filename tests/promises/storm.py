@@ -13,7 +13,7 @@ from tests.promises.record import Part, Record, percentile
 
 HARMS = "kill", "pause", "cut", "old", "empty"
 DOWNLOADERS_HARMS = *HARMS, "power", "rot"
-STEP_S = 0.05
+STEP_TIME = 0.05
 
 
 class Victim(Protocol):
@@ -103,7 +103,7 @@ class Storm:
     def wait(self, seconds: float, until: Callable[[], object] = lambda: False) -> None:
         end = self._stage.now() + seconds
         while self._stage.now() < end and not until():
-            self._stage.wait(STEP_S)
+            self._stage.wait(STEP_TIME)
             self._follow()
             for name, (when, mend) in list(self._hurt.items()):
                 if self._stage.now() >= when:

@@ -9,7 +9,7 @@ from tests.promises import brimming
 
 @pytest.mark.slow
 def test_a_relay_with_every_table_full_fits_in_what_its_service_file_allows():
-    most = brimming.measure(brimming.ROUND_S)
+    most = brimming.measure(brimming.ROUND_TIME)
     limits = {
         "links": MOST_INCOMING,
         "circuits": MOST_HOPS,

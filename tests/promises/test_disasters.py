@@ -13,7 +13,7 @@ from lanternfish.node.relay import RelayNode
 pytestmark = pytest.mark.slow
 
 TALK = Original.make("talk", [2_000_000, 500])
-PATIENCE_S = 120
+PATIENCE = 120
 
 
 class Scene:
@@ -117,4 +117,4 @@ DISASTERS: dict[str, Callable[[Scene], None]] = {
 def test_the_download_finishes(disaster, seed):
     scene = Scene(seed)
     DISASTERS[disaster](scene)
-    scene.sim.run_until(lambda: scene.reader.saved_at, PATIENCE_S, step=0.5)
+    scene.sim.run_until(lambda: scene.reader.saved_at, PATIENCE, step=0.5)

@@ -8,7 +8,7 @@ import pytest
 from lanternfish.lab import Weather
 from tests.promises import bugs, crowding
 from tests.promises.record import Part
-from tests.promises.simulated import PATIENCE_S, Simulated, weather_a_storm
+from tests.promises.simulated import PATIENCE, Simulated, weather_a_storm
 from tests.promises.storm import usual_cast
 
 pytestmark = pytest.mark.slow
@@ -38,7 +38,7 @@ def test_a_planted_bug_is_caught_by_its_check_alone(check):
         stage.nodes["seeder"].kill()
         stage.wait(30)
         stage.nodes["seeder"].start()
-        stage.wait(PATIENCE_S)
+        stage.wait(PATIENCE)
     assert {name for name, _ in stage.record.broken()} == {check} - {None}
 
 

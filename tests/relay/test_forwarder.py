@@ -4,7 +4,7 @@ from lanternfish.link import Kind
 from lanternfish.onion import Closed
 from lanternfish.onion.layers import core
 from lanternfish.relay import admission, replays
-from lanternfish.relay.forwarder import DRAIN_SECONDS
+from lanternfish.relay.forwarder import DRAIN_TIME
 from lanternfish.relay.hop import IDLE_LIMIT
 from lanternfish.relay.transit import Transit
 from tests.onion.rig import SAY, Bed
@@ -81,9 +81,9 @@ def test_a_draining_relay_closes_circuits_gradually_and_takes_no_more():
     attempts = many(bed, 40, path=(0, 1, 2))
     bed.machines[1].node.forwarder.drain(bed.sim.now)
     assert bed.build().why is Closed.BUSY
-    bed.sim.run(DRAIN_SECONDS / 4)
+    bed.sim.run(DRAIN_TIME / 4)
     assert 15 <= still_open(attempts) <= 35
-    bed.sim.run(DRAIN_SECONDS)
+    bed.sim.run(DRAIN_TIME)
     assert {attempt.why for attempt in attempts} == {Closed.DESTROYED}
     assert bed.held == [0, 0, 0]
 

@@ -2,7 +2,7 @@
 
 from lanternfish.lab import MBIT, Weather
 from lanternfish.lab.world import Original, World
-from lanternfish.relay import DRAIN_SECONDS
+from lanternfish.relay import DRAIN_TIME
 
 
 def listed(world, machine):
@@ -17,7 +17,7 @@ def test_a_download_carries_on_while_its_busiest_relay_leaves():
     world.sim.run_until(lambda: reader.verified)
     leaver = max(world.relays[1:], key=lambda machine: machine.node.forwarder.circuit_count)
     leaver.node.leave(world.sim.now)
-    world.sim.run(DRAIN_SECONDS + 0.5)
+    world.sim.run(DRAIN_TIME + 0.5)
     assert (leaver.node.forwarder.circuit_count, listed(world, leaver), reader.saved_at) == (0, False, None)
     leaver.kill()
     world.sim.run_until(lambda: reader.saved_at, timeout=20)

@@ -11,8 +11,8 @@ from lanternfish.cli.output import Narrator, describe_wait, printable, remark
 from lanternfish.daemon.units import show_duration, show_size
 from lanternfish.host import Event
 
-RATE_WINDOW_S = 5
-LOG_PERIOD_S = 10  # when stderr is not a terminal
+RATE_WINDOW = 5
+LOG_PERIOD = 10  # when stderr is not a terminal
 
 
 class Bar:
@@ -63,7 +63,7 @@ class Bar:
         if self._reports == 2:
             samples.clear()  # the wait for the first piece says nothing about the rate
         samples.append((now, verified))
-        while len(samples) > 2 and samples[1][0] < now - RATE_WINDOW_S:
+        while len(samples) > 2 and samples[1][0] < now - RATE_WINDOW:
             samples.popleft()
         since, before = samples[0]
         detail = f"{show_size(verified)} of {show_size(total)}"
@@ -71,6 +71,6 @@ class Bar:
             rate = (verified - before) / (now - since)
             detail += f", {show_size(rate)}/s, {show_duration((total - verified) / rate)} left"
         self._progress.update(self._task, completed=verified, total=total, detail=detail)
-        if not self._drawing and now >= self._logged_at + LOG_PERIOD_S:
+        if not self._drawing and now >= self._logged_at + LOG_PERIOD:
             self._logged_at = now
             remark(f"Verified {detail}")

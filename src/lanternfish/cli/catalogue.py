@@ -22,8 +22,8 @@ if TYPE_CHECKING:
     from lanternfish.archive.subscriptions import Subscription, Subscriptions
     from lanternfish.node.user import UserNode
 
-WATCH_INTERVAL_S = 0.25
-EXPLAIN_INTERVAL_S = 6
+WATCH_INTERVAL = 0.25
+EXPLAIN_INTERVAL = 6
 
 
 class _Closable(Protocol):
@@ -67,7 +67,7 @@ def publish(
         if all(seeding.findable for seeding in seedings):
             process.host.report("published", link=str(link), edition=pointer.version, signer=link.fingerprint)
         else:
-            process.host.timer(findable, now + WATCH_INTERVAL_S)
+            process.host.timer(findable, now + WATCH_INTERVAL)
 
     def narrate(event: Event, now: float) -> None:
         if event["event"] == "published":
@@ -218,14 +218,14 @@ def _refresh(common: Common, links: list["CatalogueLink"], patience: float) -> N
         if now > began + patience or all(subscriber.is_settled(now) for subscriber in subscribers):
             process.finish(now)
         else:
-            process.host.timer(watch, now + WATCH_INTERVAL_S)
+            process.host.timer(watch, now + WATCH_INTERVAL)
 
     def explain(now: float) -> None:
         for subscriber in subscribers:
             if not (subscriber.heard and subscriber.subscription and subscriber.subscription.up_to_date):
-                wait = {"stage": "catalogue", "cause": subscriber.waiting, "retry_s": EXPLAIN_INTERVAL_S}
+                wait = {"stage": "catalogue", "cause": subscriber.waiting, "retry_s": EXPLAIN_INTERVAL}
                 show({"event": "waiting", **wait}, now)
-        process.host.timer(explain, now + EXPLAIN_INTERVAL_S)
+        process.host.timer(explain, now + EXPLAIN_INTERVAL)
 
     with (
         Process(common, "catalogue") as process,
@@ -236,7 +236,7 @@ def _refresh(common: Common, links: list["CatalogueLink"], patience: float) -> N
         user = UserNode(process.host, process.network, began)
         subscribers = [Subscriber(user, link, subscriptions, Path(scratch), began) for link in links]
         process.host.timer(watch, began)
-        process.host.timer(explain, began + EXPLAIN_INTERVAL_S)
+        process.host.timer(explain, began + EXPLAIN_INTERVAL)
         _run(process, user, subscribers)
     troubles = []
     for subscriber in subscribers:

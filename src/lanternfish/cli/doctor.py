@@ -21,15 +21,15 @@ from lanternfish.daemon.units import show_duration, show_size
 from lanternfish.directory import RelayList, Side
 from lanternfish.host import ignore
 
-LOOK_INTERVAL_S = 0.1
+LOOK_INTERVAL = 0.1
 LITTLE_SPACE = 1_000_000_000
 SMALL_BUFFER = 1_000_000
 RELAYS_FOR_PUBLIC = 3
 RELAYS_FOR_HIDDEN = 8
 
 # A list is signed every few minutes, and takes a few more to reach everyone.
-FUTURE_LIST_S = 300
-OLD_LIST_S = 3600
+FUTURE_LIST_ABOVE = 300
+OLD_LIST_ABOVE = 3600
 
 
 class Finding(NamedTuple):
@@ -108,7 +108,7 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
             user.stand_by(False, now)
             process.finish(now)
         else:
-            timer.set(now + LOOK_INTERVAL_S)
+            timer.set(now + LOOK_INTERVAL)
 
     with Process(common, "doctor") as process:
         process.show = ignore
@@ -157,9 +157,9 @@ def check_buffers(udp: Udp) -> Finding:
 def check_clock(list_age: float) -> Finding:
     """The newest signed list is the only clock that we can trust, and it needs no time server."""
     advice = "Turn on automatic time, for example with: timedatectl set-ntp true"
-    if list_age < -FUTURE_LIST_S:
+    if list_age < -FUTURE_LIST_ABOVE:
         return Finding("clock", "problem", f"is {show_duration(-list_age)} behind the directories'", advice)
-    if list_age > OLD_LIST_S:
+    if list_age > OLD_LIST_ABOVE:
         found = f"is {show_duration(list_age)} ahead, or else the directories have stopped signing"
         return Finding("clock", "problem", found, advice)
     return Finding("clock", "ok", "agrees with the newest relay list")

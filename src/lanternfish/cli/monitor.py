@@ -15,7 +15,7 @@ from lanternfish.daemon.units import show_duration, show_size
 if TYPE_CHECKING:
     from rich.table import Table
 
-REFRESH_S = 1.0
+REFRESH_INTERVAL = 1.0
 HISTORY = 60
 BARS = "▁▂▃▄▅▆▇█"
 
@@ -37,7 +37,7 @@ def monitor(common: Common) -> None:
                 live.update(view(status, list(history)) if status else "The relay is away.", refresh=True)
             else:
                 emit(status or {})
-            time.sleep(REFRESH_S)
+            time.sleep(REFRESH_INTERVAL)
             status = _relay_status(common)
 
 

@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from lanternfish.store import Holding
 
 NAMES_SHOWN = 10  # the log has them all
-LONGEST_SLEEP_S = 60  # a sleep does not count the time for which the machine is suspended
+LONGEST_SLEEP = 60  # a sleep does not count the time for which the machine is suspended
 
 
 @click.command()
@@ -81,7 +81,7 @@ class _Inspector:
             if not self._common.json and due[path] > time.time():
                 remark(f"The next check is of {path}, in {show_duration(due[path] - time.time())}.")
             while (left := due[path] - time.time()) > 0:
-                time.sleep(min(left, LONGEST_SLEEP_S))
+                time.sleep(min(left, LONGEST_SLEEP))
             self.inspect(path)
             due[path] = time.time() + every
 

@@ -18,7 +18,7 @@ from lanternfish.wire import Address
 log = logging.getLogger(__name__)
 
 # Long enough for the cells that close circuits to leave. Relays would expire the circuits anyway.
-FAREWELL_S = 0.05
+FAREWELL_TIME = 0.05
 
 
 class Process(contextlib.ExitStack):
@@ -93,7 +93,7 @@ class Process(contextlib.ExitStack):
         self.driver.run(node)
 
     def finish(self, now: float) -> None:
-        self.driver.stop(now + FAREWELL_S)
+        self.driver.stop(now + FAREWELL_TIME)
 
     def status(self, node: Node, now: float) -> dict[str, Any]:
         return node.status(now) | {

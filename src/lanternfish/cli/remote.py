@@ -12,8 +12,8 @@ from lanternfish.daemon import Refused, ask
 from lanternfish.daemon.control import daemon_socket
 from lanternfish.host import Event
 
-POLL_S = 0.2
-ABSENT_POLL_S = 1
+POLL_INTERVAL = 0.2
+ABSENT_POLL_INTERVAL = 1
 ABSENT = (FileNotFoundError, NotADirectoryError, ConnectionError)
 
 
@@ -54,15 +54,17 @@ class Remote:
                 events = _events(ask(self._path, "summary", {"id": id}))
             except (*ABSENT, TimeoutError):
                 cause = "it has stopped, and will carry on when it is started again"
-                events = [{"event": "waiting", "stage": "daemon", "cause": cause, "retry_s": ABSENT_POLL_S}]
-                time.sleep(ABSENT_POLL_S)
+                events = [
+                    {"event": "waiting", "stage": "daemon", "cause": cause, "retry_s": ABSENT_POLL_INTERVAL}
+                ]
+                time.sleep(ABSENT_POLL_INTERVAL)
             for event in events:
                 if (news := event | {"retry_s": None}) != before.get(event["event"]):
                     before[event["event"]] = news
                     yield event
                 if event["event"] in ("saved", "sharing"):
                     return
-            time.sleep(POLL_S)
+            time.sleep(POLL_INTERVAL)
 
 
 def _events(transfer: dict[str, Any]) -> list[Event]:

@@ -21,8 +21,8 @@ Answerer = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> resul
 LONGEST_REQUEST = 16 << 20  # room to choose among 100,000 files
 LONGEST_SOCKET_PATH = 100  # `sun_path` holds 108 bytes on Linux, and 104 on the BSDs
 MOST_FIXED_CIRCUITS = 64  # that a download may be told to use
-TIMEOUT_S = 30
-SURVEY_TIMEOUT_S = 5
+TIMEOUT = 30
+SURVEY_TIMEOUT = 5
 
 
 def daemon_socket(home: Home) -> Path:
@@ -58,7 +58,7 @@ class ControlServer:
                 threading.Thread(target=self._converse, args=(self._socket.accept()[0],), daemon=True).start()
 
     def _converse(self, connection: socket.socket) -> None:
-        connection.settimeout(TIMEOUT_S)
+        connection.settimeout(TIMEOUT)
         with contextlib.suppress(OSError), connection, connection.makefile("rb") as lines:
             connection.sendall(_line(self._reply(lines.readline(LONGEST_REQUEST))))
 
@@ -76,7 +76,7 @@ class ControlServer:
         return {"error": 'Send one line of JSON, such as {"method": "status", "params": {}}.'}
 
 
-def ask(path: Path, method: str, params: dict[str, Any] | None = None, timeout: float = TIMEOUT_S) -> Any:
+def ask(path: Path, method: str, params: dict[str, Any] | None = None, timeout: float = TIMEOUT) -> Any:
     """Raises Refused for an answer of no, and OSError for no answer."""
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(timeout)
@@ -98,7 +98,7 @@ def survey(home: Home) -> list[dict[str, Any]]:
     found = []
     for path in sorted((home.path / "run").glob("*.sock")):
         try:
-            found.append(ask(path, "status", timeout=SURVEY_TIMEOUT_S))
+            found.append(ask(path, "status", timeout=SURVEY_TIMEOUT))
         except ConnectionRefusedError:
             path.unlink(missing_ok=True)  # left by a process that was killed
         except (TimeoutError, BlockingIOError):

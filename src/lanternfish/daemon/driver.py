@@ -26,16 +26,16 @@ T = TypeVar("T")
 
 # Waking up costs as much as handling several cells, so a node with steady traffic lets some gather.
 CELLS_PER_TURN = 8
-SHORTEST_TURN_S = 0.002
-LONGEST_TURN_S = 0.005
+SHORTEST_TURN = 0.002
+LONGEST_TURN = 0.005
 HEAVY_CELLS_PER_S = 15_000  # above it the processor is dearer than two more milliseconds
 
-LOAD_PERIOD_S = 0.25
-SAVE_RETRY_S = 30
+LOAD_PERIOD = 0.25
+SAVE_RETRY_AFTER = 30
 
 # How long a worker thread may keep the interpreter from the loop. The default, 5 ms, is paid again after
 # each system call, and so for each datagram.
-SWITCH_INTERVAL_S = 0.0002
+SWITCH_INTERVAL = 0.0002
 
 # Rarer collections than the default, yet frequent enough that each is short and that closed circuits,
 # which are cycles, do not pile up.
@@ -88,7 +88,7 @@ class Driver:
         self._stop_timer.set_by(when)
 
     def run(self, node: Node) -> None:
-        sys.setswitchinterval(SWITCH_INTERVAL_S)
+        sys.setswitchinterval(SWITCH_INTERVAL)
         gc.freeze()  # what was imported lives for ever, and need not be searched again
         gc.set_threshold(*GC_THRESHOLDS)
         gc.enable()
@@ -123,7 +123,7 @@ class Driver:
             began = monotonic()
             rest_until = began + turn_s
 
-            if began - period_began >= LOAD_PERIOD_S:
+            if began - period_began >= LOAD_PERIOD:
                 host.load += (min(1, busy_s / (began - period_began)) - host.load) / 2
                 host.unix_offset = time() - monotonic()  # the clock may be set, or the machine may have slept
                 cells_per_s = (udp.sent + udp.received - moved) / 2 / (began - period_began)
@@ -176,14 +176,14 @@ class Driver:
     def _saved(self, worked: bool, now: float) -> None:
         self._saving = False
         if self._memory.behind:
-            self._save_timer.set(now if worked else now + SAVE_RETRY_S)
+            self._save_timer.set(now if worked else now + SAVE_RETRY_AFTER)
 
     def _halt(self, now: float) -> None:
         self._halted = True
 
 
 def _turn_length(cells_per_s: float) -> float:
-    if cells_per_s * LONGEST_TURN_S < 0.5:
+    if cells_per_s * LONGEST_TURN < 0.5:
         return 0  # waiting would gather nothing
-    shortest = SHORTEST_TURN_S * (2 if cells_per_s > HEAVY_CELLS_PER_S else 1)
-    return min(max(CELLS_PER_TURN / cells_per_s, shortest), LONGEST_TURN_S)
+    shortest = SHORTEST_TURN * (2 if cells_per_s > HEAVY_CELLS_PER_S else 1)
+    return min(max(CELLS_PER_TURN / cells_per_s, shortest), LONGEST_TURN)

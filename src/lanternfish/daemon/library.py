@@ -29,8 +29,8 @@ log = logging.getLogger(__name__)
 FILE = "library.json"
 
 # A disk may be plugged in again, or a folder cleared, with nobody there to say `resume`.
-RETRY_S = 120
-REVIEW_INTERVAL_S = 10
+RETRY_AFTER = 120
+REVIEW_INTERVAL = 10
 
 
 @dataclass(frozen=True, slots=True)
@@ -178,9 +178,9 @@ class Library:
             transfer.hear(event, now)
 
     def _review(self, now: float) -> None:
-        self._timer.set(now + REVIEW_INTERVAL_S)
+        self._timer.set(now + REVIEW_INTERVAL)
         for transfer in self.transfers.values():
-            if transfer.error and now >= transfer.failed_at + RETRY_S:
+            if transfer.error and now >= transfer.failed_at + RETRY_AFTER:
                 transfer.error = None
         self.changed(now)
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 log = logging.getLogger(__name__)
 
-BUSY_TIMEOUT_S = 10
+BUSY_TIMEOUT = 10
 _DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 
@@ -69,7 +69,7 @@ class Memory:
     def _connect(self) -> sqlite3.Connection:
         if not self._path.exists():
             os.close(os.open(self._path, os.O_CREAT | os.O_WRONLY, 0o600))  # it names the entry relays
-        database = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT_S)
+        database = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT)
         try:
             database.execute("CREATE TABLE IF NOT EXISTS memory (key TEXT PRIMARY KEY, value BLOB NOT NULL)")
         except sqlite3.Error:

@@ -25,7 +25,7 @@ T = TypeVar("T")
 ParcelReader = tuple[str, Callable[[int], bytes]]  # a job queue, and what to run on it
 
 # A stopped download is opened to be played, and let go of again so that other commands can have it.
-VISIT_S = 20
+VISIT_TIME = 20
 
 
 @dataclass(slots=True)
@@ -278,7 +278,7 @@ class Get(Transfer):
             return self._queue, self._download.store.read
         if self.running:
             return None  # the download is about to open its store
-        self._visit_timer.set(now + VISIT_S)
+        self._visit_timer.set(now + VISIT_TIME)
         return self._queue, lambda piece: self._visit().read(piece)
 
     def _on_claimed(self, destination: Destination, now: float) -> None:

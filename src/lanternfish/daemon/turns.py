@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 MOST_AT_ONCE = 32
-PATIENCE_S = 60  # one that gets nothing for this long goes to the back of the line
+PATIENCE = 60  # one that gets nothing for this long goes to the back of the line
 
 T = TypeVar("T")
 
@@ -26,7 +26,7 @@ class Turns(Generic[T]):
         for each in list(line):
             if len(line) <= MOST_AT_ONCE or not self._is_stuck(each, now):
                 line[each] = now
-            elif now > line[each] + PATIENCE_S:
+            elif now > line[each] + PATIENCE:
                 del line[each]
                 line[each] = now
         self._line = line

@@ -8,8 +8,8 @@ from lanternfish.daemon.errors import Refused
 from lanternfish.wire import Address
 
 DISCOVERY_MS = 2000
-LEASE_S = 3600  # so that a relay that was killed leaves no hole for long
-RENEW_EVERY_S = 600  # also how long a router that restarts goes without the mapping
+LEASE_TIME = 3600  # so that a relay that was killed leaves no hole for long
+RENEW_EVERY = 600  # also how long a router that restarts goes without the mapping
 
 _BY_HAND = "Forward the UDP port in the router's settings, and give its public address with --announce."
 
@@ -45,7 +45,9 @@ class PortMapping:
         """Returns where the world reaches us now."""
         inside = self._inside or self._upnp.lanaddr
         try:
-            self._upnp.addportmapping(self._port, "UDP", inside, self._port, "Lanternfish relay", "", LEASE_S)
+            self._upnp.addportmapping(
+                self._port, "UDP", inside, self._port, "Lanternfish relay", "", LEASE_TIME
+            )
             return self._upnp.externalipaddress(), self._port
         except Exception as error:
             raise Refused(

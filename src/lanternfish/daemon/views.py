@@ -6,14 +6,14 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from lanternfish.daemon.driver import Driver
-from lanternfish.daemon.library import RETRY_S, Library
+from lanternfish.daemon.library import RETRY_AFTER, Library
 from lanternfish.daemon.meter import DATAGRAM_BYTES
 from lanternfish.daemon.transfers import Get, Transfer
 from lanternfish.daemon.turns import MOST_AT_ONCE
 from lanternfish.manifest import PIECE, Manifest
 
-HISTORY_S = 120
-SETTLING_S = 10  # the time left is reckoned from the mean rate over this long
+HISTORY_SPAN = 120
+SETTLING_TIME = 10  # the time left is reckoned from the mean rate over this long
 MOST_MARKS = 440  # in the map of pieces
 
 # All that the page will show by itself. None of these can hold a script, which is why SVG is not here.
@@ -54,7 +54,7 @@ class Contents:
 
 @dataclass(slots=True)
 class _Rates:
-    history: deque[int] = field(default_factory=lambda: deque(maxlen=HISTORY_S))  # one a second
+    history: deque[int] = field(default_factory=lambda: deque(maxlen=HISTORY_SPAN))  # one a second
     total: int = 0
 
     def count(self, total: int) -> None:
@@ -94,7 +94,7 @@ class Views:
         record, activity = transfer.record, self._activity(transfer, now)
         rates = self._rates.get(record.id, _Rates()) if transfer.running else _Rates()
         under_way = activity["state"] == "downloading" and record.verified_bytes
-        pace = rates.mean(SETTLING_S) if under_way else 0
+        pace = rates.mean(SETTLING_TIME) if under_way else 0
         return {
             **{name: getattr(record, name) for name in ("id", "kind", "name", "link", "path", "saved")},
             **{name: getattr(record, name) for name in ("public", "seed", "verified_bytes", "total_bytes")},
@@ -129,7 +129,7 @@ class Views:
         if transfer.running:
             return transfer.activity(now)
         if transfer.error:
-            retry_s = max(1, round(transfer.failed_at + RETRY_S - now))
+            retry_s = max(1, round(transfer.failed_at + RETRY_AFTER - now))
             return {
                 "state": "failed",
                 "waiting": {"stage": "failed", "cause": transfer.error, "retry_s": retry_s},

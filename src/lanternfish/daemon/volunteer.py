@@ -8,9 +8,9 @@ from lanternfish.daemon.driver import Driver
 from lanternfish.daemon.home import Home
 from lanternfish.daemon.meter import Meter
 from lanternfish.daemon.units import show_duration
-from lanternfish.daemon.upnp import RENEW_EVERY_S, PortMapping
+from lanternfish.daemon.upnp import RENEW_EVERY, PortMapping
 from lanternfish.node.relay import RelayNode
-from lanternfish.relay import DRAIN_SECONDS
+from lanternfish.relay import DRAIN_TIME
 from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 RESTING_RESERVE = 0.02
 MOST_RESERVE = 0.5
 
-LEAVING_CHECK_S = 0.2  # also time for the withdrawal to leave
+LEAVING_CHECK_INTERVAL = 0.2  # also time for the withdrawal to leave
 
 
 class Volunteer:
@@ -41,29 +41,29 @@ class Volunteer:
 
     def keep_mapped(self, mapping: PortMapping, now: float) -> None:
         def renew(now: float) -> None:
-            timer.set(now + RENEW_EVERY_S)
+            timer.set(now + RENEW_EVERY)
             self.host.run("upnp", mapping.renew, renewed, lambda error, _: log.warning("%s", error))
 
         def renewed(address: Address, now: float) -> None:
             self._node.registrar.move(address, now)
 
-        timer = self.host.timer(renew, now + RENEW_EVERY_S)
+        timer = self.host.timer(renew, now + RENEW_EVERY)
 
     def stop(self, then: Callable[[float], object], now: float) -> None:
         """Calls `then` once every circuit has been told to move."""
 
         def check(now: float) -> None:
             if self._node.forwarder.circuit_count:
-                timer.set(now + LEAVING_CHECK_S)
+                timer.set(now + LEAVING_CHECK_INTERVAL)
             else:
                 then(now)
 
         self._stopping = True
         self._node.leave(now)
         if circuits := self._node.forwarder.circuit_count:
-            message = f"Letting circuits move away, for up to {DRAIN_SECONDS:.0f} s. Ctrl-C stops at once."
+            message = f"Letting circuits move away, for up to {DRAIN_TIME:.0f} s. Ctrl-C stops at once."
             self.host.report("leaving", circuits=circuits, message=message)
-        timer = self.host.timer(check, now + LEAVING_CHECK_S)
+        timer = self.host.timer(check, now + LEAVING_CHECK_INTERVAL)
 
     def close(self) -> None:
         self._meter.close()
@@ -83,5 +83,5 @@ def _threshold(quota: int | None, upload: float) -> int | None:
     """Where to start leaving, so that the circuits still moving away do not break the quota."""
     if quota is None:
         return None
-    reserve = 2 * upload * DRAIN_SECONDS + RESTING_RESERVE * quota
+    reserve = 2 * upload * DRAIN_TIME + RESTING_RESERVE * quota
     return int(quota - min(reserve, MOST_RESERVE * quota))

@@ -26,7 +26,7 @@ from lanternfish.wire import Reader
 KEPT_EDITIONS = 48
 KEPT_DOCUMENTS = KEPT_EDITIONS + 16  # more than strangers can make us build for one edition
 
-BUSY_ABOVE_S = 0.15  # of queue in the uplink. Well below an asker's patience, or it would ask for all twice
+BUSY_ABOVE = 0.15  # of queue in the uplink. Well below an asker's patience, or it would ask for all twice
 
 
 class Mirror:
@@ -60,7 +60,7 @@ class Mirror:
         if (
             begins
             and self._rationed
-            and self._links.uplink.backlog_s > BUSY_ABOVE_S
+            and self._links.uplink.backlog_s > BUSY_ABOVE
             and not self._links.is_relay(link.address)
         ):
             self._host.drops["too busy for a whole list"] += 1

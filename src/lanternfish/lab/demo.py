@@ -19,14 +19,14 @@ from lanternfish.lab.rack import Rack
 from lanternfish.lab.workload import Cast, Collection, Files, Group, Links, Workload
 
 NAME = "oral-histories"
-START_TIMEOUT_S = 120
-DOWNLOAD_TIMEOUT_S = 240
+START_TIMEOUT = 120
+DOWNLOAD_TIMEOUT = 240
 KILL_AFTER_BYTES = 12_000_000  # sent by the seeder
 
 WORKLOAD = Workload(
     name="demo",
     seed=1,
-    deadline_s=DOWNLOAD_TIMEOUT_S,
+    deadline_s=DOWNLOAD_TIMEOUT,
     links=Links(rtt_ms=(80, 300), loss_pct=(1, 5)),
     relays=[Group(12, 30, 100)],
     collections=[Collection(NAME, [Files(3, (10_000_000, 14_000_000)), Files(20, (0, 40_000))])],
@@ -40,7 +40,7 @@ def demonstrate() -> bool:
         folder = Path(scratch)
         _say("Downloading as a new user, who knows only the link and the network file.")
         download = subprocess.Popen(_get(rack, folder))
-        deadline = time.monotonic() + DOWNLOAD_TIMEOUT_S
+        deadline = time.monotonic() + DOWNLOAD_TIMEOUT
 
         def over() -> bool:
             return download.poll() is not None or time.monotonic() > deadline
@@ -92,7 +92,7 @@ def _network(folder: Path) -> Iterator[Rack]:
         return all(member.name in heard for member in layout.cast.members if member.role != "directory")
 
     try:
-        rack.run(until=lambda: ready() or rack.record.now() > START_TIMEOUT_S)
+        rack.run(until=lambda: ready() or rack.record.now() > START_TIMEOUT)
         if not ready():
             raise click.ClickException("The network did not start. Is the machine overloaded?")
         yield rack

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from matplotlib.figure import Figure
 
-from lanternfish.lab.records import SAMPLE_S
+from lanternfish.lab.records import SAMPLE_INTERVAL
 from lanternfish.lab.report import Report
 
 GBIT = 125e6
@@ -17,7 +17,7 @@ def draw(report: Report, path: Path) -> None:
 
     for series in "relay sent", "verified", "directory sent":
         sums = report.series(series)
-        traffic.plot(list(sums), [amount / SAMPLE_S / GBIT for amount in sums.values()], label=series)
+        traffic.plot(list(sums), [amount / SAMPLE_INTERVAL / GBIT for amount in sums.values()], label=series)
     traffic.set(title="Traffic", ylabel="Gbit/s")
     traffic.legend()
 

@@ -9,8 +9,8 @@ DOWNLOADS_A_SEEDER = 3
 FEWEST_SEEDERS = 4
 STAYING = 0.7  # of the downloaders
 CHURN_AN_HOUR = 0.05
-CHURN_EVERY_S = 60
-RETURN_AFTER_S = 120
+CHURN_EVERY = 60
+RETURN_AFTER = 120
 
 # Shares of the relays, with their uplinks and downlinks in Mbit/s, and their buffers in ms.
 RELAY_KINDS = [
@@ -40,7 +40,7 @@ def population(
     size = round(megabytes * 1e6)
     staying = round(downloads * STAYING)
     deadline_s = 3600
-    leaving = math.ceil(relays * CHURN_AN_HOUR * CHURN_EVERY_S / 3600)
+    leaving = math.ceil(relays * CHURN_AN_HOUR * CHURN_EVERY / 3600)
     return Workload(
         name="population",
         about=f"{relays} relays and {users} users, of whom {downloads} download {megabytes:g} MB each.",
@@ -56,7 +56,7 @@ def population(
         ],
         idlers=[Group(max(0, users - downloads - sum(group.count for group in seeders)), (5, 30), (30, 150))],
         faults=[
-            Fault(at_s, "wipe", "relay", leaving, "random", RETURN_AFTER_S)
-            for at_s in range(CHURN_EVERY_S, deadline_s, CHURN_EVERY_S)
+            Fault(at_s, "wipe", "relay", leaving, "random", RETURN_AFTER)
+            for at_s in range(CHURN_EVERY, deadline_s, CHURN_EVERY)
         ],
     )

@@ -18,13 +18,13 @@ from pathlib import Path
 
 from lanternfish.lab import originals
 from lanternfish.lab.layout import Layout, address
-from lanternfish.lab.records import RACK, SAMPLE_S, Record
+from lanternfish.lab.records import RACK, SAMPLE_INTERVAL, Record
 from lanternfish.lab.resident import Resident, Site
 from lanternfish.lab.workload import Member
 from lanternfish.store import Shelf
 from lanternfish.wire import Address
 
-TURN_S = 0.1
+TURN_TIME = 0.1
 
 
 @dataclass(eq=False)
@@ -44,7 +44,7 @@ class Rack:
         folder: Path,
         homes: Path,
         epoch: float,
-        sample_s: float = SAMPLE_S,
+        sample_s: float = SAMPLE_INTERVAL,
     ) -> None:
         """`folder` takes the originals and the record. `epoch` is the Unix time of the workload's zero."""
         cast, members = layout.cast, layout.machines[index]
@@ -82,11 +82,11 @@ class Rack:
                 self._reap(slot)
                 if slot.due_s <= t:
                     self._attend(slot, t)
-            if t >= self._sampled_s + SAMPLE_S:
+            if t >= self._sampled_s + SAMPLE_INTERVAL:
                 self._sampled_s = t
                 ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
                 self.record.write(RACK, event="machine", ticks=sum(ticks), idle_ticks=ticks[3] + ticks[4])
-            time.sleep(TURN_S)
+            time.sleep(TURN_TIME)
 
     def kill(self, name: str) -> None:
         slot = self._slots[name]

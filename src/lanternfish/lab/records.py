@@ -16,7 +16,7 @@ from lanternfish.host import Event
 from lanternfish.lab import originals
 
 RACK = "rack"  # the name under which a machine speaks of itself
-SAMPLE_S = 10
+SAMPLE_INTERVAL = 10
 COUNTERS = ("cpu_s", "sent", "received", "released", "late")  # each starts from zero with its process
 
 
@@ -66,7 +66,9 @@ class Digest:
     index: int = 0
     end_s: float = 0
     lives: dict[str, Life] = field(default_factory=dict)
-    series: dict[str, dict[int, float]] = field(default_factory=dict)  # sums for each SAMPLE_S, by its start
+    series: dict[str, dict[int, float]] = field(
+        default_factory=dict
+    )  # sums for each SAMPLE_INTERVAL, by its start
     drops: dict[str, int] = field(default_factory=dict)
 
     def save(self, path: Path) -> None:
@@ -176,4 +178,4 @@ class _Summary:
         life.verified = verified
 
     def _add(self, series: str, t: float, amount: float) -> None:
-        self.series[series][math.floor(t / SAMPLE_S) * SAMPLE_S] += amount
+        self.series[series][math.floor(t / SAMPLE_INTERVAL) * SAMPLE_INTERVAL] += amount

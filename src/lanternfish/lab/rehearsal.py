@@ -15,8 +15,8 @@ from lanternfish.lab.workload import Cast, Fault, Harm, Member, Outage, percenti
 from lanternfish.lab.world import SHELF, Original, User, World
 from lanternfish.manifest import BLOCK
 
-EXIT_AFTER_S = 0.2  # from saving, as the command would
-TRAFFIC_WINDOW_S = 3  # over which "busiest" is judged
+EXIT_AFTER = 0.2  # from saving, as the command would
+TRAFFIC_WINDOW = 3  # over which "busiest" is judged
 
 
 class Rehearsal:
@@ -145,7 +145,7 @@ class Rehearsal:
 
     def _hear(self, machine: Machine, event: Event) -> None:
         if event["event"] == "saved" and not any(m.stay and self.machines[m] is machine for m in self.users):
-            self.sim.after(EXIT_AFTER_S, machine.kill)
+            self.sim.after(EXIT_AFTER, machine.kill)
 
     def _rot(self, member: Member) -> None:
         for name in member.collections if member.corrupt_pct else []:
@@ -160,7 +160,7 @@ class Rehearsal:
                 self._traffic.get(member, (0, 0))[1],
                 machine.up.bytes + machine.down.bytes,
             )
-        self.sim.after(TRAFFIC_WINDOW_S, self._sample)
+        self.sim.after(TRAFFIC_WINDOW, self._sample)
 
     def _inflict(self, fault: Fault) -> None:
         members = [

@@ -26,7 +26,7 @@ from lanternfish.store import Destination, Shelf
 from lanternfish.wire import Address
 
 MEMORY_FILE = "memory.sqlite"
-FAREWELL_S = 1.0  # a downloader that does not stay lives this long after saving, to close its circuits
+FAREWELL_TIME = 1.0  # a downloader that does not stay lives this long after saving, to close its circuits
 
 
 @dataclass(frozen=True)
@@ -98,7 +98,7 @@ class Resident:
     def _hear(self, event: Event, now: float) -> None:
         self._site.record.write(self._member.name, **event)
         if event["event"] == "saved" and not self._member.stay:
-            self._driver.stop(now + FAREWELL_S)
+            self._driver.stop(now + FAREWELL_TIME)
 
     def _shape(self, now: float) -> None:
         t = self._site.record.now()

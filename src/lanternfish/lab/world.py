@@ -26,7 +26,7 @@ from lanternfish.node.user import UserNode
 from lanternfish.store import Destination, MemoryDisk, Shelf
 
 SHELF, HASHES, OUT = Path("/shelf"), Path("/hashes"), Path("/out")
-SETTLING_S = 300
+SETTLING_TIME = 300
 
 
 @dataclass(frozen=True)
@@ -181,7 +181,7 @@ class World:
                 len(user.machine.reported("sharing")) >= len(user.seedings) for user in self.users.values()
             )
 
-        self.sim.run_until(settled, SETTLING_S, step=0.1)
+        self.sim.run_until(settled, SETTLING_TIME, step=0.1)
 
     def _start_directory(self, machine: Machine, secret: bytes) -> None:
         machine.start(lambda host, now: DirectoryNode(host, self.network, secret, now))

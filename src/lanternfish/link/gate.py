@@ -32,7 +32,7 @@ COOKIE_FRACTION = 0.2
 RESET_FRACTION = 0.02
 COURTESY_FRACTION = 0.05
 
-COOKIE_PERIOD_S = 120
+COOKIE_PERIOD = 120
 
 # In both tables the oldest entry makes way.
 MOST_HALF_OPEN = 2048
@@ -95,7 +95,7 @@ class Gate:
             return
         message, cookie = hello
         known = self._by_hello.get((message, source))
-        period = int(now // COOKIE_PERIOD_S)
+        period = int(now // COOKIE_PERIOD)
         if any(hmac.compare_digest(cookie, self._cookie(source, at)) for at in (period, period - 1)):
             if not self._admits_proven(source, now):
                 self._host.drops["too many handshakes"] += 1

@@ -21,11 +21,11 @@ ECHO_BITS = 20
 MOST_MARKS = 48  # awaiting an echo. Beyond it the oldest is forgotten
 
 # The least delay is remembered for one to two of these, so that a new route or a drifting clock is learnt.
-BASE_PERIOD_S = 60
+BASE_PERIOD = 60
 
 # A delay counts as the least only if none was higher for this long. Otherwise stamps that waited out a pause
 # of ours, and so seem early on a clock that wraps, would make all later cells look queued.
-HOLD_S = 0.2
+HOLD_FOR = 0.2
 
 
 class Baseline:
@@ -40,17 +40,17 @@ class Baseline:
     def queued_s(self, delay: int, now: float) -> float | None:
         """None the first time, when there is nothing to compare with."""
         if self._first is None:
-            self._first, self._until = delay, now + BASE_PERIOD_S
+            self._first, self._until = delay, now + BASE_PERIOD
             return None
         delay = (delay - self._first + WRAP // 4) % WRAP - WRAP // 4
         if self._held_since == math.inf:
             self._held, self._held_since = delay, now
         elif delay > self._held:
             self._held = delay
-        if now >= self._held_since + HOLD_S:
+        if now >= self._held_since + HOLD_FOR:
             self._held_since = math.inf
             if now > self._until:
-                self._least_before, self._least, self._until = self._least, self._held, now + BASE_PERIOD_S
+                self._least_before, self._least, self._until = self._least, self._held, now + BASE_PERIOD
             self._least = min(self._least, self._held)
         return max(0, delay - min(self._least, self._least_before)) / TICKS_PER_S
 

@@ -29,30 +29,30 @@ UNPRESSED_FALL = 4
 
 # How much lateness of the loop the shaper makes up for. As much may then queue in the modem, at every hop.
 BURST_CELLS = 20
-SHORTEST_BURST_S, LONGEST_BURST_S = 0.005, 0.012
+SHORTEST_BURST, LONGEST_BURST = 0.005, 0.012
 
-QUEUE_S = 0.035  # less than this may be jitter
-CONFIRM_S = 0.1  # a queue must last this long, or it may be a stalled process
-LONE_CONFIRM_S = 1.0  # time for other neighbours to contradict a lone witness
-EVIDENCE_S = 0.8
+LEAST_QUEUE = 0.035  # less than this may be jitter
+CONFIRM_AFTER = 0.1  # a queue must last this long, or it may be a stalled process
+LONE_CONFIRM_AFTER = 1.0  # time for other neighbours to contradict a lone witness
+EVIDENCE_SPAN = 0.8
 
 READINGS_PER_S = 200  # asked for. Twice as many are accepted
 READING_BURST = 32
 MOST_READINGS = 512  # beyond it the oldest is forgotten
-STEP_S = 0.05
-PRESSURE_S = 0.3
-FIRST_LAG_S = 0.25
-SHORTEST_DOUBLING_S = 0.15  # while searching
+STEP_TIME = 0.05
+PRESSURE_SPAN = 0.3
+FIRST_LAG = 0.25
+SHORTEST_DOUBLING = 0.15  # while searching
 BEST_KEPT = 0.95  # of the best rate known, at each cut
 
 SETTLE_FRACTION = 0.975  # of the capacity, after a cut
 CREEP, SURGE = 0.005, 0.0003  # what the climb adds to that: with its seconds, and with their fourth power
 SEARCH_ABOVE = 3  # times the capacity with no queue yet: the estimate is obsolete
 # At 4% over the capacity the climb rests, for a queue takes most of a second to be reported and confirmed.
-PLATEAU_AT_S, PLATEAU_S = 3.6, 1.6
-HURRY_AFTER_S = 5.5  # of climbing: the usual cycle is shorter, so the line has got faster
-LONGEST_DRAIN_S = 1.0
-TELLING_DRAIN_S = 0.3  # long enough to measure the modem by
+PLATEAU_AT, PLATEAU_LENGTH = 3.6, 1.6
+HURRY_AFTER = 5.5  # of climbing: the usual cycle is shorter, so the line has got faster
+LONGEST_DRAIN = 1.0
+TELLING_DRAIN = 0.3  # long enough to measure the modem by
 
 
 class Reading(NamedTuple):
@@ -76,7 +76,7 @@ class Governor:
         self._asking_since = -math.inf  # for others to confirm a lone witness
         self._held_back_s = 0.0  # since the last step
         self._pressure = 0.0  # the share of recent time in which cells waited for the shaper
-        self._lag = FIRST_LAG_S  # from sending a cell to reading its report
+        self._lag = FIRST_LAG  # from sending a cell to reading its report
         self._capacity: float | None = None  # None while searching
         self._best = ceiling or FIRST_RATE  # the rate may return to this without being needed
         self._calm_s = 0.0  # spent climbing since the last cut
@@ -105,7 +105,7 @@ class Governor:
         self._lag += (min(now - reading.sent_at, 1.0) - self._lag) / 16
         if reading.sent_at >= self._drained_at:
             self._readings.append(reading)
-            if reading.queued_s > QUEUE_S:
+            if reading.queued_s > LEAST_QUEUE:
                 self._queue_seen_at = now
         elif reading.sent_at >= self._cut_at:
             self._drain_readings.append(reading)
@@ -114,28 +114,28 @@ class Governor:
     def _set(self, rate: float) -> None:
         self.rate = min(max(rate, LOWEST_RATE / 2), CEILING_FRACTION * (self.ceiling or math.inf))
         self.spacing = WIRE_BYTES / self.rate  # seconds a cell
-        self.burst_s = min(max(BURST_CELLS * self.spacing, SHORTEST_BURST_S), LONGEST_BURST_S)
+        self.burst_s = min(max(BURST_CELLS * self.spacing, SHORTEST_BURST), LONGEST_BURST)
 
     def _step(self, now: float) -> None:
         elapsed = now - self._step_at
-        if elapsed < STEP_S or now < self._drained_at:
+        if elapsed < STEP_TIME or now < self._drained_at:
             return
         suspect = self._queue_seen_at > self._step_at
         self._step_at = now
         needed_s, self._held_back_s = self._held_back_s, 0.0
-        self._pressure += (min(1, needed_s / elapsed) - self._pressure) * min(1, elapsed / PRESSURE_S)
+        self._pressure += (min(1, needed_s / elapsed) - self._pressure) * min(1, elapsed / PRESSURE_SPAN)
         if suspect and (evidence := self._own_queue(now)):
             self._cut(evidence, now)
         else:
-            self._climb(min(elapsed if self.rate < self._best else needed_s, elapsed, 4 * STEP_S), now)
+            self._climb(min(elapsed if self.rate < self._best else needed_s, elapsed, 4 * STEP_TIME), now)
 
     def _climb(self, seconds: float, now: float) -> None:
         if self._capacity is None:
-            if now - self._reported_at < 2 * self._lag + STEP_S:  # never search blind
-                self._set(self.rate * 2 ** (seconds / max(SHORTEST_DOUBLING_S, 2 * self._lag)))
+            if now - self._reported_at < 2 * self._lag + STEP_TIME:  # never search blind
+                self._set(self.rate * 2 ** (seconds / max(SHORTEST_DOUBLING, 2 * self._lag)))
             return
-        self._calm_s += seconds * (2 if self._calm_s > HURRY_AFTER_S else 1)
-        climbed_s = min(self._calm_s, max(PLATEAU_AT_S, self._calm_s - PLATEAU_S))
+        self._calm_s += seconds * (2 if self._calm_s > HURRY_AFTER else 1)
+        climbed_s = min(self._calm_s, max(PLATEAU_AT, self._calm_s - PLATEAU_LENGTH))
         fraction = SETTLE_FRACTION + CREEP * climbed_s + SURGE * climbed_s**4
         self._set(self._capacity * fraction)
         if fraction > SEARCH_ABOVE:
@@ -143,12 +143,12 @@ class Governor:
 
     def _own_queue(self, now: float) -> list[Reading]:
         """The readings that show a queue in our own modem, oldest first. Empty if there is none."""
-        since = max(reading.sent_at for reading in self._readings) - EVIDENCE_S
+        since = max(reading.sent_at for reading in self._readings) - EVIDENCE_SPAN
         recent = sorted(reading for reading in self._readings if reading.sent_at > since)
         onsets: dict[str, float] = {}  # since when each witness has seen a queue
         calm: dict[str, float] = {}  # when each of the others last saw none
         for sent_at, _, queued_s, witness in recent:
-            if queued_s > QUEUE_S:
+            if queued_s > LEAST_QUEUE:
                 onsets.setdefault(witness, sent_at)
                 calm.pop(witness, None)
             else:
@@ -161,23 +161,25 @@ class Governor:
         if len(onsets) <= 3 * sum(at >= onset for at in calm.values()):
             return []
         if len(onsets) == 1 and self._ask_others(next(iter(onsets)), now):
-            self._asking_since = asking_since if now - asking_since < 2 * LONE_CONFIRM_S else now
-            if now - self._asking_since < LONE_CONFIRM_S:
+            self._asking_since = asking_since if now - asking_since < 2 * LONE_CONFIRM_AFTER else now
+            if now - self._asking_since < LONE_CONFIRM_AFTER:
                 return []
-        if recent[-1].sent_at - onset < CONFIRM_S:
+        if recent[-1].sent_at - onset < CONFIRM_AFTER:
             return []
-        return [reading for reading in recent if reading.witness in onsets and reading.queued_s > QUEUE_S / 2]
+        return [
+            reading for reading in recent if reading.witness in onsets and reading.queued_s > LEAST_QUEUE / 2
+        ]
 
     def _cut(self, evidence: list[Reading], now: float) -> None:
         capacity = min(self.rate, _delivery_rate(evidence))
         queued_s = median(reading.queued_s for reading in evidence[-3:])
         # A full modem drops what it cannot hold, and then seems to carry all that it is sent. If the queue
         # outlived the last drain, the rate at which it was served during that drain is nearer the truth.
-        outlived = self._capacity and evidence[0].sent_at < self._drained_at + EVIDENCE_S / 2
+        outlived = self._capacity and evidence[0].sent_at < self._drained_at + EVIDENCE_SPAN / 2
         witnesses = {reading.witness for reading in evidence}
         draining = sorted(reading for reading in self._drain_readings if reading.witness in witnesses)
-        queued = [reading for reading in draining if reading.queued_s > QUEUE_S]
-        if outlived and queued and queued[-1].sent_at - queued[0].sent_at > TELLING_DRAIN_S / 2:
+        queued = [reading for reading in draining if reading.queued_s > LEAST_QUEUE]
+        if outlived and queued and queued[-1].sent_at - queued[0].sent_at > TELLING_DRAIN / 2:
             capacity = min(capacity, _delivery_rate(queued))
         if self._pressure < 0.5:
             capacity = max(
@@ -187,9 +189,9 @@ class Governor:
 
         # The queue has gone on growing since those cells left. At half rate it drains in twice its length.
         growth = min(2 * queued_s, (now - evidence[-1].sent_at) * (self.rate / capacity - 1))
-        drain_s = max(2 * (queued_s + growth - QUEUE_S / 2), TELLING_DRAIN_S if outlived else 0)
-        self._cut_at, self._drained_at = now, now + min(drain_s, LONGEST_DRAIN_S)
-        self._step_at = self._queue_seen_at = self._drained_at - STEP_S
+        drain_s = max(2 * (queued_s + growth - LEAST_QUEUE / 2), TELLING_DRAIN if outlived else 0)
+        self._cut_at, self._drained_at = now, now + min(drain_s, LONGEST_DRAIN)
+        self._step_at = self._queue_seen_at = self._drained_at - STEP_TIME
         self._capacity = capacity
         self._best = self.ceiling or max(BEST_KEPT * self._best, capacity)
         self._calm_s = 0.0

@@ -11,9 +11,9 @@ from lanternfish.link.session import Session
 from lanternfish.link.uplink import Held, Lane
 from lanternfish.wire import Address, Malformed
 
-IDLE_S = 360  # longer than the other end waits, so that it is the one to close
-CHALLENGE_EVERY_S = 0.1
-REKEY_AT_MOST_EVERY_S = 30
+IDLE_TIMEOUT = 360  # longer than the other end waits, so that it is the one to close
+CHALLENGE_EVERY = 0.1
+REKEY_AT_MOST_EVERY = 30
 
 
 class IncomingLink(SealedLink):
@@ -26,7 +26,7 @@ class IncomingLink(SealedLink):
         self._offer: tuple[bytes, bytes, Session] | None = None  # a REKEY, our answer, and the keys to come
         self._add_session(opened.session)
         self._use(opened.session, now)
-        self._expiry = self._host.timer(self._expire, now + IDLE_S)
+        self._expiry = self._host.timer(self._expire, now + IDLE_TIMEOUT)
 
     def hold(self, lane: Lane, cell: Held | None) -> None:
         """An incoming link that is not open never will be."""
@@ -35,7 +35,7 @@ class IncomingLink(SealedLink):
         if self._offer and session is self._offer[2]:
             self._offer = None
             self._use(session, now)
-        if source != self.address and now - self._challenged_at >= CHALLENGE_EVERY_S:
+        if source != self.address and now - self._challenged_at >= CHALLENGE_EVERY:
             # The source may be forged, to aim our traffic at somebody. It has to prove itself first.
             if not self._challenge or self._challenge[0] != source:
                 self._challenge = source, self._host.random.randbytes(handshake.TOKEN)
@@ -58,7 +58,7 @@ class IncomingLink(SealedLink):
 
     def _rekey(self, message: bytes, now: float) -> None:
         if not self._offer or self._offer[0] != message:
-            if now - self._rekeyed_at < REKEY_AT_MOST_EVERY_S:
+            if now - self._rekeyed_at < REKEY_AT_MOST_EVERY:
                 return
             self._rekeyed_at = now
             try:
@@ -71,8 +71,8 @@ class IncomingLink(SealedLink):
         self._control.push(Kind.REKEYED, self._offer[1], now)
 
     def _expire(self, now: float) -> None:
-        if self.circuits or now < self.heard_at + IDLE_S:
-            self._expiry.set(now + IDLE_S / 4)
+        if self.circuits or now < self.heard_at + IDLE_TIMEOUT:
+            self._expiry.set(now + IDLE_TIMEOUT / 4)
         else:
             self._end(now)
 

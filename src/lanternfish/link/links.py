@@ -25,7 +25,7 @@ MOST_INCOMING_BY_PARTY = 128  # many users may share an address
 EVICTION_SEARCH = 128
 
 WITNESSES_ASKED = 3
-FRESH_S = 0.5
+FRESH_FOR = 0.5
 LOOP_RATE = 1e9
 
 
@@ -94,7 +94,7 @@ class Links:
 
     def downlink_delay(self, now: float) -> float:
         """The queue in a user's own downlink, in seconds: what all its links' cells have in common."""
-        fresh = (link for link in self._outgoing.values() if link.is_open and now - link.heard_at < FRESH_S)
+        fresh = (link for link in self._outgoing.values() if link.is_open and now - link.heard_at < FRESH_FOR)
         return min((link.gauge.inward_s for link in fresh), default=0.0)
 
     def status(self, now: float) -> dict[str, Any]:

@@ -20,11 +20,11 @@ HELLO_ROUNDS = ((2, 0.35), (2, 0.35), (3, 0.4), (3, 0.4), (4, 0.5), (4, 0.5), (5
 MOST_HELD_BY_LINK = 256
 MOST_HELD = 4096
 
-UNMEASURED_RTT_S = 0.3
-IDLE_S = 300  # an open link saves the next circuit a round trip, and costs nothing on the wire
-KEEPALIVE_S = 25  # a NAT may forget a mapping after 30
-REKEY_AFTER_S = 600
-REKEY_RETRY_S = 2
+UNMEASURED_RTT = 0.3
+IDLE_TIMEOUT = 300  # an open link saves the next circuit a round trip, and costs nothing on the wire
+KEEPALIVE_INTERVAL = 25  # a NAT may forget a mapping after 30
+REKEY_AFTER = 600
+REKEY_RETRY_AFTER = 2
 
 
 class Dialler(Table, Protocol):
@@ -40,7 +40,7 @@ class OutgoingLink(SealedLink):
     def __init__(self, table: Dialler, address: Address, key: bytes, now: float) -> None:
         super().__init__(table, address, True, now)
         self.key = key
-        self.rtt = UNMEASURED_RTT_S
+        self.rtt = UNMEASURED_RTT
         self._dialler = table
         self._initiator: Initiator | None = None
         self._index = self._token = self._cookie = b""  # `_index` is for the session to come
@@ -99,19 +99,19 @@ class OutgoingLink(SealedLink):
         if not self.is_open:
             self._dial(now)
             return
-        if not self.circuits and now - self._sent_at >= IDLE_S:
+        if not self.circuits and now - self._sent_at >= IDLE_TIMEOUT:
             self.close(now)
             return
-        self._timer.set(now + KEEPALIVE_S)
-        if self._initiator or (self.circuits and now - self._keyed_at >= REKEY_AFTER_S):
+        self._timer.set(now + KEEPALIVE_INTERVAL)
+        if self._initiator or (self.circuits and now - self._keyed_at >= REKEY_AFTER):
             self._initiator = self._initiator or self._initiate(handshake.REKEY_PROLOGUE)
             self._control.push(Kind.REKEY, self._initiator.message, now)
-            self._timer.set(now + REKEY_RETRY_S)
+            self._timer.set(now + REKEY_RETRY_AFTER)
         elif self.circuits and self._dialler.behind_nat:
-            if now >= self._sent_at + KEEPALIVE_S:
+            if now >= self._sent_at + KEEPALIVE_INTERVAL:
                 self.ping(now)
             else:
-                self._timer.set(self._sent_at + KEEPALIVE_S)
+                self._timer.set(self._sent_at + KEEPALIVE_INTERVAL)
 
     def _dial(self, now: float) -> None:
         if self._hello_round == len(HELLO_ROUNDS):
@@ -163,7 +163,7 @@ class OutgoingLink(SealedLink):
         return True
 
     def _opened(self, now: float) -> None:
-        self._timer.set(now + KEEPALIVE_S)
+        self._timer.set(now + KEEPALIVE_INTERVAL)
         for lane, cell in self._release():
             if cell:
                 kind, body, circuit_id = cell

@@ -20,14 +20,14 @@ from lanternfish.wire import Address
 from lanternfish.wire.sizes import BODY
 
 # How long cells may go unanswered before a ping. A false alarm doubles it, and a lively neighbour halves it.
-LEAST_PATIENCE_S = 0.5
-MOST_PATIENCE_S = 32.0
+LEAST_PATIENCE = 0.5
+MOST_PATIENCE = 32.0
 LIVELY_CELLS = 128
 
 # Pings in each round before the link is given up. Loss comes in runs of packets, so it takes many: with
 # runs averaging three, 24 in a row are lost once in 10,000 runs.
 PING_ROUNDS = (1, 2, 2, 3, 3, 4, 4, 5)
-ROUND_S = 0.25
+ROUND_TIME = 0.25
 
 # Among thousands of lanes, an equal share would not carry those pings in time, or their answers.
 CONTROL_WEIGHT = 16
@@ -35,12 +35,12 @@ PONGS_PER_S = 12  # so that a neighbour gains little by that weight
 
 # A flow with nothing coming back still needs delay reports.
 UNREPORTED_CELLS = 64
-UNREPORTED_S = 0.1
+UNREPORTED_FOR = 0.1
 
-ATTEND_EVERY_S = 0.02  # also the least time between stamps, which keeps their tags apart
-STAMP_AT_LEAST_EVERY_S = 0.1  # oftener if the governor is short of reports
-RTT_GROWTH, RTT_GROWTH_S = 1.01, 1e-4  # at each echo, so that a longer route is learnt in time
-OLD_SESSION_S = 10  # cells under the last keys may still be on their way
+ATTEND_EVERY = 0.02  # also the least time between stamps, which keeps their tags apart
+STAMP_AT_LEAST_EVERY = 0.1  # oftener if the governor is short of reports
+RTT_GROWTH, RTT_SLACK = 1.01, 1e-4  # at each echo, so that a longer route is learnt in time
+OLD_SESSION_GRACE = 10  # cells under the last keys may still be on their way
 
 _read_header, _write_header = HEADER.unpack_from, HEADER.pack
 _BODY_AT = HEADER.size
@@ -72,11 +72,11 @@ class SealedLink(Link):
         self.gauge = DelayGauge(self._host.random)
         self._their_report = 0
         self._attend_at = self._stamped_at = self._pinged_at = -math.inf
-        self._sent_at = now  # give or take ATTEND_EVERY_S
+        self._sent_at = now  # give or take ATTEND_EVERY
         self._unanswered = 0  # cells sent since one was heard
         self._unanswered_since = now
         self._heard = 0  # cells since the last false alarm
-        self._patience = LEAST_PATIENCE_S
+        self._patience = LEAST_PATIENCE
         self._round = 0  # of pings. Zero while the neighbour is not in doubt
         self._doubted_at = now
         self._watch = self._host.timer(self._check)
@@ -116,7 +116,7 @@ class SealedLink(Link):
 
     def ping(self, now: float) -> None:
         """Asks for a delay report, unless one was asked for just now."""
-        if now - self._pinged_at >= UNREPORTED_S:
+        if now - self._pinged_at >= UNREPORTED_FOR:
             self._pinged_at = now
             self._host.timer(lambda now: self._control.push(Kind.PING, b"", now), now)
 
@@ -146,16 +146,16 @@ class SealedLink(Link):
         """The work that need not be done for every cell. Returns the cell's STAMPED flag."""
         self._sent_at = now
         if head < _CREATED:  # somebody waits to hear whether this way is open
-            self._patience = LEAST_PATIENCE_S
+            self._patience = LEAST_PATIENCE
         if not self._round:
             self._watch.set_by(now + self._patience + self.rtt)
-        if self._unanswered >= UNREPORTED_CELLS and now - self.heard_at >= UNREPORTED_S and not self._round:
+        if self._unanswered >= UNREPORTED_CELLS and now - self.heard_at >= UNREPORTED_FOR and not self._round:
             self.ping(now)
-        self._attend_at = now + ATTEND_EVERY_S
+        self._attend_at = now + ATTEND_EVERY
         age = now - self._stamped_at
-        if age < ATTEND_EVERY_S:
+        if age < ATTEND_EVERY:
             return 0
-        if age < STAMP_AT_LEAST_EVERY_S and not self._uplink.governor.wants_stamp(now):
+        if age < STAMP_AT_LEAST_EVERY and not self._uplink.governor.wants_stamp(now):
             return 0
         self._stamped_at = now
         self.gauge.stamp(self._uplink.sent_cells, now)
@@ -166,14 +166,14 @@ class SealedLink(Link):
         if echo := self.gauge.read(report, stamped, now):
             sent_at, sent_cells, queued_s = echo
             # An echo waits for a cell to ride in, so it can only show that the round trip is shorter.
-            self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH + RTT_GROWTH_S)
+            self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH + RTT_SLACK)
             if queued_s is not None:
                 self._uplink.governor.observe(Reading(sent_at, sent_cells, queued_s, self.party), now)
 
     def _check(self, now: float) -> None:
         if self._round and self.heard_at >= self._doubted_at:
             self._round = self._heard = 0
-            self._patience = min(2 * self._patience, MOST_PATIENCE_S)
+            self._patience = min(2 * self._patience, MOST_PATIENCE)
         if not self._round:
             due = self._doubt_due()
             if now < due:
@@ -188,13 +188,13 @@ class SealedLink(Link):
             self._control.push(Kind.PING, b"", now)
         self._round += 1
         waits_for_answer = self._round in (1, len(PING_ROUNDS))
-        self._watch.set(now + ROUND_S + waits_for_answer * self.rtt)
+        self._watch.set(now + ROUND_TIME + waits_for_answer * self.rtt)
 
     def _doubt_due(self) -> float:
         if not (self.circuits or self.outgoing):
             return math.inf
         if self._heard >= LIVELY_CELLS:  # it has talked without a pause, so a pause is news
-            self._patience = max(self._patience / 2, LEAST_PATIENCE_S)
+            self._patience = max(self._patience / 2, LEAST_PATIENCE)
             return self.heard_at + self._patience + self.rtt
         return self._unanswered_since + self._patience + self.rtt if self._unanswered else math.inf
 
@@ -207,7 +207,7 @@ class SealedLink(Link):
         self._session = session
         self.is_open = True
         if len(self._sessions) > 1:
-            self._retire.set(now + OLD_SESSION_S)
+            self._retire.set(now + OLD_SESSION_GRACE)
 
     def _retire_old_session(self, now: float = 0) -> None:
         """Forgets every session but the one in use."""

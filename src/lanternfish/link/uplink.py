@@ -25,16 +25,16 @@ HABIT_CENSUSES = 4
 
 # A lane drops its oldest cells once they are this stale, for the ends will have resent them.
 # The last few are spared, since among thousands of lanes one turn takes longer than that.
-STALE_S = 1.5
+STALE_AFTER = 1.5
 SPARED_CELLS = 8
 
 MOST_QUEUED_CELLS = 16384  # about 25 MB. Beyond it the longest lanes are halved
 MOST_QUEUED_HANDSHAKES = 256  # beyond it new ones are dropped
 
-WAKE_S = 0.002  # a backlog is served in batches this long, to save wake-ups
+WAKE_INTERVAL = 0.002  # a backlog is served in batches this long, to save wake-ups
 CELLS_PER_TURN = 192  # then the loop gets to read its socket
 
-CENSUS_S = 1.0
+CENSUS_INTERVAL = 1.0
 LEAST_ACTIVE = 0.2  # recent cells; a lane with fewer is no longer counted
 PACE_CENSUSES = 8
 CROWDED_SHARE = 10_000 / 8 / WIRE_BYTES
@@ -182,7 +182,7 @@ class Uplink:
 
     def _enqueue(self, lane: Lane, head: int, body: bytes, now: float) -> None:
         cells = lane._cells
-        while len(cells) > SPARED_CELLS and cells[0][0] < now - STALE_S:
+        while len(cells) > SPARED_CELLS and cells[0][0] < now - STALE_AFTER:
             cells.popleft()
             self.queued -= 1
             self._host.drops["stale in queue"] += 1
@@ -231,7 +231,7 @@ class Uplink:
                 self._virtual += CREDIT + 1  # with nobody waiting, nobody is in debt
                 return
             if self._free_at > now:
-                self._timer.set(max(self._free_at, now + WAKE_S))
+                self._timer.set(max(self._free_at, now + WAKE_INTERVAL))
                 self.governor.held_back(self._timer.due - now, now)
                 return
             if self._handshakes:
@@ -272,7 +272,7 @@ class Uplink:
         self.sent_cells += 1
         if not lane._recent:
             self._active.append(lane)
-            self._census.set_by(now + CENSUS_S)
+            self._census.set_by(now + CENSUS_INTERVAL)
         lane._recent += 1
         lane._link.transmit(head, body, now)
 
@@ -280,17 +280,17 @@ class Uplink:
         for lane in self._active:
             lane._recent = lane._recent / 2 if lane._recent > LEAST_ACTIVE else 0
         self._active = [lane for lane in self._active if lane._recent]
-        self._lane_rates = sorted(lane._recent / CENSUS_S for lane in self._active)
+        self._lane_rates = sorted(lane._recent / CENSUS_INTERVAL for lane in self._active)
         self.utilisation = min(1.0, sum(self._lane_rates) * self.governor.spacing)
         marks = self._backlog_marks
         if self._idle:
             marks.clear()
         marks.append(self._virtual)
         whole = len(marks) > PACE_CENSUSES
-        self._backlog_pace = (marks[-1] - marks[0]) / (PACE_CENSUSES * CENSUS_S) if whole else math.inf
+        self._backlog_pace = (marks[-1] - marks[0]) / (PACE_CENSUSES * CENSUS_INTERVAL) if whole else math.inf
         share = self.share(now) or CROWDED_SHARE
         for lane in self._active:
-            lane._habit += (lane._recent / CENSUS_S - lane._habit) / HABIT_CENSUSES
+            lane._habit += (lane._recent / CENSUS_INTERVAL - lane._habit) / HABIT_CENSUSES
             lane._credit = CREDIT - (CREDIT - LEAST_CREDIT) * min(1, lane._habit / share / lane.weight)
         if self._active:
-            self._census.set(now + CENSUS_S)
+            self._census.set(now + CENSUS_INTERVAL)

@@ -10,7 +10,7 @@ from lanternfish.onion.circuit import Circuit, Closed
 from lanternfish.onion.handshake import Report
 from lanternfish.onion.strays import Strays
 
-BACKLOGGED_S = 0.25
+BACKLOGGED_ABOVE = 0.25
 
 
 class Circuits:
@@ -24,7 +24,7 @@ class Circuits:
     @property
     def backlogged(self) -> bool:
         """Our uplink is behind. More circuits would make the others late, and those would be replaced too."""
-        return self.links.uplink.backlog_s > BACKLOGGED_S
+        return self.links.uplink.backlog_s > BACKLOGGED_ABOVE
 
     def build(
         self,

@@ -3,6 +3,6 @@
 A relay never retransmits, acknowledges or reorders. Its queues belong to `link`.
 """
 
-from lanternfish.relay.forwarder import DRAIN_SECONDS, Forwarder
+from lanternfish.relay.forwarder import DRAIN_TIME, Forwarder
 
-__all__ = ["DRAIN_SECONDS", "Forwarder"]
+__all__ = ["DRAIN_TIME", "Forwarder"]

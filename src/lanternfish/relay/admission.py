@@ -36,11 +36,11 @@ RELAY = Ration(hops=MOST_HOPS, handshakes_per_second=250, handshake_burst=1000)
 # are drawing on their allowances share this many between them, for each cell that the uplink can send.
 HANDSHAKES_PER_CELL = 0.08
 FEWEST_HANDSHAKES = 40.0
-FAR_FROM_RESTED_S = 0.5  # such a source counts at once, or a flood would have its way until the next sweep
+FAR_FROM_RESTED = 0.5  # such a source counts at once, or a flood would have its way until the next sweep
 
 # Acting on a repeated CREATE costs the uplink as much. Repeats have one ration, for all sources.
 REPEATS_PER_HANDSHAKE = 1.5
-REPEAT_BURST_S = 2.0
+REPEAT_BURST = 2.0
 
 
 class Refusal(Enum):
@@ -88,12 +88,12 @@ class Admission:
             return Refusal.SOURCE_RATE
         rate = min(ration.handshakes_per_second, self._shared_rate() / max(1, len(self._drawing)))
         source.rested_at = max(source.rested_at, now) + 1 / rate
-        if source.rested_at > now + FAR_FROM_RESTED_S:
+        if source.rested_at > now + FAR_FROM_RESTED:
             self._drawing.add(source)
         return source
 
     def allows_repeat(self, now: float) -> bool:
-        if self._repeats_rested_at > now + REPEAT_BURST_S:
+        if self._repeats_rested_at > now + REPEAT_BURST:
             return False
         cost = 1 / (REPEATS_PER_HANDSHAKE * self._shared_rate())
         self._repeats_rested_at = max(self._repeats_rested_at, now) + cost

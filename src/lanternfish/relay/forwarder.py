@@ -22,7 +22,7 @@ from lanternfish.wire import Malformed
 SWEEP_EVERY = 3.0
 
 # A leaving relay closes its circuits a few at a time, so that each user replaces one while the others work.
-DRAIN_SECONDS = 20.0
+DRAIN_TIME = 20.0
 DRAIN_STEP = 0.25
 
 
@@ -55,10 +55,10 @@ class Forwarder:
         return len(self._admission.hops)
 
     def drain(self, now: float) -> None:
-        """Takes no new circuits, and ends the others within `DRAIN_SECONDS`."""
+        """Takes no new circuits, and ends the others within `DRAIN_TIME`."""
         if not self._admission.leaving:
             self._admission.leaving = True
-            self._drained_by = now + DRAIN_SECONDS
+            self._drained_by = now + DRAIN_TIME
             self._drainer.set(now)
 
     def resume(self) -> None:

@@ -14,7 +14,7 @@ from lanternfish.transport import Downlink, Receiver
 from lanternfish.wire.sizes import CHUNK
 
 # The rate is averaged over this long, or over this many chunks if that takes longer.
-RATE_SECONDS = 1.0
+RATE_WINDOW = 1.0
 RATE_CHUNKS = 16
 LEAST_RATE = 0.25
 
@@ -23,7 +23,7 @@ CHUNKS_PER_ACK = 16
 
 # What a new channel is expected to deliver at most, whatever its relays hint.
 HOPEFUL_RATE = 100.0
-HOPE_SECONDS = 0.5  # it weighs as much as this much measuring
+HOPE_WEIGHT = 0.5  # it weighs as much as this much measuring
 
 # Measuring starts a round trip after the first request. That figure is the seeder's word, so it has a limit.
 LONGEST_GRACE = 5.0
@@ -66,7 +66,7 @@ class Supplier:
 
     @property
     def rate(self) -> float:
-        return sum(feed.rate for feed in self.feeds if feed.measured_for > RATE_SECONDS)
+        return sum(feed.rate for feed in self.feeds if feed.measured_for > RATE_WINDOW)
 
 
 class Feed:
@@ -93,7 +93,7 @@ class Feed:
         self.served_up_to = now  # seeders work in order, so whatever was asked before this was sent and lost
         self.outstanding = 0
         self.delivered = 0
-        siblings = [feed.rate for feed in supplier.feeds if feed.measured_for > RATE_SECONDS]
+        siblings = [feed.rate for feed in supplier.feeds if feed.measured_for > RATE_WINDOW]
         hope = min(hello.share / 2, HOPEFUL_RATE, max(siblings, default=HOPEFUL_RATE))
         self.rate: float = max(LEAST_RATE, hope)  # chunks a second, while it has work
         self.measured_for: float = 0
@@ -164,7 +164,7 @@ class Feed:
             self.rate = max(self.rate, arrived / elapsed)
             return
         self.measured_for += elapsed
-        memory = min(max(RATE_SECONDS, RATE_CHUNKS / self.rate), HOPE_SECONDS + self.measured_for / 2)
+        memory = min(max(RATE_WINDOW, RATE_CHUNKS / self.rate), HOPE_WEIGHT + self.measured_for / 2)
         weight = 1 - math.exp(-elapsed / memory)
         self.rate = max(LEAST_RATE, self.rate + weight * (arrived / elapsed - self.rate))
         if arrived:

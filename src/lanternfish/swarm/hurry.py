@@ -6,7 +6,7 @@ from lanternfish.swarm.messages import Up
 from lanternfish.swarm.worktable import Worktable
 
 # When what is missing would take all feeds together this long, the fastest few are each asked for all of it.
-LAST_GASP_SECONDS = 0.15
+LAST_GASP = 0.15
 LAST_GASP_CHUNKS = 4
 LAST_GASP_FEEDS = 3
 
@@ -14,13 +14,13 @@ LAST_GASP_FEEDS = 3
 # repair, which takes round trips. Each feed gives this much of its time to that (journal/web-page.md).
 RUSH_PARCELS = 2
 RUSH_COPIES = 4
-RUSH_SECONDS = 1.5
+RUSH_TIME = 1.5
 
 
 def end_game(table: Worktable, feeds: list[Feed], copies: bool, now: float) -> None:
     """Everything has been started. What matters now is when the last chunk arrives. Fastest feed first."""
     missing = sum(assembly.missing.bit_count() for assembly in table.open.values())
-    last_gasp = missing <= LAST_GASP_CHUNKS + LAST_GASP_SECONDS * sum(feed.rate for feed in feeds)
+    last_gasp = missing <= LAST_GASP_CHUNKS + LAST_GASP * sum(feed.rate for feed in feeds)
     for rank, feed in enumerate(feeds):
         if copies and not feed.hurried and not table.with_free:
             feed.hurried = True
@@ -57,7 +57,7 @@ def rush(table: Worktable, feeds: list[Feed], awaited: list[int], now: float) ->
     """Acts only after a jump: in steady play, what the player needs next was started long ago."""
     if table.throttle.rate is not None:
         return  # the copies would use up what the limit allows
-    room = {feed: int(feed.rate * RUSH_SECONDS) for feed in sorted(feeds, key=Feed.finish_time)}
+    room = {feed: int(feed.rate * RUSH_TIME) for feed in sorted(feeds, key=Feed.finish_time)}
     for number in awaited[:RUSH_PARCELS]:
         if not table.picker.unstarted >> number & 1 or not table.has_room:
             return

@@ -21,7 +21,7 @@ STARVED_FOR_TOO_LONG = 12.0
 PROVEN_AFTER = 2.5
 
 # A channel that has had time to show its pace, and is this far below the mean, makes way for another.
-TRIAL_SECONDS = 8.0
+TRIAL_TIME = 8.0
 LAGGARD = 0.4
 
 # This many chunks tell a path's loss to about one point. Paths differ by three.
@@ -99,7 +99,7 @@ class Roster:
             feed.supplier.rest_until = now + REST_AFTER_STARVING
             return feed
         working = [feed for feed in feeds if not feed.starved(now)]
-        tried = sorted((f for f in working if now > f.opened_at + TRIAL_SECONDS), key=lambda f: f.rate)
+        tried = sorted((f for f in working if now > f.opened_at + TRIAL_TIME), key=lambda f: f.rate)
         if self.fixed or not tried:
             return None
         unexplored = full and any(supplier.worth is None for supplier in waiting)

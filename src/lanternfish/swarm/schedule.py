@@ -11,7 +11,7 @@ from lanternfish.swarm.worktable import Worktable
 
 # A feed that can fetch a parcel in this long takes it whole. Slower ones share parcels, so that pieces
 # still get finished, verified and passed on.
-BITE_SECONDS = 2.0
+BITE_TIME = 2.0
 LEAST_BITE = 4
 
 # A young channel's rate multiplies each round trip, faster than we can measure it.
@@ -68,7 +68,7 @@ class Schedule:
                 self._table.take_back(feed, number, feed.asked[number])
                 feed.demote()  # or a supplier that withholds a few chunks would be handed them again
         depth = _depth(feed, now)
-        if feed.outstanding > _depth(feed, now, OVERLOADED) + feed.rate * BITE_SECONDS:
+        if feed.outstanding > _depth(feed, now, OVERLOADED) + feed.rate * BITE_TIME:
             for number, chunks in reversed(list(feed.asked.items())):
                 if (excess := int(feed.outstanding - depth)) > 0:
                     self._table.take_back(feed, number, bits.tail(chunks, excess))
@@ -82,7 +82,7 @@ class Schedule:
                 break
             chunks = assembly.free & ~feed.asked.get(assembly.number, 0)
             if not assembly.tainted:  # a tainted one goes to one feed, so that a second failure names it
-                bite = max(LEAST_BITE, depth - feed.outstanding, feed.rate * BITE_SECONDS)
+                bite = max(LEAST_BITE, depth - feed.outstanding, feed.rate * BITE_TIME)
                 chunks = bits.head(chunks, int(bite))
             table.ask(feed, assembly, chunks, now)
         feed.fed_at = now

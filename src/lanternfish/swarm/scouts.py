@@ -18,7 +18,7 @@ FLOWING_CHUNKS = 16
 # A silent peer takes ten seconds to give up on, and three ring relays can name some 200.
 MOST_SCOUTS = 80
 SCOUTS_PER_SECOND = 16  # three circuits each, which the entry relays allow
-TRIAL_SECONDS = 4.0  # for a channel that opens but brings nothing
+TRIAL_TIME = 4.0  # for a channel that opens but brings nothing
 FIRST_REST, LONGEST_REST = 3.0, 60.0
 
 
@@ -65,7 +65,7 @@ class Scouts:
         waiting = [s for s in suppliers if not s.feeds and not s.invitations and now >= self._due(s)]
         waiting.sort(key=lambda supplier: supplier.scouted_at)  # those never tried in the order of finding
         allowed = int(min(now - self._sent_at, 1) * SCOUTS_PER_SECOND)
-        idle = [feed for feed in feeds if not feed.delivered and now > feed.opened_at + TRIAL_SECONDS]
+        idle = [feed for feed in feeds if not feed.delivered and now > feed.opened_at + TRIAL_TIME]
         for supplier in waiting[:allowed]:
             if self._circuits.backlogged:
                 break

@@ -4,7 +4,7 @@ import math
 
 from lanternfish.host import Allowance
 
-BURST_SECONDS = 1.0
+BURST_TIME = 1.0
 
 
 class Throttle:
@@ -15,7 +15,7 @@ class Throttle:
     def left(self, now: float) -> float:
         if self.rate is None:
             return math.inf
-        self._allowance.burst = self.rate * BURST_SECONDS
+        self._allowance.burst = self.rate * BURST_TIME
         return self._allowance.left(self.rate, now)
 
     def spend(self, size: int) -> None:

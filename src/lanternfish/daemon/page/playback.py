@@ -23,7 +23,7 @@ from lanternfish.store import Damaged, StoreError
 
 # In pieces. One takes several seconds from its request to the disk, so a short lead would cap the bit rate.
 READ_AHEAD = 64
-POLL_S = 0.1
+POLL_INTERVAL = 0.1
 
 # Even if it is opened in a tab of its own, content gets no scripts and an origin that is not the page's.
 SANDBOX = "sandbox; default-src 'none'; frame-ancestors 'none'"
@@ -83,7 +83,7 @@ class Playback:
             self._driver.post(partial(self._read, id, coming, future))
             if (parcel := await asyncio.wrap_future(future)) is not None:
                 return parcel
-            await asyncio.sleep(POLL_S)
+            await asyncio.sleep(POLL_INTERVAL)
 
     def _read(self, id: str, coming: list[int], future: "Future[bytes | None]", now: float) -> None:
         """On the node's loop. The future gets the first piece's parcel, or None if it is not there yet."""
