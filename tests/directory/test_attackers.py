@@ -11,7 +11,7 @@ from lanternfish.directory.editions import Subject, statement
 from lanternfish.directory.enrolment import encode_any_address
 from lanternfish.directory.gauge import SLACK, SLACK_BEYOND_OUR_LIMIT, Train
 from lanternfish.directory.gossip import Testimony as Signed
-from lanternfish.directory.messages import NAME_SIZE, Ask, Part, Topic, name_of
+from lanternfish.directory.messages import NAME_SIZE, Ask, Heading, Part, name_of
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.directory.records import decode_relay
 from lanternfish.directory.roll import MOST_ADMISSIONS_PER_DAY, Roll
@@ -52,9 +52,9 @@ def serve(machine, answer):
     def on_ask(link, body, now):
         ask = Ask.read(Reader(body))
         for part in answer(ask):
-            link.send_message(Topic.PART, replace(part, echo=ask.digest[:NAME_SIZE]).encode(), now)
+            link.send_message(Heading.PART, replace(part, echo=ask.digest[:NAME_SIZE]).encode(), now)
 
-    machine.node.links.topics[Topic.ASK] = on_ask
+    machine.node.links.headings[Heading.ASK] = on_ask
 
 
 def test_a_cheat_can_neither_add_nor_drop_nor_promote_a_relay():
@@ -165,7 +165,7 @@ def test_a_directory_that_cries_wolf_does_not_keep_a_relay_from_newer_lists():
     probe = cheat.node.office.census._badge(key_of(victim)) + (2**40).to_bytes(8)
 
     def cry(now):
-        cheat.node.links.connect(victim.address, key_of(victim), now).send_message(Topic.PROBE, probe, now)
+        cheat.node.links.connect(victim.address, key_of(victim), now).send_message(Heading.PROBE, probe, now)
         cheat.host.timer(cry, now + 0.02)
 
     cry(federation.sim.now)
@@ -203,7 +203,7 @@ def test_a_stranger_cannot_make_a_relay_send_a_train():
     federation = Federation(weather=Weather(), relays=1).settled()
     relay, stranger, now = federation.relays[0], federation.user(), federation.sim.now
     link = stranger.node.links.connect(relay.address, key_of(relay), now)
-    link.send_message(Topic.GAUGE, bytes(65) + b"\0\0\1\0\1\0", now)
+    link.send_message(Heading.GAUGE, bytes(65) + b"\0\0\1\0\1\0", now)
     federation.sim.run(2)
     assert relay.host.drops["malformed gauge"] == 1 and not stranger.host.drops["unknown circuit"]
 
@@ -214,7 +214,7 @@ def test_a_knock_cannot_aim_a_directory_at_somebody_else():
     member = federation.network.directories[0]
     link = stranger.node.links.connect(member.address, member.key.link, 0)
     for _ in range(5):
-        link.send_message(Topic.KNOCK, bytes(range(32)) + encode_any_address(victim.address), 0)
+        link.send_message(Heading.KNOCK, bytes(range(32)) + encode_any_address(victim.address), 0)
     federation.sim.run(10)
     assert not victim.down.packets
 

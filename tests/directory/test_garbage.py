@@ -26,10 +26,10 @@ def test_a_raving_directory_relay_and_user_harm_nobody_else(seed, monkeypatch):
     send, council = Link.send_message, federation.c.node.office.council
     testify = council._testify
 
-    def send_damaged(link, topic, body, now):
+    def send_damaged(link, heading, body, now):
         for _ in range(6 if link._host in raving else 0):
-            send(link, topic, damage(body, random), now)
-        send(link, topic, body, now)
+            send(link, heading, damage(body, random), now)
+        send(link, heading, body, now)
 
     def testify_damaged(sitting, subject, digest, body, now):
         if subject is Subject.VOTE:

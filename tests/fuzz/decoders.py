@@ -203,7 +203,7 @@ _PROPOSALS = [onion.Proposal(_PATH[: depth + 1], b"request", Random(1)) for dept
 
 def nested_answer(script: Script, create: bytes, keys: Sequence[PrivateKey], random: Random):
     """What hostile hops could answer to a CREATE: any plaintext, properly sealed. Also gives their keys."""
-    request = onion.Request(keys[0], create)
+    request = onion.Proposed(keys[0], create)
     later, inner = [], script.blob()
     if request.depth:
         later, inner = nested_answer(script, request.inner, keys[1:], random)
@@ -223,7 +223,7 @@ def onion_formats(script: Script) -> None:
     message = Initiator(KEY.public, onion._prologue(depth), payload, random).message
     with suppress(Malformed):
         create = script.spoil(depth.to_bytes() + message, sizes.BODY).ljust(sizes.BODY, b"\0")
-        request = onion.Request(KEY, create)
+        request = onion.Proposed(KEY, create)
         assert len(request.answer(onion.Verdict.ACCEPTED, 1, 1, b"", random)[1]) <= sizes.BODY
     with suppress(Malformed):
         Responder(KEY, b"", script.rest())

@@ -10,7 +10,7 @@ from lanternfish.directory import follower as following
 from lanternfish.directory.editions import Subject, statement
 from lanternfish.directory.enrolment import credential, describe, encode_any_address
 from lanternfish.directory.gossip import _addressed
-from lanternfish.directory.messages import NO_NAME, Ask, Part, Topic, name_of
+from lanternfish.directory.messages import NO_NAME, Ask, Heading, Part, name_of
 from lanternfish.directory.votes import Vote
 from lanternfish.host import Host
 from lanternfish.link import LARGEST_MESSAGE, Kind, Link, Links, handshake
@@ -93,9 +93,9 @@ class Siege:
         if link and link.is_open:
             link.transmit(kind << KIND_SHIFT | circuit_id, body[: sizes.BODY], self.loop.now)
 
-    def say(self, topic: Topic, genuine: bytes) -> None:
+    def say(self, heading: Heading, genuine: bytes) -> None:
         if link := self.link():
-            link.send_message(topic, self.script.spoil(genuine, LARGEST_MESSAGE), self.loop.now)
+            link.send_message(heading, self.script.spoil(genuine, LARGEST_MESSAGE), self.loop.now)
 
     def play(self, *moves) -> None:
         self.script.play(*moves, self.wait, self.any_cell, self.answer_ask, then=self.loop.run)
@@ -135,7 +135,7 @@ class Siege:
 
     def ask(self) -> None:
         held = self.script.pick((EDITION.rank, (0, bytes(32))))
-        self.say(Topic.ASK, Ask(*held, NO_NAME, (0, 1, 4)).encode())
+        self.say(Heading.ASK, Ask(*held, NO_NAME, (0, 1, 4)).encode())
 
     def answer_ask(self) -> None:
         script = self.script
@@ -146,7 +146,7 @@ class Siege:
         part = Part(
             echo, script.number(8, edition.serial), name_of(document), count, script.number(2), document
         )
-        self.say(script.pick((Topic.PART,) * 5 + (Topic.BUSY,)), part.encode())
+        self.say(script.pick((Heading.PART,) * 5 + (Heading.BUSY,)), part.encode())
 
     def answer_cell(self) -> None:
         """As the next hops of a circuit that the victim began or extended."""
@@ -225,8 +225,8 @@ def relay(script: Script) -> None:
 
     def as_directory() -> None:
         badge = bytes([SEAT]) + SECRETS["c"].sign(credential(OURS.key))
-        topic = script.pick((Topic.PROBE, Topic.GAUGE, Topic.VERDICT))
-        siege.say(topic, badge * (topic is not Topic.VERDICT) + script.take(8))
+        heading = script.pick((Heading.PROBE, Heading.GAUGE, Heading.RULING))
+        siege.say(heading, badge * (heading is not Heading.RULING) + script.take(8))
 
     def leave() -> None:
         script.pick((siege.victim.leave, siege.victim.rejoin))(siege.loop.now)
@@ -246,8 +246,8 @@ def directory(script: Script) -> None:
         name = relay.key + encode_any_address(relay.address)
         address6 = script.pick((None, ("2001:db8::1", 1)))
         relay = replace(relay, capacity=script.number(4, 9), side=script.pick(list(Side)), address6=address6)
-        topic = script.pick((Topic.KNOCK, Topic.DESCRIPTION))
-        siege.say(topic, name + describe(relay, None) * (script.byte() < 230))
+        heading = script.pick((Heading.KNOCK, Heading.DESCRIPTION))
+        siege.say(heading, name + describe(relay, None) * (script.byte() < 230))
 
     def train() -> None:
         link = siege.link()
@@ -273,7 +273,7 @@ def directory(script: Script) -> None:
         label = bytes([subject, seat, 1]) + serial.to_bytes(8) + digest
         label += signer.sign(statement(subject, network, serial, digest))
         content = script.spoil(bytes([seat]) + script.number(8, serial).to_bytes(8) + label + b"\0" + body)
-        siege.say(Topic.GOSSIP, signer.sign(_addressed(ours, content)) + content)
+        siege.say(Heading.GOSSIP, signer.sign(_addressed(ours, content)) + content)
 
     siege.play(enrol, enrol, train, gossip, gossip, siege.ask, siege.wait, siege.forget)
 

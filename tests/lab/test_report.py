@@ -25,7 +25,7 @@ def verdict(folder, story, *, spoil=None, away=(), machines=17):
     shutil.copytree(folder / "originals" / "recording", copy)
     if spoil:
         spoil(copy / originals.file_path(0))
-    record = records.Record(folder, 0)
+    record = records.Recorder(folder, 0)
     record.now = lambda: 0
     record.write(records.RACK, event="started", index=16)
     cast = {"event": "cast", "role": "downloader", "collections": ["recording"]}

@@ -23,7 +23,7 @@ def test_cells_pushed_before_the_link_opens_arrive_one_round_trip_later():
 def test_messages_keep_their_length():
     rig, user, relay = pair()
     heard, messages = [], [b"", b"a\0", b"b" * LARGEST_MESSAGE]
-    relay.node.links.topics[7] = lambda link, body, now: heard.append(body)
+    relay.node.links.headings[7] = lambda link, body, now: heard.append(body)
     link = user.node.links.connect(relay.address, relay.key.public, rig.now)
     for message in messages:
         link.send_message(7, message, rig.now)

@@ -6,7 +6,7 @@ import pytest
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, Side
 from lanternfish.onion import LARGEST_REQUEST
-from lanternfish.onion.handshake import Proposal, Request, Verdict
+from lanternfish.onion.handshake import Proposal, Proposed, Verdict
 from lanternfish.wire import Malformed, sizes
 
 IDENTITIES = [PrivateKey(bytes([n]) * 32) for n in (1, 2, 3)]
@@ -28,7 +28,7 @@ def walk(request, verdicts=(Verdict.ACCEPTED,) * 3, reply=b"pong"):
     proposal = Proposal(PATH, request, random)
     create, requests = proposal.create, []
     for identity in IDENTITIES:
-        requests.append(Request(identity, create))
+        requests.append(Proposed(identity, create))
         create = requests[-1].inner
     keys, answers = [], [b"\0" + reply]
     for hop, verdict in reversed(list(zip(requests, verdicts, strict=True))):
@@ -64,7 +64,7 @@ def test_a_hop_cannot_be_moved_to_another_depth():
     _, requests, _, _ = walk(b"")
     for depth in 0, 2, 3:
         with pytest.raises(Malformed):
-            Request(IDENTITIES[1], (bytes([depth]) + requests[0].inner[1:]).ljust(sizes.BODY, b"\0"))
+            Proposed(IDENTITIES[1], (bytes([depth]) + requests[0].inner[1:]).ljust(sizes.BODY, b"\0"))
 
 
 @pytest.mark.parametrize(("position", "verdict"), [(1, Verdict.REFUSED), (2, Verdict.NEXT_BUSY)])

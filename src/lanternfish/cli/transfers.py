@@ -19,7 +19,7 @@ from lanternfish.host import Event
 
 if TYPE_CHECKING:
     from lanternfish.daemon.library import Limits
-    from lanternfish.daemon.transfers import Record, Transfer
+    from lanternfish.daemon.transfers import Intent, Transfer
     from lanternfish.manifest import ShareLink
 
 Show = Callable[[Event, float], object]
@@ -57,7 +57,7 @@ def get(
 
     Give - as the LINK to read it from stdin, where other users of this machine cannot see it.
     """
-    from lanternfish.daemon.transfers import Record
+    from lanternfish.daemon.transfers import Intent
 
     daemon, to = Remote(common), os.path.abspath(to)
     if daemon.takes_over() or detach:
@@ -71,12 +71,12 @@ def get(
             for event in daemon.follow(added["id"]):
                 show(event, monotonic())
         return
-    record = Record(
+    intent = Intent(
         "get", to, str(link), seed=seed, circuits=circuits, files=[] if only else None, only=[*only]
     )
     with _progress(common) as show:
-        _alone(common, "get", [record], limits, show, until=None if seed else "saved")
-    if not record.saved:
+        _alone(common, "get", [intent], limits, show, until=None if seed else "saved")
+    if not intent.saved:
         raise Refused("Stopped before the end. Run the same command again to resume.")
 
 
@@ -90,14 +90,14 @@ def share(common: Common, paths: tuple[str, ...], public: bool, limits: "Limits"
 
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
     """
-    from lanternfish.daemon.transfers import Record
+    from lanternfish.daemon.transfers import Intent
 
     daemon, show = Remote(common), emit_event if common.json else Narrator()
-    records = [Record("share", os.path.abspath(path), public=public) for path in paths]
+    intents = [Intent("share", os.path.abspath(path), public=public) for path in paths]
     if not daemon.takes_over():
-        _alone(common, "share", records, limits, show)
+        _alone(common, "share", intents, limits, show)
         return
-    for added in [daemon.call("share", path=record.path, public=public) for record in records]:
+    for added in [daemon.call("share", path=intent.path, public=public) for intent in intents]:
         for event in daemon.follow(added["id"]):
             show(event, monotonic())
     if not common.json:
@@ -110,11 +110,11 @@ def share(common: Common, paths: tuple[str, ...], public: bool, limits: "Limits"
 @limits
 def files(common: Common, link: "ShareLink", limits: "Limits") -> None:
     """List a collection's files without fetching them."""
-    from lanternfish.daemon.transfers import Record
+    from lanternfish.daemon.transfers import Intent
 
-    record = Record("get", str(common.home.path), str(link), files=[])
+    intent = Intent("get", str(common.home.path), str(link), files=[])
     [transfer] = _alone(
-        common, "files", [record], limits, emit_event if common.json else Narrator(), "manifest"
+        common, "files", [intent], limits, emit_event if common.json else Narrator(), "manifest"
     )
     if transfer.manifest is None:
         raise Refused("Stopped before the list of files arrived.")
@@ -145,7 +145,7 @@ def ping(common: Common, link: "ShareLink", interval: float) -> None:
 def _alone(
     common: Common,
     command: str,
-    records: "list[Record]",
+    intents: "list[Intent]",
     limits: "Limits",
     show: Show,
     until: str | None = None,
@@ -170,7 +170,7 @@ def _alone(
         library = Library(process.driver, common.home, process.network, limits, lasting=False)
         process.callback(library.close)
         process.driver.listeners.append(watch)
-        transfers = [library.add(record, process.driver.now()) for record in records]
+        transfers = [library.add(intent, process.driver.now()) for intent in intents]
         process.run(library.user, on_signal=stop)
     if failures:
         raise Refused(failures[0])

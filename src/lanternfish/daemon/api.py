@@ -18,7 +18,7 @@ from lanternfish.daemon.control import MOST_FIXED_CIRCUITS
 from lanternfish.daemon.driver import Driver
 from lanternfish.daemon.errors import Refused, explain
 from lanternfish.daemon.library import Library
-from lanternfish.daemon.transfers import Get, Record, Transfer
+from lanternfish.daemon.transfers import Get, Intent, Transfer
 from lanternfish.daemon.views import Views, list_files
 from lanternfish.directory import Network
 from lanternfish.manifest import ShareLink
@@ -121,7 +121,7 @@ class Api:
         transfers = self._library.transfers
         if which in transfers:
             return transfers[which]
-        found = [one for one in transfers.values() if which in (one.record.link, one.record.name)]
+        found = [one for one in transfers.values() if which in (one.intent.link, one.intent.name)]
         if len(found) > 1:
             raise Refused("Several collections have that name. Give one's id, which `list` shows.")
         if not found:
@@ -164,16 +164,16 @@ class Api:
                 raise Refused(str(error)) from None
             except OSError as error:
                 raise Refused(f"Cannot save there: {explain(error)}. Choose another folder.") from None
-        record = Record("get", str(folder), str(link), seed=asked.seed, circuits=asked.circuits)
-        record.files, record.only = [] if asked.only else asked.files, asked.only
-        return self._change(lambda now: self._library.add(record, now))
+        intent = Intent("get", str(folder), str(link), seed=asked.seed, circuits=asked.circuits)
+        intent.files, intent.only = [] if asked.only else asked.files, asked.only
+        return self._change(lambda now: self._library.add(intent, now))
 
     def _share(self, asked: ShareParams) -> dict[str, Any]:
         path = _absolute(asked.path)
         if not os.access(path, os.R_OK):
             raise Refused(f"{path} is missing or unreadable. Give the path of a file or folder.")
         return self._change(
-            lambda now: self._library.add(Record("share", str(path), public=asked.public), now)
+            lambda now: self._library.add(Intent("share", str(path), public=asked.public), now)
         )
 
     def _choose(self, asked: ChooseParams) -> dict[str, Any]:
@@ -200,7 +200,7 @@ class Api:
         def remove(now: float) -> Transfer:
             transfer = self.find(asked.id)
             self._library.remove(transfer, now)
-            if asked.discard and isinstance(transfer, Get) and not transfer.record.saved:
+            if asked.discard and isinstance(transfer, Get) and not transfer.intent.saved:
                 transfer.discard()
             return transfer
 

@@ -17,7 +17,7 @@ from lanternfish.daemon.driver import Driver
 from lanternfish.daemon.errors import Refused, explain
 from lanternfish.daemon.home import Home
 from lanternfish.daemon.meter import Meter
-from lanternfish.daemon.transfers import Get, Record, Share, Transfer
+from lanternfish.daemon.transfers import Get, Intent, Share, Transfer
 from lanternfish.daemon.turns import Turns
 from lanternfish.daemon.units import show_size
 from lanternfish.directory import Network, Side
@@ -64,37 +64,37 @@ class Library:
         driver.listeners.append(self._hear)
         if lasting:
             self._enter(Side.DOWNLOAD)
-            for record in _load(home.path / FILE):
-                self._admit(record)
+            for intent in _load(home.path / FILE):
+                self._admit(intent)
 
-    def add(self, record: Record, now: float) -> Transfer:
+    def add(self, intent: Intent, now: float) -> Transfer:
         """Asking again for what is there already resumes it, and widens it if more is asked for."""
-        path, home = Path(os.path.realpath(record.path)), self.home.path.resolve()
-        if record.kind == "share" and (home.is_relative_to(path) or path.is_relative_to(home)):
+        path, home = Path(os.path.realpath(intent.path)), self.home.path.resolve()
+        if intent.kind == "share" and (home.is_relative_to(path) or path.is_relative_to(home)):
             raise Refused(f"{path} holds this node's keys and history. Share only folders that do not.")
-        old = self.with_link(record.link) if record.link else self._share_of(record.path)
+        old = self.with_link(intent.link) if intent.link else self._share_of(intent.path)
         if old is None:
-            old = self._admit(record)
-        elif (old.record.kind, old.record.path) != (record.kind, record.path):
-            raise Refused(f"That collection is already in {old.record.path}. First: remove {old.record.id}")
-        elif old.record.public != record.public:
-            raise Refused(f"That is already shared, in the other way. First: remove {old.record.id}")
-        elif isinstance(old, Get) and (record.files != [] or record.only):
-            self._widen(old, record, now)
+            old = self._admit(intent)
+        elif (old.intent.kind, old.intent.path) != (intent.kind, intent.path):
+            raise Refused(f"That collection is already in {old.intent.path}. First: remove {old.intent.id}")
+        elif old.intent.public != intent.public:
+            raise Refused(f"That is already shared, in the other way. First: remove {old.intent.id}")
+        elif isinstance(old, Get) and (intent.files != [] or intent.only):
+            self._widen(old, intent, now)
         self.pause(old, False, now)
         return old
 
     def pause(self, transfer: Transfer, paused: bool, now: float) -> None:
-        transfer.record.paused, transfer.error = paused, None
+        transfer.intent.paused, transfer.error = paused, None
         self.changed(now)
 
     def remove(self, transfer: Transfer, now: float) -> None:
         transfer.stop(now)
-        del self.transfers[transfer.record.id]
+        del self.transfers[transfer.intent.id]
         self.changed(now)
 
     def with_link(self, link: str) -> Transfer | None:
-        return next((one for one in self.transfers.values() if one.record.link == link), None)
+        return next((one for one in self.transfers.values() if one.intent.link == link), None)
 
     def limit_wait(self, now: float) -> dict[str, object] | None:
         """Why nothing is running, if the month's limit is the reason."""
@@ -104,14 +104,14 @@ class Library:
         return {"stage": "monthly limit", "cause": cause, "retry_s": round(self.meter.renews_in(now))}
 
     def changed(self, now: float) -> None:
-        """Starts and stops whatever should be, and has the records saved."""
+        """Starts and stops whatever should be, and has the intents saved."""
         if self._closed:
             return
         wait = self.limit_wait(now)
         if wait and not self._held_back:
             self._host.report("waiting", **wait)
         self._held_back = bool(wait)
-        ready = [t for t in self.transfers.values() if not (wait or t.record.paused or t.error or t.finished)]
+        ready = [t for t in self.transfers.values() if not (wait or t.intent.paused or t.error or t.finished)]
         fetching = [transfer for transfer in ready if isinstance(transfer, Get) and transfer.needs_seeders]
         wanted = set(ready) - self._turns.must_wait(fetching, now)
         for transfer in self.transfers.values():
@@ -124,7 +124,7 @@ class Library:
                 self._host.run("library", self.save, ignore, lambda error, _: log.warning("%s", error))
 
     def save(self) -> None:
-        """Blocks until the records, as they last changed, are safely on disk."""
+        """Blocks until the intents, as they last changed, are safely on disk."""
         with self._writing:
             if (text := self._text) != self._written:
                 try:
@@ -147,9 +147,9 @@ class Library:
             self._note_records()
             self.save()
 
-    def _admit(self, record: Record) -> Transfer:
-        self._enter(Side.DOWNLOAD if record.kind == "get" else Side.SEED)
-        self.transfers[record.id] = transfer = (Get if record.kind == "get" else Share)(self, record)
+    def _admit(self, intent: Intent) -> Transfer:
+        self._enter(Side.DOWNLOAD if intent.kind == "get" else Side.SEED)
+        self.transfers[intent.id] = transfer = (Get if intent.kind == "get" else Share)(self, intent)
         return transfer
 
     def _enter(self, side: Side) -> None:
@@ -158,20 +158,20 @@ class Library:
 
     def _share_of(self, path: str) -> Transfer | None:
         return next(
-            (t for t in self.transfers.values() if isinstance(t, Share) and t.record.path == path), None
+            (t for t in self.transfers.values() if isinstance(t, Share) and t.intent.path == path), None
         )
 
     @staticmethod
-    def _widen(old: Get, asked: Record, now: float) -> None:
-        record = old.record
-        if record.saved or asked.only or (asked.seed, asked.circuits) != (record.seed, record.circuits):
+    def _widen(old: Get, asked: Intent, now: float) -> None:
+        intent = old.intent
+        if intent.saved or asked.only or (asked.seed, asked.circuits) != (intent.seed, intent.circuits):
             old.stop(now)  # to be started afresh, which also checks again whatever was saved
-        record.seed, record.circuits, record.saved = record.seed or asked.seed, asked.circuits, None
-        record.only, record.notice = record.only + asked.only, None
+        intent.seed, intent.circuits, intent.saved = intent.seed or asked.seed, asked.circuits, None
+        intent.only, intent.notice = intent.only + asked.only, None
         old.choose(asked.files, now)
 
     def _note_records(self) -> None:
-        self._text = json.dumps([dataclasses.asdict(one.record) for one in self.transfers.values()]) + "\n"
+        self._text = json.dumps([dataclasses.asdict(one.intent) for one in self.transfers.values()]) + "\n"
 
     def _hear(self, event: Event, now: float) -> None:
         if "link" in event and isinstance(transfer := self.with_link(event["link"]), Get):
@@ -185,9 +185,9 @@ class Library:
         self.changed(now)
 
 
-def _load(path: Path) -> list[Record]:
+def _load(path: Path) -> list[Intent]:
     try:
-        return msgspec.convert(json.loads(path.read_bytes()), list[Record])
+        return msgspec.convert(json.loads(path.read_bytes()), list[Intent])
     except FileNotFoundError:
         return []
     except (ValueError, msgspec.ValidationError):

@@ -29,7 +29,7 @@ VISIT_TIME = 20
 
 
 @dataclass(slots=True)
-class Record:
+class Intent:
     """What is kept of a transfer across restarts."""
 
     kind: str  # "get" or "share"
@@ -59,8 +59,8 @@ class Owner(Protocol):
 
 
 class Transfer(ABC):
-    def __init__(self, owner: Owner, record: Record) -> None:
-        self.record = record
+    def __init__(self, owner: Owner, intent: Intent) -> None:
+        self.intent = intent
         self.manifest: Manifest | None = None
         self.error: str | None = None
         self.failed_at = 0.0
@@ -75,7 +75,7 @@ class Transfer(ABC):
     @property
     def finished(self) -> bool:
         """There is nothing left to run for."""
-        return self.record.saved is not None and not self.record.seed
+        return self.intent.saved is not None and not self.intent.seed
 
     def start(self, now: float) -> None:
         self._attempt, self.error = object(), None
@@ -110,18 +110,18 @@ class Transfer(ABC):
     def _fail(self, message: str, now: float) -> None:
         self.stop(now)
         self.error, self.failed_at = message, now
-        self._host.report("failed", link=self.record.link, message=message)
+        self._host.report("failed", link=self.intent.link, message=message)
 
 
 class Share(Transfer):
-    def __init__(self, owner: Owner, record: Record) -> None:
-        super().__init__(owner, record)
+    def __init__(self, owner: Owner, intent: Intent) -> None:
+        super().__init__(owner, intent)
         self._shelf: Shelf | None = None
         self._seeding: Seeding | None = None
 
     def start(self, now: float) -> None:
         super().start(now)
-        self._host.report("reading", message=f"Reading {self.record.path}")
+        self._host.report("reading", message=f"Reading {self.intent.path}")
         self._run("hashing", self._open, self._on_open)  # one queue, since disks dislike being hurried
 
     def stop(self, now: float) -> None:
@@ -144,26 +144,26 @@ class Share(Transfer):
     def _open(self) -> Shelf:
         from lanternfish.archive.bags import open_shelf  # not above, where every download would wait for it
 
-        return open_shelf(Path(self.record.path), self._owner.home.folder("hashes"))
+        return open_shelf(Path(self.intent.path), self._owner.home.folder("hashes"))
 
     def _on_open(self, shelf: Shelf, now: float) -> None:
-        record, manifest = self.record, shelf.manifest
+        intent, manifest = self.intent, shelf.manifest
         if (twin := self._owner.with_link(str(manifest.link))) not in (None, self):
             assert twin
-            self._fail(f"{record.path} is the same collection as in {twin.record.path}; keep only one", now)
+            self._fail(f"{intent.path} is the same collection as in {twin.intent.path}; keep only one", now)
             return
         self._shelf, self.manifest = shelf, manifest
-        record.link, record.name = str(manifest.link), manifest.name
-        record.total_bytes = record.verified_bytes = manifest.total_bytes
-        self._seeding = self._owner.user.share(shelf, now, public=record.public)
+        intent.link, intent.name = str(manifest.link), manifest.name
+        intent.total_bytes = intent.verified_bytes = manifest.total_bytes
+        self._seeding = self._owner.user.share(shelf, now, public=intent.public)
         self._owner.changed(now)
 
 
 class Get(Transfer):
-    def __init__(self, owner: Owner, record: Record) -> None:
-        super().__init__(owner, record)
-        assert record.link
-        self._link = ShareLink.parse(record.link)
+    def __init__(self, owner: Owner, intent: Intent) -> None:
+        super().__init__(owner, intent)
+        assert intent.link
+        self._link = ShareLink.parse(intent.link)
         self._queue = store_queue(self._link)  # the download's own, so that we follow its last job
         self._download: Download | None = None
         self._held: Collection[int] = ()  # while there is no download to ask
@@ -189,8 +189,8 @@ class Get(Transfer):
 
     @property
     def needs_seeders(self) -> bool:
-        choosing = self.manifest and self.record.files == [] and not self.record.only
-        return not (self.record.saved or choosing)
+        choosing = self.manifest and self.intent.files == [] and not self.intent.only
+        return not (self.intent.saved or choosing)
 
     def is_stuck(self, now: float) -> bool:
         """For want of a seeder."""
@@ -203,11 +203,11 @@ class Get(Transfer):
 
     def choose(self, files: Iterable[int] | None, now: float) -> None:
         """Adds to the choice of files. None is all of them."""
-        record, was_choosing = self.record, self.record.files == []
-        chosen = None if files is None or record.files is None else sorted({*record.files, *files})
-        if chosen == record.files:
+        intent, was_choosing = self.intent, self.intent.files == []
+        chosen = None if files is None or intent.files is None else sorted({*intent.files, *files})
+        if chosen == intent.files:
             return
-        record.files, record.saved = chosen, None
+        intent.files, intent.saved = chosen, None
         if was_choosing and self._download and self._download.manifest:
             self._download.choose(chosen, now)
         else:
@@ -235,26 +235,26 @@ class Get(Transfer):
 
     def hear(self, event: Event, now: float) -> None:
         """Something that the node reported about this link."""
-        record, download = self.record, self._download
+        intent, download = self.intent, self._download
         if download is None:
             return
         match event["event"]:
             case "manifest" if download.manifest:
-                self.manifest, record.name = download.manifest, download.manifest.name
-                if record.files == []:
-                    record.total_bytes = download.manifest.total_bytes
-                if record.only:
-                    self._run(self._queue, partial(_match, download.manifest, record.only), self._on_matched)
+                self.manifest, intent.name = download.manifest, download.manifest.name
+                if intent.files == []:
+                    intent.total_bytes = download.manifest.total_bytes
+                if intent.only:
+                    self._run(self._queue, partial(_match, download.manifest, intent.only), self._on_matched)
                 self._owner.changed(now)
             case "progress":
-                record.verified_bytes, record.total_bytes = event["verified_bytes"], event["total_bytes"]
-                if record.verified_bytes < record.total_bytes:
-                    record.saved = None
+                intent.verified_bytes, intent.total_bytes = event["verified_bytes"], event["total_bytes"]
+                if intent.verified_bytes < intent.total_bytes:
+                    intent.saved = None
             case "set_aside":
-                record.notice = event["message"]
+                intent.notice = event["message"]
                 self._owner.changed(now)
-            case "saved" if not record.only:
-                record.saved = event["path"]
+            case "saved" if not intent.only:
+                intent.saved = event["path"]
                 self._owner.changed(now)
             case "failed":
                 self.stop(now)
@@ -264,9 +264,9 @@ class Get(Transfer):
         download = self._download
         if download is None:
             return {"state": "looking"}
-        if self.record.saved and download.seeding:
+        if self.intent.saved and download.seeding:
             return {"state": "seeding"} | download.seeding.status(now)
-        choosing = self.record.files == [] and not self.record.only
+        choosing = self.intent.files == [] and not self.intent.only
         state = "looking" if not download.manifest else "choosing" if choosing else "downloading"
         return {"state": state} | download.status(now)
 
@@ -282,16 +282,16 @@ class Get(Transfer):
         return self._queue, lambda piece: self._visit().read(piece)
 
     def _on_claimed(self, destination: Destination, now: float) -> None:
-        record = self.record
+        intent = self.intent
         self._host.run(self._queue, self._hand_over, ignore)
         self._download = self._owner.user.get(
-            self._link, destination, now, seed=record.seed, circuits=record.circuits, files=record.files
+            self._link, destination, now, seed=intent.seed, circuits=intent.circuits, files=intent.files
         )
 
     def _on_matched(self, matches: dict[str, list[int]], now: float) -> None:
-        self.record.only = []
+        self.intent.only = []
         if unmatched := [pattern for pattern, files in matches.items() if not files]:
-            self._fail(f"no file of {self.record.name} matches {unmatched[0]!r}; list them with `files`", now)
+            self._fail(f"no file of {self.intent.name} matches {unmatched[0]!r}; list them with `files`", now)
         else:
             self.choose([file for files in matches.values() for file in files], now)
 
@@ -302,8 +302,8 @@ class Get(Transfer):
 
     def _take_claim(self) -> Destination:
         self._drop_claim()
-        folder = Path(self.record.path)
-        if self.record.verified_bytes and not folder.exists():
+        folder = Path(self.intent.path)
+        if self.intent.verified_bytes and not folder.exists():
             # Making it again would fetch everything afresh, perhaps onto the disk under an empty mount point.
             raise StoreError(f"{folder} has gone; reconnect its disk, or remove this download")
         self._claim = Destination(self._link, folder)
@@ -322,7 +322,7 @@ class Get(Transfer):
             claim = self._take_claim()
             if (manifest := claim.stored_manifest()) is None:
                 raise StoreError("nothing of this collection is stored")
-            self._store = claim.open(manifest, self.record.files)
+            self._store = claim.open(manifest, self.intent.files)
         return self._store
 
 

@@ -91,19 +91,19 @@ class Views:
         }
 
     def summary(self, transfer: Transfer, now: float) -> dict[str, Any]:
-        record, activity = transfer.record, self._activity(transfer, now)
-        rates = self._rates.get(record.id, _Rates()) if transfer.running else _Rates()
-        under_way = activity["state"] == "downloading" and record.verified_bytes
+        intent, activity = transfer.intent, self._activity(transfer, now)
+        rates = self._rates.get(intent.id, _Rates()) if transfer.running else _Rates()
+        under_way = activity["state"] == "downloading" and intent.verified_bytes
         pace = rates.mean(SETTLING_TIME) if under_way else 0
         return {
-            **{name: getattr(record, name) for name in ("id", "kind", "name", "link", "path", "saved")},
-            **{name: getattr(record, name) for name in ("public", "seed", "verified_bytes", "total_bytes")},
+            **{name: getattr(intent, name) for name in ("id", "kind", "name", "link", "path", "saved")},
+            **{name: getattr(intent, name) for name in ("public", "seed", "verified_bytes", "total_bytes")},
             "state": activity["state"],
             "rate": rates.mean(3),
-            "left_s": round(((record.total_bytes or 0) - record.verified_bytes) / pace) if pace else None,
+            "left_s": round(((intent.total_bytes or 0) - intent.verified_bytes) / pace) if pace else None,
             "waiting": activity.get("waiting"),
             "error": transfer.error,
-            "notice": record.notice,
+            "notice": intent.notice,
         }
 
     def detail(self, transfer: Transfer, now: float) -> Callable[[], dict[str, Any]]:
@@ -111,7 +111,7 @@ class Views:
         contents = self.contents(transfer, now)
         fields = self.summary(transfer, now) | {
             "file_count": len(contents.manifest.files) if contents else None,
-            "history": list(self._rates.get(transfer.record.id, _Rates()).history),
+            "history": list(self._rates.get(transfer.intent.id, _Rates()).history),
             "circuits": self._activity(transfer, now).get("circuits", []),
         }
         return lambda: fields | {"pieces": map_pieces(contents)}
@@ -121,7 +121,7 @@ class Views:
             transfer.look_inside(now)
         if transfer.manifest is None:
             return None
-        files, held = transfer.record.files, transfer.held()
+        files, held = transfer.intent.files, transfer.held()
         chosen = None if files is None else frozenset(files)
         return Contents(transfer.manifest, chosen, held.copy() if isinstance(held, set) else held)
 
@@ -136,7 +136,7 @@ class Views:
             }
         if transfer.finished:
             return {"state": "saved"}
-        if transfer.record.paused:
+        if transfer.intent.paused:
             return {"state": "paused"}
         queued = {
             "stage": "queue",

@@ -13,8 +13,8 @@ from typing import Any
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import is_public, machine
 from lanternfish.directory.enrolment import (
-    VERDICTS,
-    Verdict,
+    RULINGS,
+    Ruling,
     credential,
     read_any_address,
     read_description,
@@ -22,7 +22,7 @@ from lanternfish.directory.enrolment import (
 from lanternfish.directory.follower import Follower
 from lanternfish.directory.gauge import Rating, SpeedGauge
 from lanternfish.directory.keys import DirectorySecret
-from lanternfish.directory.messages import Topic, listen
+from lanternfish.directory.messages import Heading, listen
 from lanternfish.directory.records import Records, encode_relay
 from lanternfish.directory.relays import Relay, relay_id
 from lanternfish.directory.roll import Roll
@@ -34,7 +34,7 @@ from lanternfish.wire import Address, Malformed, Reader
 MOST_CANDIDATES = 4096
 MOST_CANDIDATES_PER_MACHINE = 4
 CANDIDATE_MISSES = 6
-MOST_VERDICTS = 4096  # then the oldest is forgotten
+MOST_RULINGS = 4096  # then the oldest is forgotten
 RECENT_PROBES = 32
 BUSY_LOAD = 0.9
 IPV6_MISSES = 5  # the second address gets one try with each routine probe
@@ -75,11 +75,11 @@ class Census:
         self._gauge = SpeedGauge(host, links, self._periods, bandwidth, self._badge)
         self._watches: dict[tuple[bytes, Address], Watch] = {}
         self._candidates: Counter[bytes] = Counter()  # by machine
-        self._verdicts: dict[tuple[bytes, Address], Verdict] = {}
+        self._rulings: dict[tuple[bytes, Address], Ruling] = {}
         self._adopt(now)
         follower.listeners.append(self._adopt)
-        listen(host, links, Topic.KNOCK, self._on_knock)
-        listen(host, links, Topic.DESCRIPTION, self._on_description)
+        listen(host, links, Heading.KNOCK, self._on_knock)
+        listen(host, links, Heading.DESCRIPTION, self._on_description)
 
     def opinion(self, now: float) -> Records:
         records = []
@@ -123,44 +123,44 @@ class Census:
     def _on_knock(self, link: Link, reader: Reader, now: float) -> None:
         key, address = reader.take(KEY_SIZE), read_any_address(reader)
         self.hear(now)
-        verdict = self._consider(key, address, link.address, now)
-        link.send_message(Topic.VERDICT, bytes([VERDICTS.index(verdict)]), now)
+        ruling = self._consider(key, address, link.address, now)
+        link.send_message(Heading.RULING, bytes([RULINGS.index(ruling)]), now)
 
-    def _consider(self, key: bytes, address: Address, source: Address, now: float) -> Verdict:
+    def _consider(self, key: bytes, address: Address, source: Address, now: float) -> Ruling:
         if not self._testing and not is_public(address):
-            return Verdict.PRIVATE
+            return Ruling.PRIVATE
         # Otherwise anybody could aim our handshakes at a stranger.
         where = machine(address, self._testing)
         if address[0] != source[0] and where != machine(source, self._testing):
-            return Verdict.WRONG_ADDRESS
+            return Ruling.WRONG_ADDRESS
         watch = self._watches.get((key, address))
         if watch is None:
             if self._candidates[where] >= MOST_CANDIDATES_PER_MACHINE:
-                return Verdict.CROWDED
+                return Ruling.CROWDED
             if len(self._candidates) >= MOST_CANDIDATES:
-                return Verdict.FULL
+                return Ruling.FULL
             watch = self._watch(key, address, now)
             watch.candidate = True
             self._candidates[where] += 1
             watch.timer.set(now)
         # Whoever shares the relay's address can knock in its name, so this must not speed up its misses.
         watch.timer.set_by(now + self._periods.retry)
-        return self._verdicts.get((key, address), Verdict.CHECKING)
+        return self._rulings.get((key, address), Ruling.CHECKING)
 
     def _probe(self, watch: Watch, now: float) -> None:
         dead = watch.misses >= (CANDIDATE_MISSES if watch.candidate else self._periods.misses)
         if dead:
-            self._strike_off(watch, Verdict.UNREACHABLE)
+            self._strike_off(watch, Ruling.UNREACHABLE)
             if (watch.key, watch.address) not in self._watches:
                 return
         seat = self._follower.network.seat(self._secret.public)
         if seat is not None:
             probe = bytes([seat]) + watch.credential + self._follower.edition.serial.to_bytes(8)
             watch.link = self._links.connect(watch.address, watch.key, now)
-            watch.link.send_message(Topic.PROBE, probe, now)
+            watch.link.send_message(Heading.PROBE, probe, now)
             if watch.address6 and not watch.misses and self._follower.network.directories[seat].address6:
                 watch.link6 = self._links.connect(watch.address6, watch.key, now)
-                watch.link6.send_message(Topic.PROBE, probe, now)
+                watch.link6.send_message(Heading.PROBE, probe, now)
                 watch.misses6 += 1
             self._note_outcome(watch, answered=False)
             watch.misses += watch.candidate or now - self._heard_at < self._periods.edition
@@ -190,7 +190,7 @@ class Census:
         watch.misses = 0
         watch.timer.set(now + self._interval() * self._host.random.uniform(0.9, 1))
         if not reader.remaining:
-            self._strike_off(watch, Verdict.CHECKING)  # it is leaving
+            self._strike_off(watch, Ruling.CHECKING)  # it is leaving
             return
         relay = read_description(reader)
         if (relay.key, relay.address) != (key, watch.address):
@@ -208,19 +208,19 @@ class Census:
         if relay == before:
             return
         for other in self._roll.displaced_by(relay):
-            self._strike_off(self._watches[other.key, other.address], Verdict.UNREACHABLE)
+            self._strike_off(self._watches[other.key, other.address], Ruling.UNREACHABLE)
         listed = self._listed(relay.key)
         refusal = (
-            Verdict.OTHER_SIDE if listed and listed.side is not relay.side else self._roll.admit(relay, now)
+            Ruling.OTHER_SIDE if listed and listed.side is not relay.side else self._roll.admit(relay, now)
         )
         if before and before.address != relay.address:
-            self._strike_off(self._watches[before.key, before.address], Verdict.UNREACHABLE)
+            self._strike_off(self._watches[before.key, before.address], Ruling.UNREACHABLE)
         if refusal:
             self._strike_off(watch, refusal)
             return
         self._rate(watch, relay, now)
         self._end_candidacy(watch)
-        self._verdicts.pop((watch.key, watch.address), None)
+        self._rulings.pop((watch.key, watch.address), None)
 
     def _rate(self, watch: Watch, relay: Relay, now: float) -> None:
         if watch.rating is None:
@@ -234,7 +234,7 @@ class Census:
         seat = self._follower.network.seat(self._secret.public)
         return bytes([seat or 0]) + self._secret.sign(credential(key))
 
-    def _strike_off(self, watch: Watch, verdict: Verdict) -> None:
+    def _strike_off(self, watch: Watch, ruling: Ruling) -> None:
         """We go on watching a relay for as long as it is listed, or we would only adopt it again."""
         name = watch.key, watch.address
         enrolled, listed = self._roll.relays.get(watch.key), self._listed(watch.key)
@@ -243,8 +243,8 @@ class Census:
         if watch.rating:
             self._gauge.remove(watch.rating)
             watch.rating = None
-        self._verdicts[name] = verdict
-        trim(self._verdicts, MOST_VERDICTS)
+        self._rulings[name] = ruling
+        trim(self._rulings, MOST_RULINGS)
         self._end_candidacy(watch)
         if not listed or listed.address != watch.address:
             watch.timer.cancel()

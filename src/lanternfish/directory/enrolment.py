@@ -12,7 +12,7 @@ from lanternfish.wire import Address, Malformed, Reader
 from lanternfish.wire.reader import sized
 
 
-class Verdict(Enum):
+class Ruling(Enum):
     """A directory's answer to a knock. It travels as its position here, and the text is for the operator."""
 
     CHECKING = "the directories are checking this relay"
@@ -24,7 +24,7 @@ class Verdict(Enum):
     FULL = "the directories have no room for another relay just now"
 
 
-VERDICTS = list(Verdict)
+RULINGS = list(Ruling)
 
 
 def encode_any_address(address: Address) -> bytes:

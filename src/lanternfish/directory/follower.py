@@ -12,7 +12,7 @@ from typing import Any
 
 from lanternfish.directory.editions import Edition, decode_records
 from lanternfish.directory.inquiry import Inquiry
-from lanternfish.directory.messages import Part, Topic, listen
+from lanternfish.directory.messages import Heading, Part, listen
 from lanternfish.directory.network import Network
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, periods
 from lanternfish.directory.relays import Relay, RelayList
@@ -73,8 +73,8 @@ class Follower:
         self._turned_away = False  # since the last answer
         self._busy_rounds = 0
         self._timer = host.timer(self._advance, now)
-        listen(host, links, Topic.PART, self._on_part)
-        listen(host, links, Topic.BUSY, self._on_busy)
+        listen(host, links, Heading.PART, self._on_part)
+        listen(host, links, Heading.BUSY, self._on_busy)
         self._restore()
 
     @property

@@ -9,7 +9,7 @@ import math
 from collections import deque
 from collections.abc import Callable
 
-from lanternfish.directory.messages import Topic
+from lanternfish.directory.messages import Heading
 from lanternfish.directory.periods import Periods
 from lanternfish.host import Host, Timer
 from lanternfish.link import WIRE_BYTES, Kind, Link, Links
@@ -134,7 +134,7 @@ class SpeedGauge:
         link.circuits[circuit_id] = train
         request = self._badge(rating.key) + circuit_id.to_bytes(3) + cells.to_bytes(3)
         for _ in range(2):
-            link.send_message(Topic.GAUGE, request, now)
+            link.send_message(Heading.GAUGE, request, now)
 
         give_up_at = now + LONGEST_WAIT
 

@@ -13,7 +13,7 @@ from lanternfish.crypto import SIGNATURE_SIZE
 from lanternfish.directory.editions import DIGEST_SIZE, Subject, statement
 from lanternfish.directory.follower import Follower
 from lanternfish.directory.keys import DirectorySecret
-from lanternfish.directory.messages import Topic, listen, split
+from lanternfish.directory.messages import Heading, listen, split
 from lanternfish.directory.network import Directory, Network
 from lanternfish.host import Host, ignore, trim
 from lanternfish.link import Link, Links
@@ -58,7 +58,7 @@ class Gossip:
         self._fragments: dict[int, dict[bytes, dict[int, bytes]]] = {}  # by sender, label and number
         self._ahead: dict[int, tuple[float, float]] = {}  # how far our clock leads each sender's, and when
         self._clock_reported_at = -CLOCK_REPORT_EVERY
-        listen(host, links, Topic.GOSSIP, self._on_message)
+        listen(host, links, Heading.GOSSIP, self._on_message)
 
     def spread(self, testimony: Testimony, now: float) -> None:
         """Sends it to every directory but its author."""
@@ -79,7 +79,7 @@ class Gossip:
         def send(now: float) -> None:
             for member, message in messages:
                 link = self._links.connect(self._locate(member), member.key.link, now)
-                link.send_message(Topic.GOSSIP, message, now)
+                link.send_message(Heading.GOSSIP, message, now)
 
         for copy in range(COPIES):
             self._host.timer(send, now + self._follower.periods.step * COPIES_WITHIN * copy / (COPIES - 1))

@@ -1,7 +1,7 @@
 """Fetches one document from one mirror, in parts, asking again for those that were lost."""
 
 from lanternfish.directory.editions import Edition
-from lanternfish.directory.messages import FIRST_PARTS, MOST_PARTS_ASKED, NO_NAME, Ask, Part, Topic
+from lanternfish.directory.messages import FIRST_PARTS, MOST_PARTS_ASKED, NO_NAME, Ask, Heading, Part
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address
 
@@ -42,7 +42,7 @@ class Inquiry:
         ask = Ask(self._held.serial, self._held.header.digest, self._name, tuple(missing)).encode()
         self.link = self._links.connect(self.address, self._key, now)
         for _ in range(copies):
-            self.link.send_message(Topic.ASK, ask, now)
+            self.link.send_message(Heading.ASK, ask, now)
         self._last_asked = missing[-1]
         self._silent_asks += 1
         self.due = now + self._patience()

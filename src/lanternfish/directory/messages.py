@@ -17,11 +17,11 @@ NAME_SIZE = 8
 NO_NAME = bytes(NAME_SIZE)
 
 
-class Topic(IntEnum):
+class Heading(IntEnum):
     ASK = 1  # anybody to a mirror: what is newer than my list?
     PART = 2  # and the answer
     KNOCK = 3  # a relay to a directory: please check me
-    VERDICT = 4  # and the answer
+    RULING = 4  # and the answer
     PROBE = 5  # a directory to a relay: are you there?
     DESCRIPTION = 6  # and the answer
     GAUGE = 7  # a directory to a relay: show me your speed
@@ -29,16 +29,18 @@ class Topic(IntEnum):
     BUSY = 9  # a directory to a stranger who asked for a whole list: come back later
 
 
-def listen(host: Host, links: Links, topic: Topic, handler: Callable[[Link, Reader, float], None]) -> None:
+def listen(
+    host: Host, links: Links, heading: Heading, handler: Callable[[Link, Reader, float], None]
+) -> None:
     """Subscribes a handler that may raise `Malformed`."""
 
     def on_message(link: Link, body: bytes, now: float) -> None:
         try:
             handler(link, Reader(body), now)
         except Malformed:
-            host.drops[f"malformed {topic.name.lower()}"] += 1
+            host.drops[f"malformed {heading.name.lower()}"] += 1
 
-    links.topics[topic] = on_message
+    links.headings[heading] = on_message
 
 
 def split(document: bytes, size: int) -> list[bytes]:

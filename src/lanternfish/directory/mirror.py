@@ -11,8 +11,8 @@ from lanternfish.directory.messages import (
     NO_NAME,
     PART_SIZE,
     Ask,
+    Heading,
     Part,
-    Topic,
     listen,
     name_of,
     split,
@@ -38,7 +38,7 @@ class Mirror:
         self._names: dict[tuple[bytes | None, int], bytes] = {}  # of the newest edition's documents
         self._keep(follower.edition, 0)
         follower.on_edition.append(self._keep)
-        listen(host, links, Topic.ASK, self._on_ask)
+        listen(host, links, Heading.ASK, self._on_ask)
 
     def _keep(self, edition: Edition, now: float) -> None:
         self._names.clear()
@@ -49,7 +49,7 @@ class Mirror:
         ask, edition = Ask.read(reader), self._follower.edition
         echo = ask.digest[:NAME_SIZE]
         if (ask.serial, ask.digest) >= edition.rank or not edition.serial:
-            link.send_message(Topic.PART, Part(echo, edition.serial).encode(), now)
+            link.send_message(Heading.PART, Part(echo, edition.serial).encode(), now)
             return
         if not self._follower.caught_up:
             return  # what we read from disk may be old
@@ -64,7 +64,7 @@ class Mirror:
             and not self._links.is_relay(link.address)
         ):
             self._host.drops["too busy for a whole list"] += 1
-            link.send_message(Topic.BUSY, b"", now)
+            link.send_message(Heading.BUSY, b"", now)
             return
         numbers = ask.parts if ask.name in (name, NO_NAME) else (0,)
         if begins and ask.name != name:
@@ -72,7 +72,7 @@ class Mirror:
         for number in numbers:
             if number < len(parts):
                 part = Part(echo, serial, name, len(parts), number, parts[number])
-                link.send_message(Topic.PART, part.encode(), now)
+                link.send_message(Heading.PART, part.encode(), now)
 
     def _prepare(self, edition: Edition, ask: Ask) -> bytes:
         base = self._history.get(ask.digest)

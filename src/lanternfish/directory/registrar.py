@@ -6,11 +6,11 @@ from statistics import mode
 from typing import Any
 
 from lanternfish.crypto import SIGNATURE_SIZE, PrivateKey
-from lanternfish.directory.enrolment import VERDICTS, Verdict, credential, describe, encode_any_address
+from lanternfish.directory.enrolment import RULINGS, Ruling, credential, describe, encode_any_address
 from lanternfish.directory.follower import Follower
 from lanternfish.directory.gauge import ATTEMPTS, send_train, train_length
 from lanternfish.directory.keys import DirectoryKey
-from lanternfish.directory.messages import Topic, listen
+from lanternfish.directory.messages import Heading, listen
 from lanternfish.directory.network import Directory
 from lanternfish.directory.records import LARGEST_CAPACITY
 from lanternfish.directory.relays import Relay, Side
@@ -34,7 +34,7 @@ class Contact:
     knock_link: Link | None = None
     probe_link: Link | None = None
     credential: bytes = b""  # its signature, once checked
-    verdict: Verdict | None = None
+    ruling: Ruling | None = None
     probed_at: float = -math.inf
     hinted_at: float = -math.inf
     knock_at: float = -math.inf
@@ -68,16 +68,16 @@ class Registrar:
         self._cause: str | None = None
         self._timer = host.timer(self._tend, now)
         follower.listeners.append(self._timer.set)
-        listen(host, links, Topic.PROBE, self._on_probe)
-        listen(host, links, Topic.GAUGE, self._on_gauge)
-        listen(host, links, Topic.VERDICT, self._on_verdict)
+        listen(host, links, Heading.PROBE, self._on_probe)
+        listen(host, links, Heading.GAUGE, self._on_gauge)
+        listen(host, links, Heading.RULING, self._on_ruling)
 
     def withdraw(self, now: float) -> None:
         """Asks to be left out of the next list."""
         self._withdrawn, self._ready = True, False
         for contact in self._contacts.values():
             if contact.probe_link:
-                contact.probe_link.send_message(Topic.DESCRIPTION, self._name, now)
+                contact.probe_link.send_message(Heading.DESCRIPTION, self._name, now)
 
     def resume(self, now: float) -> None:
         self._withdrawn, self._listed_since, self._explain_at = False, math.inf, now + PATIENCE
@@ -133,7 +133,7 @@ class Registrar:
             # While we are not listed, a knock is also how we hear why.
             if now >= contact.knock_at and not (listed and self._watched(contact, now)):
                 contact.knock_link = self._links.connect(member.address, member.key.link, now)
-                contact.knock_link.send_message(Topic.KNOCK, self._name, now)
+                contact.knock_link.send_message(Heading.KNOCK, self._name, now)
                 contact.knock_at = now + contact.knock_pause
                 contact.knock_pause = min(2 * contact.knock_pause, LONGEST_KNOCK_PAUSE * self._interval())
         self._report(listed, now)
@@ -161,34 +161,34 @@ class Registrar:
             self._host.report("waiting", stage="listing", cause=cause, retry_s=self._periods.edition)
 
     def _explain(self, now: float) -> str:
-        verdicts = [verdict for member in self._members() if (verdict := self._contact(member).verdict)]
-        if not verdicts:
+        rulings = [ruling for member in self._members() if (ruling := self._contact(member).ruling)]
+        if not rulings:
             return NO_ANSWER
-        if refusals := [verdict for verdict in verdicts if verdict is not Verdict.CHECKING]:
+        if refusals := [ruling for ruling in rulings if ruling is not Ruling.CHECKING]:
             return str(mode(refusals).value)
-        if len(verdicts) < self._follower.network.majority:
+        if len(rulings) < self._follower.network.majority:
             return "too few directories answer to sign a new list"
         longest = self._periods.probation + self._periods.edition + 2 * self._periods.step
-        return f"{Verdict.CHECKING.value}, which takes up to {math.ceil(longest / 60)} min"
+        return f"{Ruling.CHECKING.value}, which takes up to {math.ceil(longest / 60)} min"
 
     def _standing(self, contact: Contact, now: float) -> str:
-        if contact.verdict and contact.verdict is not Verdict.CHECKING and not self._listing():
-            return contact.verdict.name.lower().replace("_", " ")
-        return "reaches us" if self._watched(contact, now) else "answers" if contact.verdict else "no answer"
+        if contact.ruling and contact.ruling is not Ruling.CHECKING and not self._listing():
+            return contact.ruling.name.lower().replace("_", " ")
+        return "reaches us" if self._watched(contact, now) else "answers" if contact.ruling else "no answer"
 
-    def _on_verdict(self, link: Link, reader: Reader, now: float) -> None:
+    def _on_ruling(self, link: Link, reader: Reader, now: float) -> None:
         number = reader.uint(1)
-        if number >= len(VERDICTS):
-            raise Malformed("unknown verdict")
+        if number >= len(RULINGS):
+            raise Malformed("unknown ruling")
         for contact in self._contacts.values():
             if contact.knock_link is link:
-                contact.verdict = VERDICTS[number]
+                contact.ruling = RULINGS[number]
 
     def _on_probe(self, link: Link, reader: Reader, now: float) -> None:
         member, contact = self._authenticate(reader)
         serial = reader.uint(8)
         link.send_message(
-            Topic.DESCRIPTION, self._name + (b"" if self._withdrawn else self._description), now
+            Heading.DESCRIPTION, self._name + (b"" if self._withdrawn else self._description), now
         )
         if member and contact:
             contact.probe_link, contact.probed_at = link, now

@@ -3,7 +3,7 @@
 from collections import deque
 
 from lanternfish.directory.addresses import is_public, machine
-from lanternfish.directory.enrolment import Verdict
+from lanternfish.directory.enrolment import Ruling
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.records import MOST_RELAYS
 from lanternfish.directory.relays import Relay, Side
@@ -24,7 +24,7 @@ class Roll:
         self._sides: dict[bytes, Side] = {}  # by key; outlasts the relay's time on the roll
         self._admissions: dict[bytes, deque[float]] = {}  # by machine
 
-    def admit(self, relay: Relay, now: float) -> Verdict | None:
+    def admit(self, relay: Relay, now: float) -> Ruling | None:
         """Takes a relay, or a new description of one, that has just answered; or says why not."""
         before = self.relays.get(relay.key)
         if not before or (before.addresses, before.family, before.side) != (
@@ -67,24 +67,24 @@ class Roll:
         """A move counts, or a relay could keep moving to put off being measured."""
         return relay.key not in self.relays or self.relays[relay.key].address != relay.address
 
-    def _objection(self, relay: Relay, now: float) -> Verdict | None:
+    def _objection(self, relay: Relay, now: float) -> Ruling | None:
         if not self._testing and not all(map(is_public, relay.addresses)):
-            return Verdict.PRIVATE
+            return Ruling.PRIVATE
         kin = [
             [other for other in self._by_owner.get(owner, {}).values() if other.key != relay.key]
             for owner in owners(relay, self._testing)
         ]
         sides = [self._sides.get(relay.key, relay.side), *(other.side for group in kin for other in group)]
         if any(side is not relay.side for side in sides):
-            return Verdict.OTHER_SIDE
+            return Ruling.OTHER_SIDE
         if any(len(group) >= MOST_PER_MACHINE for group in kin[: len(relay.addresses)]):
-            return Verdict.CROWDED
+            return Ruling.CROWDED
         if not self._arrives(relay):
             return None
         admissions = self._admissions.get(machine(relay.address, self._testing), ())
         if sum(now - then < DAY for then in admissions) >= MOST_ADMISSIONS_PER_DAY:
-            return Verdict.CROWDED
-        return Verdict.FULL if len(self.relays) >= MOST_RELAYS else None
+            return Ruling.CROWDED
+        return Ruling.FULL if len(self.relays) >= MOST_RELAYS else None
 
     def _count_admission(self, relay: Relay, now: float) -> None:
         if self._testing:

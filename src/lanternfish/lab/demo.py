@@ -92,7 +92,7 @@ def _network(folder: Path) -> Iterator[Rack]:
         return all(member.name in heard for member in layout.cast.members if member.role != "directory")
 
     try:
-        rack.run(until=lambda: ready() or rack.record.now() > START_TIMEOUT)
+        rack.run(until=lambda: ready() or rack.recorder.now() > START_TIMEOUT)
         if not ready():
             raise click.ClickException("The network did not start. Is the machine overloaded?")
         yield rack

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from lanternfish.lab import originals
 from lanternfish.lab.layout import Layout, address
-from lanternfish.lab.records import RACK, SAMPLE_INTERVAL, Record
+from lanternfish.lab.records import RACK, SAMPLE_INTERVAL, Recorder
 from lanternfish.lab.resident import Resident, Site
 from lanternfish.lab.workload import Member
 from lanternfish.store import Shelf
@@ -56,7 +56,7 @@ class Rack:
         for name in dict.fromkeys(name for member in members for name in member.collections):
             originals.write(shelves / name, cast.files[name])
             links[name] = Shelf.open(shelves / name, shelves / ".hashes").manifest.link
-        self.record = Record(folder, epoch)
+        self.recorder = Recorder(folder, epoch)
         self.site = Site(
             layout.network(hosts),
             cast.workload.weather,
@@ -64,20 +64,20 @@ class Rack:
             homes,
             shelves,
             links,
-            self.record,
+            self.recorder,
             sample_s,
         )
         self._slots = {
             member.name: _Slot(member, address(hosts[index], n)) for n, member in enumerate(members)
         }
         self._sampled_s = -math.inf
-        self.record.write(RACK, event="started", index=index)
+        self.recorder.write(RACK, event="started", index=index)
         for member in members:
-            self.record.write(member.name, event="cast", role=member.role, collections=member.collections)
+            self.recorder.write(member.name, event="cast", role=member.role, collections=member.collections)
 
     def run(self, until: Callable[[], object]) -> None:
         while not until():
-            t = self.record.now()
+            t = self.recorder.now()
             for slot in self._slots.values():
                 self._reap(slot)
                 if slot.due_s <= t:
@@ -85,7 +85,7 @@ class Rack:
             if t >= self._sampled_s + SAMPLE_INTERVAL:
                 self._sampled_s = t
                 ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-                self.record.write(RACK, event="machine", ticks=sum(ticks), idle_ticks=ticks[3] + ticks[4])
+                self.recorder.write(RACK, event="machine", ticks=sum(ticks), idle_ticks=ticks[3] + ticks[4])
             time.sleep(TURN_TIME)
 
     def kill(self, name: str) -> None:
@@ -108,9 +108,9 @@ class Rack:
             self.kill(member.name)
             if "wipe" in harms:
                 shutil.rmtree(self.site.homes / member.name, ignore_errors=True)
-                self.record.write(member.name, event="wiped")
+                self.recorder.write(member.name, event="wiped")
         elif slot.pid is None:
-            self.record.write(member.name, event="started")
+            self.recorder.write(member.name, event="started")
             slot.pid = self._fork(slot)
         else:
             os.kill(slot.pid, signal.SIGSTOP if "pause" in harms else signal.SIGCONT)
@@ -120,7 +120,7 @@ class Rack:
             pid, status = os.waitpid(slot.pid, os.WNOHANG)
             if pid:
                 slot.pid, slot.due_s = None, math.inf
-                self.record.write(slot.member.name, event="ended", status=os.waitstatus_to_exitcode(status))
+                self.recorder.write(slot.member.name, event="ended", status=os.waitstatus_to_exitcode(status))
 
     def _fork(self, slot: _Slot) -> int:
         gc.freeze()  # or the child's collector would touch, and so copy, every page that it shares with us
@@ -133,7 +133,7 @@ class Rack:
             Resident(self.site, slot.member, slot.address).run()
             status = 0
         except Exception:
-            self.record.write(slot.member.name, event="crashed", trace=traceback.format_exc())
+            self.recorder.write(slot.member.name, event="crashed", trace=traceback.format_exc())
             with contextlib.suppress(OSError):
                 traceback.print_exc()
                 sys.stderr.flush()

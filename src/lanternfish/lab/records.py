@@ -20,7 +20,7 @@ SAMPLE_INTERVAL = 10
 COUNTERS = ("cpu_s", "sent", "received", "released", "late")  # each starts from zero with its process
 
 
-class Record:
+class Recorder:
     """One file of JSON lines for all of a machine's processes. Keep it on a disk that faults spare."""
 
     def __init__(self, folder: Path, epoch: float) -> None:

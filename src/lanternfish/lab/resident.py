@@ -16,7 +16,7 @@ from lanternfish.host import Event, Node
 from lanternfish.lab.access import EmulatedUdp
 from lanternfish.lab.internet import MBIT, Weather
 from lanternfish.lab.layout import PORTS, secret
-from lanternfish.lab.records import Record
+from lanternfish.lab.records import Recorder
 from lanternfish.lab.workload import Member
 from lanternfish.manifest import ShareLink
 from lanternfish.node.directory import DirectoryNode
@@ -39,7 +39,7 @@ class Site:
     homes: Path
     originals: Path
     links: dict[str, ShareLink]
-    record: Record
+    recorder: Recorder
     sample_s: float
 
 
@@ -70,7 +70,7 @@ class Resident:
         if member.role == "directory":
             return DirectoryNode(host, site.network, secret(member), now)
         if member.role == "relay":
-            wipes = sum(at <= site.record.now() for at in member.wiped_at)
+            wipes = sum(at <= site.recorder.now() for at in member.wiped_at)
             identity = PrivateKey(secret(member, wipes))
             return RelayNode(
                 host, site.network, identity, address, member.up_mbit * MBIT, Side(member.side), now
@@ -96,12 +96,12 @@ class Resident:
         return user
 
     def _hear(self, event: Event, now: float) -> None:
-        self._site.record.write(self._member.name, **event)
+        self._site.recorder.write(self._member.name, **event)
         if event["event"] == "saved" and not self._member.stay:
             self._driver.stop(now + FAREWELL_TIME)
 
     def _shape(self, now: float) -> None:
-        t = self._site.record.now()
+        t = self._site.recorder.now()
         self._udp.shape(*self._member.capacity(t))
         changes = (at for outage in self._member.outages for at in (outage.start_s, outage.end_s) if at > t)
         self._shape_timer.set(now + min(changes, default=math.inf) - t)
@@ -111,7 +111,7 @@ class Resident:
             self._driver.stop(now)
         udp = self._udp
         peak_kib = re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0]
-        self._site.record.write(
+        self._site.recorder.write(
             self._member.name,
             event="sample",
             peak_mib=int(peak_kib) / 1024,

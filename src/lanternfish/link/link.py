@@ -24,7 +24,7 @@ class Switchboard(Protocol):
 
     host: Host
     on_stray: Callable[["Link", Kind, int, bytes, float], None]
-    topics: dict[int, Callable[["Link", bytes, float], None]]
+    headings: dict[int, Callable[["Link", bytes, float], None]]
 
 
 class Link(ABC):
@@ -51,8 +51,8 @@ class Link(ABC):
         self._common_lane = self._common_lane or self.lane(0)
         self._common_lane.push(kind, body, now, circuit_id)
 
-    def send_message(self, topic: int, body: bytes, now: float) -> None:
-        self.send(Kind.MESSAGE, 0, bytes([topic]) + sized(body), now)
+    def send_message(self, heading: int, body: bytes, now: float) -> None:
+        self.send(Kind.MESSAGE, 0, bytes([heading]) + sized(body), now)
 
     @abstractmethod
     def close(self, now: float) -> None:
@@ -78,7 +78,7 @@ class Link(ABC):
     def _deliver_message(self, body: bytes, now: float) -> None:
         reader = Reader(body)
         try:
-            handler, message = self._switchboard.topics[reader.uint(1)], reader.sized()
+            handler, message = self._switchboard.headings[reader.uint(1)], reader.sized()
         except (KeyError, Malformed):
             self._host.drops["bad link message"] += 1
         else:

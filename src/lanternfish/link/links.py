@@ -44,7 +44,7 @@ class Links:
         self.testing = testing  # many nodes may share an address
         self.uplink = Uplink(host, Governor(ceiling, self._ask_others))
         self.on_stray: Callable[[Link, Kind, int, bytes, float], None] = self._drop_stray
-        self.topics: dict[int, Callable[[Link, bytes, float], None]] = {}
+        self.headings: dict[int, Callable[[Link, bytes, float], None]] = {}
         self.is_relay: Callable[[Address], bool] = lambda address: False
         self.behind_nat = identity is None
         self.by_index: dict[bytes, tuple[SealedLink, Session]] = {}

@@ -108,7 +108,7 @@ class Proposal:
         return Report(Verdict(verdict), share, rtt, keys, reader.rest() if depth else reader.sized())
 
 
-class Request:
+class Proposed:
     """A hop's side of its handshake. Raises `Malformed` unless the CREATE was made for this relay."""
 
     __slots__ = ("_responder", "depth", "inner", "next_id")

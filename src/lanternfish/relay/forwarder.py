@@ -10,7 +10,7 @@ from lanternfish.directory import Follower
 from lanternfish.host import Host
 from lanternfish.link import Kind, Link, Links
 from lanternfish.onion import Service
-from lanternfish.onion.handshake import Progress, Request
+from lanternfish.onion.handshake import Progress, Proposed
 from lanternfish.onion.strays import Strays
 from lanternfish.relay.admission import Admission, Refusal
 from lanternfish.relay.hop import Hop
@@ -94,22 +94,22 @@ class Forwarder:
             self._strays.answer(link, circuit_id, Kind.CREATED, Progress.BUSY.to_bytes(), now)
             return
         try:
-            request = Request(self._identity, create)
+            proposed = Proposed(self._identity, create)
         except Malformed:
             self.host.drops["bad CREATE"] += 1
             self._strays.disown(link, Kind.CREATE, circuit_id, create, now)
             return
         self._replays.add(create)
         self._admitted += 1
-        if request.depth:
-            transit = Transit(self, link, circuit_id, request, now)
+        if proposed.depth:
+            transit = Transit(self, link, circuit_id, proposed, now)
             self._admission.add(transit, source, now)
-            transit.extend(self._link_to(request.next_id, now), now)
+            transit.extend(self._link_to(proposed.next_id, now), now)
         else:
-            last = LastHop(self, link, circuit_id, request, now)
+            last = LastHop(self, link, circuit_id, proposed, now)
             self._admission.add(last, source, now)
-            service = self._services.get(request.inner[0]) if request.inner else None
-            last.serve(service, request.inner[1:], now)
+            service = self._services.get(proposed.inner[0]) if proposed.inner else None
+            last.serve(service, proposed.inner[1:], now)
 
     def _link_to(self, relay_id: bytes, now: float) -> Link | None:
         """Only the signed list says where a relay is, so no user can aim us at an address."""

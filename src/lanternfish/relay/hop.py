@@ -9,7 +9,7 @@ from lanternfish.crypto import Opener, Sealer
 from lanternfish.crypto.sealing import CELLS_PER_KEY
 from lanternfish.host import Host
 from lanternfish.link import DATA, Kind, Link, Links
-from lanternfish.onion.handshake import Request, Verdict
+from lanternfish.onion.handshake import Proposed, Verdict
 from lanternfish.onion.layers import KEEPALIVE, layer_size
 
 ANSWER_KEPT = 12.0  # longer than any originator repeats its CREATE
@@ -34,8 +34,8 @@ class Hop:
         "_lane",
         "_link",
         "_opener",
+        "_proposed",
         "_repeated",
-        "_request",
         "_sealer",
         "_size",
         "_table",
@@ -43,7 +43,7 @@ class Hop:
         "heard_at",
     )
 
-    def __init__(self, table: Table, link: Link, circuit_id: int, request: Request, now: float) -> None:
+    def __init__(self, table: Table, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
         self.heard_at = now  # from the originator: nobody else can keep a circuit alive
         self.closed = False
         self._table = table
@@ -51,8 +51,8 @@ class Hop:
         self._circuit_id = circuit_id
         self._lane = link.lane(circuit_id)
         self._repeated = False
-        self._size = layer_size(request.depth)
-        self._request: Request | None = request  # until answered
+        self._size = layer_size(proposed.depth)
+        self._proposed: Proposed | None = proposed  # until answered
         self._answer: bytes | None = None  # until the originator must have it
         self._opener: Opener | None = None  # these two only while the circuit carries cells
         self._sealer: Sealer | None = None
@@ -93,7 +93,7 @@ class Hop:
         if self.closed:
             return
         self.closed = True
-        self._request = self._answer = self._opener = self._sealer = None
+        self._proposed = self._answer = self._opener = self._sealer = None
         self._link.circuits.pop(self._circuit_id, None)
         if tell_previous:
             self._lane.push(Kind.DESTROY, b"", now)
@@ -103,10 +103,10 @@ class Hop:
 
     def _conclude(self, verdict: Verdict, rtt: float, inner: bytes, now: float) -> None:
         """After a refusal the hop lingers without keys, only to repeat it."""
-        assert self._request is not None
+        assert self._proposed is not None
         share = self._table.links.uplink.share(now)
-        keys, self._answer = self._request.answer(verdict, share, rtt, inner, self._table.host.random)
-        self._request = None
+        keys, self._answer = self._proposed.answer(verdict, share, rtt, inner, self._table.host.random)
+        self._proposed = None
         if verdict is Verdict.ACCEPTED:
             self._opener, self._sealer = Opener(keys.receive), Sealer(keys.send)
         self._lane.push(Kind.CREATED, self._answer, now)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from lanternfish.host import ignore
 from lanternfish.link import DATA, Link
 from lanternfish.onion import Service, Terminus
-from lanternfish.onion.handshake import Request, Verdict
+from lanternfish.onion.handshake import Proposed, Verdict
 from lanternfish.onion.layers import PING, PONG, core
 from lanternfish.relay.hop import Hop, Table
 
@@ -15,8 +15,8 @@ class LastHop(Hop):
 
     __slots__ = ("end", "partner")
 
-    def __init__(self, table: Table, link: Link, circuit_id: int, request: Request, now: float) -> None:
-        super().__init__(table, link, circuit_id, request, now)
+    def __init__(self, table: Table, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
+        super().__init__(table, link, circuit_id, proposed, now)
         self.end: End | None = None  # None once the service has closed it
         self.partner: LastHop | None = None
 
@@ -35,7 +35,7 @@ class LastHop(Hop):
 
     def hang_up(self, now: float) -> None:
         self.end = None
-        if self._request is None:
+        if self._proposed is None:
             self.destroy(now)
         else:
             self._release(now)  # the service is still answering, and its reply has yet to get through

@@ -1,7 +1,7 @@
 """An entry or a middle: extends the circuit to the next relay, then passes cells both ways."""
 
 from lanternfish.link import DATA, Kind, Lane, Link
-from lanternfish.onion.handshake import Progress, Request, Verdict
+from lanternfish.onion.handshake import Progress, Proposed, Verdict
 from lanternfish.onion.inlet import Inlet
 from lanternfish.relay.hop import Hop, Table
 from lanternfish.wire import sizes
@@ -22,8 +22,8 @@ class Transit(Hop):
     _next_id: int
     _next_link: Link
 
-    def __init__(self, table: Table, link: Link, circuit_id: int, request: Request, now: float) -> None:
-        super().__init__(table, link, circuit_id, request, now)
+    def __init__(self, table: Table, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
+        super().__init__(table, link, circuit_id, proposed, now)
         self._next_lane: Lane | None = None
         self._copies = 0
 
@@ -37,19 +37,19 @@ class Transit(Hop):
         self._repeat(now)
 
     def _repeat(self, now: float) -> None:
-        if self._request is None or self._next_lane is None:
+        if self._proposed is None or self._next_lane is None:
             super()._repeat(now)
             return
         waited = now - self.heard_at
         alive = self._next_link.is_open and self._next_link.heard_at > self.heard_at
-        patience = LIVE_PATIENCE[self._request.depth] if alive else SILENT_PATIENCE
+        patience = LIVE_PATIENCE[self._proposed.depth] if alive else SILENT_PATIENCE
         if waited > patience and self._copies >= COPIES_BEFORE_GIVING_UP:
             self._give_up(Verdict.NEXT_UNREACHABLE, now)
             return
         self._copies += 1
         # Until the link opens, copies only pile up behind the first two.
         if self._next_link.is_open or self._copies <= 2:
-            self._next_lane.push(Kind.CREATE, self._request.inner, now)
+            self._next_lane.push(Kind.CREATE, self._proposed.inner, now)
         if waited > WAITING_NOTICE_AFTER:
             self._lane.push(Kind.CREATED, Progress.WAITING.to_bytes(), now)
 
@@ -69,15 +69,15 @@ class Transit(Hop):
 
     def _hear_progress(self, body: bytes, now: float) -> None:
         if body[0] == Progress.ANSWERED:
-            if self._request is not None:
+            if self._proposed is not None:
                 self._conclude(Verdict.ACCEPTED, self._next_link.rtt, body[1:], now)
             else:
                 self._repeat(now)  # so that two copies going out make two coming back
-        elif body[0] == Progress.BUSY and self._request is not None:
+        elif body[0] == Progress.BUSY and self._proposed is not None:
             self._give_up(Verdict.NEXT_BUSY, now)
 
     def _lose_next(self, now: float) -> None:
-        if self._request is not None:
+        if self._proposed is not None:
             self._give_up(Verdict.NEXT_UNREACHABLE, now)
         else:
             self.destroy(now)

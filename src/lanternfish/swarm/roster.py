@@ -14,8 +14,10 @@ MOST_SUPPLIERS = 256
 # After failing to answer, a peer is left alone for twice as long each time, unless we have nobody else.
 LONGEST_REST = 60.0
 LONGEST_REST_WHEN_STRANDED = 3.0
+MOST_FAILURES = 6  # more are not counted, since the rest is then at its longest
 REST_AFTER_STARVING = 15.0
 STARVED_FOR_TOO_LONG = 12.0
+LATELY = 1.0  # a peer that delivered this recently is alive
 
 # Channels to one peer are added by halves, once the last ones have been measured for this long.
 PROVEN_AFTER = 2.5
@@ -30,6 +32,13 @@ LOSS_MARGIN = 0.02
 
 # Channels beyond the number wanted that are let be, since that number wavers.
 SURPLUS = 1
+KEPT_WHILE_EXPLORING = 2  # a peer's channels beyond these make way for peers not yet tried
+
+# What one more channel to a peer promises, as factors of what a channel usually brings.
+COMPLETE_BONUS = 1.5  # for an untried peer that has every piece
+PUBLIC_BONUS = 2.0  # its cells cross three relays instead of five
+LUCK = 0.7, 1.3  # so that downloaders who know the same do not all choose the same
+CROWDING = 1.5  # the power of its number of channels by which the promise falls
 
 
 class Roster:
@@ -61,9 +70,9 @@ class Roster:
 
     def unanswered(self, supplier: Supplier, now: float) -> None:
         # Invitations that went out together fail together. And if it still delivers, the path failed.
-        alive = not self.fixed and any(feed.silence(now) < 1 for feed in supplier.feeds)
+        alive = not self.fixed and any(feed.silence(now) < LATELY for feed in supplier.feeds)
         if now >= supplier.rest_until and not alive:
-            supplier.failures = min(supplier.failures + 1, 6)
+            supplier.failures = min(supplier.failures + 1, MOST_FAILURES)
             supplier.rest_until = now + min(LONGEST_REST, 2**supplier.failures - 1)
 
     def room(self, supplier: Supplier, stranded: bool, now: float) -> float:
@@ -109,7 +118,7 @@ class Roster:
             if (
                 (len(working) > size + SURPLUS and (channels > 1 or not supplier.irreplaceable))
                 or channels > self._allowed(supplier, now) + 2 * SURPLUS
-                or (channels > 2 and unexplored)
+                or (channels > KEPT_WHILE_EXPLORING and unexplored)
                 or feed.rate < LAGGARD * supplier.rate / channels  # the path is slow, not the peer
                 or (full and feed.rate < LAGGARD * mean and not supplier.irreplaceable)
             ):
@@ -133,10 +142,10 @@ class Roster:
         if supplier.feeds:
             worth = sum(feed.rate for feed in supplier.feeds) / len(supplier.feeds)
         elif supplier.worth is None:
-            worth = typical * (1.5 if supplier.peer.complete else 1)
+            worth = typical * (COMPLETE_BONUS if supplier.peer.complete else 1)
         else:
             worth = (supplier.worth + typical / 2) / 2
         if supplier.peer.public:
-            worth *= 2  # its cells cross three relays instead of five
-        luck = self._random.uniform(0.7, 1.3)
-        return worth * luck / math.pow(1 + supplier.channels, 1.5) / (1 + supplier.failures)
+            worth *= PUBLIC_BONUS
+        luck = self._random.uniform(*LUCK)
+        return worth * luck / math.pow(1 + supplier.channels, CROWDING) / (1 + supplier.failures)

@@ -71,7 +71,7 @@ class Playback:
 
     def _manifest(self, id: str, file: int, now: float) -> Manifest:
         transfer = self._find(id)
-        manifest, chosen = transfer.manifest, transfer.record.files
+        manifest, chosen = transfer.manifest, transfer.intent.files
         if manifest is None or file >= len(manifest.files) or (chosen is not None and file not in chosen):
             raise Refused("That file is not being downloaded. Choose it first.")
         return manifest
