@@ -141,3 +141,19 @@ def test_a_draft_that_something_else_changes_while_we_run_is_not_saved(before, l
         store.publish()
     store.commit({piece: shelf.read(piece) for piece in damage.value.pieces})
     assert disk.contents(store.publish()) == {"": content}
+
+
+@pytest.mark.parametrize("audited", [False, True], ids=["before it is read back", "afterwards"])
+def test_nor_is_a_small_draft_that_is_written_over(audited):
+    disk, files = MemoryDisk(), {"a": b"x" * 100, "b": b"y" * 100}
+    disk.put(SHELF / "notes", files)
+    shelf = Shelf.open(SHELF / "notes", disk=disk)
+    store = Destination(shelf.manifest.link, OUT, disk=disk).open(shelf.manifest)
+    store.commit({0: shelf.read(0)})
+    if audited:
+        assert not store.audit([0])
+    disk.write(store._places.draft / "b", 0, b"z" * 100, 100)
+    with pytest.raises(Damaged):
+        store.publish()
+    store.commit({0: shelf.read(0)})
+    assert disk.contents(store.publish()) == files

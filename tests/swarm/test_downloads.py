@@ -8,6 +8,7 @@ from lanternfish.lab import MBIT, Weather
 from lanternfish.lab.world import OUT, Original, User, World
 from lanternfish.rendezvous.finder import EAGER_INTERVAL
 from lanternfish.store.disk import Kind, walk
+from lanternfish.swarm import keeper
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 ATLAS = Original.make("atlas", [5_000_000, 40_000])
@@ -53,11 +54,23 @@ def test_pieces_damaged_on_disk_are_fetched_again(restart):
     reader.disk.rot(OUT.joinpath(*max(files)[1]), piece * 262_144 + 5)
     if restart:
         reader.machine.restart()
-    else:  # it becomes a long download
-        reader.machine.cut()
-        world.sim.after(60, reader.machine.heal)
     world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
-    world.sim.run_until(lambda: reader.saved_at, 60 if restart else 120)
+    world.sim.run_until(lambda: reader.saved_at)
+    assert reader.machine.reported("repairing")[0]["pieces"] == 1
+
+
+def test_rot_during_a_long_wait_for_the_last_pieces_is_found(monkeypatch):
+    monkeypatch.setattr(keeper, "SLOW_DISK", 4)  # so that reading back begins early
+    world, _, reader = halfway(2)
+    world.sim.run_until(lambda: not reader.download.store.unaudited(), step=0.01)
+    piece = min(reader.download.held)
+    reader.machine.cut()
+    world.sim.after(60, reader.machine.heal)
+    files = [(entry.size, parts) for parts, entry in walk(reader.disk, OUT) if entry.kind is Kind.FILE]
+    reader.disk.rot(OUT.joinpath(*max(files)[1]), piece * 262_144 + 5)
+    world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
+    assert not reader.saved_at
+    world.sim.run_until(lambda: reader.saved_at, 120)
     assert reader.machine.reported("repairing")[0]["pieces"] == 1
 
 

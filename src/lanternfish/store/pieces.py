@@ -2,8 +2,8 @@
 
 The order of writes is the whole argument for crash safety: a piece's bytes and its files' names are synced,
 then the ledger records it, and only then is it reported. So the ledger never claims too much, and a restart
-believes it at once. What it cannot know is what happened to the disk meanwhile, so pieces from an earlier
-run are audited in the background, and always before anything is published.
+believes it at once. What it cannot know is what has happened to the disk since, so no piece is published
+until this run has audited it: read it back, and checked it again.
 """
 
 import threading
@@ -47,6 +47,7 @@ class PieceStore:
             self._held.clear()
         self._unaudited = set(self._held)
         self._as_left: dict[int, Stat | None] = {}  # large drafts, to notice anybody else's writing
+        self._as_audited: dict[int, int] = {}  # the same for small files, which are many: a hash by piece
         self._note([file for file in self._take_stock() if manifest.files[file].size > PIECE])
 
     def pieces(self) -> set[int]:
@@ -91,6 +92,7 @@ class PieceStore:
         self._note(large)
         self._ledger.add({piece: parcels[piece][: self.manifest.proof_size(piece)] for piece in pieces})
         self._held.update(pieces)
+        self._unaudited.update(pieces)
 
     def unaudited(self) -> list[int]:
         return sorted(self._unaudited)
@@ -101,6 +103,7 @@ class PieceStore:
     def audit(self, pieces: Iterable[int]) -> list[int]:
         """Reads pieces back, and forgets and returns those that are damaged."""
         held = [piece for piece in pieces if piece in self._held]
+        self._as_audited.update({piece: mark for piece in held if (mark := self._small_drafts(piece))})
         damaged = [piece for piece in held if self._parcel(piece) is None]
         self._forget(damaged)
         self._unaudited.difference_update(held)
@@ -144,6 +147,12 @@ class PieceStore:
     def _note(self, files: Iterable[int]) -> None:
         self._as_left.update({file: self._disk.stat(self._places.path_of(file)) for file in files})
 
+    def _small_drafts(self, piece: int) -> int:
+        """Changes when one of the piece's small drafts does. It is 0 if there are none."""
+        places, files = self._places, [span.file for span in self.manifest.spans(piece)]
+        small = [f for f in files if self.manifest.files[f].size <= PIECE and f not in places.in_view]
+        return hash(tuple(self._disk.stat(places.path_of(file)) for file in small)) if small else 0
+
     def _doubt_changed(self, files: Iterable[int]) -> None:
         for file in files:
             entry = self._disk.stat(self._places.path_of(file))
@@ -164,6 +173,10 @@ class PieceStore:
                 if file not in places.in_view and drafts.get(file) != files[file].size:
                     self._doubt(file)
             self._doubt_changed(self._as_left)
+            marks = self._as_audited.items()
+            self._unaudited.update(
+                p for p, mark in marks if p in self._held and mark != self._small_drafts(p)
+            )
             wanted = self.wanted()
             self.audit(sorted(self._unaudited & wanted))
             if missing := wanted - self._held:
@@ -175,6 +188,7 @@ class PieceStore:
                     self._disk.write(places.path_of(file), 0, b"", 0)
                 places.sync([*map(places.path_of, empty), *folders])
             places.show(self._files)
+            self._as_audited.clear()
         note_saved(self._disk, self._staging, self.manifest, self._files)
         return self.path
 

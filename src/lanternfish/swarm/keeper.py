@@ -18,12 +18,14 @@ COMMIT_INTERVAL = 0.25
 # When the disk is what is slow, one commit of the whole backlog would show no progress for seconds.
 LARGEST_COMMIT = 24
 
-# Pieces from an earlier run are checked between commits, this many at a time.
+# Pieces are read back between commits, this many at a time.
 AUDIT_BATCH = 64
 
-# A download that lasts longer than this reads everything back, starting with about this many pieces to go.
-FRESH_FOR = 45.0
-NEAR_THE_END = 32
+# Reading back begins when a disk this slow would finish together with the download. Pieces a second.
+SLOW_DISK = 400
+
+# If the download then outlasts the reading by this much, and twice that disk's time, all is read again.
+FRESH_FOR = 5.0
 
 
 class Owner(Protocol):
@@ -52,14 +54,16 @@ class Keeper:
         self._checked: dict[int, bytes] = {}  # bounded by the worktable, which counts these as in memory
         self._suspected: list[int] = []
         self._audited = False
-        self._fresh_until = math.inf  # by then, some piece will have lain unread for too long
-        self._reread = False
+        self._fresh_until = -math.inf  # of the last reading back; infinite while that is under way
+        self._fetched = 0  # pieces, in this run
+        self._began_at = math.inf
         self._saved = False
         self._committed_at = -math.inf
         self._timer = host.timer(self.proceed)
 
     def keep(self, piece: int, parcel: bytes, now: float) -> None:
         self._checked[piece] = parcel
+        self._began_at = min(self._began_at, now)
         self._timer.set_by(now)
 
     def forget(self, piece: int, now: float) -> None:
@@ -79,11 +83,12 @@ class Keeper:
         elif self._suspected:
             pieces, self._suspected = self._suspected, []
             self._errand.run(partial(self._forget, pieces), self._on_damaged)
+        elif now > self._fresh_until and self._is_ending(now):
+            # A download can take days, and its disk can rot meanwhile.
+            self._audited, self._fresh_until = False, math.inf
+            self._errand.run(self._store.doubt_everything, lambda _, now: self.proceed(now))
         elif not self._audited:
             self._errand.run(self._audit, self._on_audited)
-        elif self._reread_is_due(now):
-            self._audited, self._reread = False, True
-            self._errand.run(self._store.doubt_everything, lambda _, now: self.proceed(now))
         elif self._checked:
             self._timer.set_by(commit_at)
         elif not self._lacking and not self._saved:
@@ -92,12 +97,18 @@ class Keeper:
     def close(self) -> None:
         self._timer.cancel()
 
-    def _reread_is_due(self, now: float) -> bool:
-        """A download can take days, and its disk can rot meanwhile. Most of the reading overlaps its end."""
-        near_the_end = len(self._lacking) <= NEAR_THE_END + len(self._wanted) / 50 and not self._reread
-        return not self._saved and now > self._fresh_until and (near_the_end or not self._lacking)
+    @property
+    def _reading_time(self) -> float:
+        return (len(self._wanted) - len(self._lacking)) / SLOW_DISK
+
+    def _is_ending(self, now: float) -> bool:
+        if self._saved or not self._fetched:
+            return False
+        return len(self._lacking) * (now - self._began_at) / self._fetched <= self._reading_time
 
     def _on_committed(self, pieces: list[int], _: None, now: float) -> None:
+        self._fetched += len(pieces)
+        self._audited &= now > self._fresh_until  # once reading back has begun, it keeps up
         self._lacking.difference_update(pieces)
         self._owner.on_durable(pieces, now)
         self.proceed(now)
@@ -115,7 +126,8 @@ class Keeper:
 
     def _on_audited(self, result: tuple[list[int], bool], now: float) -> None:
         damaged, self._audited = result
-        self._fresh_until = now + FRESH_FOR
+        if self._audited and self._fresh_until == math.inf:
+            self._fresh_until = now + FRESH_FOR + 2 * self._reading_time
         self._on_damaged(damaged, now)
 
     def _on_damaged(self, pieces: list[int], now: float) -> None:
