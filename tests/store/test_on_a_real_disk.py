@@ -12,7 +12,17 @@ from random import Random
 import pytest
 
 from lanternfish.manifest import PIECE
-from lanternfish.store import Damaged, Destination, LocalDisk, PieceStore, Shelf, StoreError, saved_at
+from lanternfish.store import (
+    STAGING,
+    Damaged,
+    Destination,
+    LocalDisk,
+    PieceStore,
+    Shelf,
+    StoreError,
+    saved_at,
+    staging_name,
+)
 from tests.store.rig import contents, put, rot
 
 SIZES = {"a": 10, "b/c": 20_000, "b/empty": 0, "b/large": 3 * PIECE + 1, "d": 7}
@@ -38,7 +48,7 @@ class Fetch:
         return store
 
     def inside(self, name: str) -> Path:
-        return next(self.out.glob(".lanternfish/*")) / name
+        return self.out / STAGING / staging_name(self.shelf.manifest.link) / name
 
 
 @pytest.fixture
@@ -186,6 +196,46 @@ def test_each_edit_that_keeps_the_size_is_set_aside_before_it_is_undone(fetch):
         assert contents(fetch.fill(store).publish()) == FILES
         copies += store.set_aside
     assert [copy.read_bytes() for copy in copies] == edits
+
+
+def test_a_folder_that_cannot_be_changed_does_not_fill_the_disk_with_copies(fetch):
+    class Guarded(LocalDisk):  # since permissions do not bind root, who may be running this
+        def rename(self, old, new):
+            if locked and old.is_relative_to(fetch.final):
+                raise PermissionError(errno.EACCES, "Permission denied")
+            super().rename(old, new)
+
+    rot(fetch.fill(fetch.start()).publish() / "b/large")
+    store, locked = fetch.start(disk=Guarded()), True
+    for _ in range(3):
+        with pytest.raises(PermissionError):
+            store.audit(store.unaudited())
+    locked = False
+    store.audit(store.unaudited())
+    assert contents(fetch.fill(store).publish()) == FILES
+    assert len(contents(fetch.out / ".lanternfish/replaced")) == 1
+
+
+def test_a_read_only_file_can_be_mended(fetch):
+    rot(path := fetch.fill(fetch.start()).publish() / "b/large")
+    path.chmod(0o444)
+    store = fetch.start()
+    store.audit(store.unaudited())
+    assert fetch.inside("draft/b/large").stat().st_mode & 0o777 == 0o644
+
+
+@pytest.mark.parametrize(
+    "make", [lambda path: put(path, {"thesis": b"x"}), lambda path: path.symlink_to("d")]
+)
+def test_what_takes_a_saved_file_s_place_while_we_seed_is_left_there(fetch, make):
+    store = fetch.fill(fetch.start())
+    (path := store.publish() / "a").unlink()
+    make(path)
+    with pytest.raises(Damaged):
+        store.read(0)
+    with pytest.raises(StoreError, match="holds other data"):
+        store.forget(0)
+    assert os.path.lexists(path)
 
 
 def test_additions_to_a_saved_folder_are_let_be(fetch):

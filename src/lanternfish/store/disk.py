@@ -44,6 +44,9 @@ class Disk(Protocol):
 
     def sync(self, path: Path) -> None: ...
 
+    def allow_writing(self, path: Path) -> None:
+        """To a file that its owner has made read-only."""
+
     def make_folder(self, path: Path) -> None:
         """One level only. It may be there already."""
 
@@ -118,6 +121,10 @@ class LocalDisk:
     def sync(self, path: Path) -> None:
         with _opened(path, os.O_RDONLY) as file:
             os.fsync(file)
+
+    def allow_writing(self, path: Path) -> None:
+        if not (mode := os.lstat(path).st_mode) & stat.S_IWUSR:
+            os.chmod(path, stat.S_IMODE(mode) | stat.S_IWUSR)
 
     def make_folder(self, path: Path) -> None:
         path.mkdir(exist_ok=True)

@@ -137,6 +137,9 @@ class MemoryDisk:
                     inode.places = inode.places[-1:]
                     del self._moved[inode]
 
+    def allow_writing(self, path: Path) -> None:
+        self._get(path)
+
     def make_folder(self, path: Path) -> None:
         if not self._find(path):
             self._change("make_folder", path, needs_room=True)

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from lanternfish.manifest import PIECE, Manifest, shown
-from lanternfish.store.disk import Disk, Kind, remove_tree, walk
+from lanternfish.store.disk import Disk, Kind, Stat, remove_tree, walk
 from lanternfish.store.source import REPLACED, StoreError, read_or_nothing
 
 
@@ -22,6 +22,7 @@ class Places:
         self.final = final
         self.in_view: set[int] = set()
         self.set_aside: list[Path] = []  # the copies that `take_back` has kept, in order
+        self._copied: tuple[int, Stat] | None = None  # the last of those, until its original has moved
 
     def path_of(self, file: int) -> Path:
         return self.under(self.final if file in self.in_view else self.draft, file)
@@ -79,11 +80,18 @@ class Places:
             remove_tree(self._disk, self.draft)
 
     def take_back(self, files: Iterable[int]) -> None:
-        # One at a time, so that trying again after a failure does not copy them all again.
+        # One at a time, so that trying again after a failure copies nothing twice.
         for file in [file for file in files if file in self.in_view]:
-            if found := self._disk.stat(self.under(self.final, file)):
-                self.set_aside.append(self._keep_copy(file, found.size))
+            path = self.under(self.final, file)
+            if found := self._disk.stat(path):
+                if found.kind is not Kind.FILE:
+                    raise self.occupied(path)
+                if self._copied != (file, found):
+                    self.set_aside.append(self._keep_copy(file, found.size))
+                    self._copied = file, found
+                self._disk.allow_writing(path)
                 self._move([file], self.final, self.draft)
+                self._copied = None
                 self.sync(self.folders(self.final, [file]))
             self.in_view.discard(file)
 

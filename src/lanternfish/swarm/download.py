@@ -226,8 +226,7 @@ class Download:
             self._chunks_seen, self._moved_at = chunks, now
         waiting = None
         if self._errand.trouble:
-            cause = f"{self._errand.trouble}. Nothing is lost: make room or reconnect the disk"
-            waiting = Wait("disk", cause, DISK_RETRY)
+            waiting = Wait("disk", self._errand.trouble, DISK_RETRY)
         elif self.store and self.verified_bytes == self.total_bytes and not self.saved:
             waiting = Wait("checking", "making sure that the stored pieces are intact")
         elif self.fetch and now > self._moved_at + PATIENCE:

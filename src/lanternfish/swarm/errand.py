@@ -1,5 +1,6 @@
 """Jobs that must get done although the disk may be full or away for a while."""
 
+import errno
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -8,6 +9,12 @@ from lanternfish.store import StoreError
 
 T = TypeVar("T")
 DISK_RETRY = 3.0
+
+_ADVICE = {
+    **dict.fromkeys([errno.EACCES, errno.EPERM, errno.EROFS], "make the folder writable"),
+    **dict.fromkeys([errno.EINVAL, errno.EILSEQ, errno.ENAMETOOLONG], "save to a disk that takes such names"),
+    errno.EFBIG: "save to a disk that takes such large files",
+}
 
 
 class DiskErrand:
@@ -35,7 +42,8 @@ class DiskErrand:
             if isinstance(error, StoreError):
                 self._on_refused(str(error), now)
             else:
-                self.trouble = error.strerror or str(error)
+                advice = _ADVICE.get(error.errno or 0, "make room or reconnect the disk")
+                self.trouble = f"{error.strerror or error}. Nothing is lost: {advice}"
                 self._host.timer(lambda now: self.run(work, done), now + DISK_RETRY)
 
         if not self._closed:
