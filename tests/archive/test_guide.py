@@ -108,7 +108,8 @@ def test_the_archivists_guide(desks, tmp_path):
     bagit.Bag(str(tmp_path / "reading-room/street-maps.bag")).validate()
     until(desks.next("reader"), "Everything in this edition is saved")
 
-    assert output(desks.next("archivist")).count(": intact") == 2
+    checked = output(desks.next("archivist"))
+    assert checked.count(": intact") == checked.count("its first check") == 2
     sound = (voices / "data/Inês.wav").read_bytes()
     (voices / "data/Inês.wav").write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
     assert "NOT INTACT" in output(desks.start("archivist", "lanternfish verify holdings/* --no-repair"), 1)

@@ -12,8 +12,8 @@ import pytest
 from lanternfish.archive import bags
 from lanternfish.archive.fixity import Findings, Log, check, expected_at
 from lanternfish.archive.repair import Repair
-from lanternfish.manifest import PIECE
-from lanternfish.store import Destination, Shelf, StoreError
+from lanternfish.manifest import PIECE, Manifest
+from lanternfish.store import STAGING, Destination, Shelf, StoreError
 from tests.store.rig import contents, put, rot
 
 FILES = {"a 100%": b"0123456789", "data/empty": b"", "data/é.tif": Random(0).randbytes(4 * PIECE), "z": b"z"}
@@ -198,3 +198,12 @@ def test_a_bag_that_rots_after_it_was_validated_is_still_served(archive):
     link = bags.open_shelf(archive.original, archive.home).manifest.link
     rot(archive.original / "data/z")
     assert bags.open_shelf(archive.original, archive.home).manifest.link == link
+
+
+def test_a_download_may_hold_a_folder_named_like_our_own(tmp_path):
+    piece = Shelf.open(put(tmp_path / "a", {"": b"x"}))
+    manifest = Manifest.build("maps", [piece.manifest.files[0]._replace(path=(STAGING, "a"))])
+    with contextlib.closing(Destination(manifest.link, tmp_path)) as destination:
+        store = destination.open(manifest)
+        store.commit({0: piece.read(0)})
+        assert check(expected_at(store.publish(), tmp_path, tmp_path)) == Findings([], [], [])

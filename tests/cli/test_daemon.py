@@ -180,3 +180,16 @@ def test_many_downloads_take_turns(reader, link):
     assert (last["state"], last["waiting"]["stage"]) == ("waiting", "queue")
     call(reader, "remove", id=ids[0])
     reader.transfer(id=last["id"], state="saved")
+
+
+def test_sharing_again_after_a_change_gives_the_new_link(reader, archivist):
+    (archivist.folder / "note").write_bytes(b"first draft")
+    archivist.daemon()
+    first = archivist.ask("share", "note")["link"]
+    assert archivist.ask("share", "note")["link"] == first
+    (archivist.folder / "note").write_bytes(b"second draft")
+    second = archivist.ask("share", "note")["link"]
+    assert second != first
+    assert "new link" in archivist.transfer(name="note")["notice"]
+    reader.ask("get", second)
+    assert (reader.folder / "note").read_bytes() == b"second draft"

@@ -63,6 +63,7 @@ def refusal(tmp_path, monkeypatch, capsys):
         (f"ping {LINK} --interval nan", "number of seconds"),
         ("share missing --network net", "does not exist"),
         ("share . --network net", "Share only folders that do not"),
+        ("catalogue publish . --title All --network net", "Share only folders that do not"),
         ("list", "lanternfish daemon"),
         (f"{RELAY} 20", "such as 20Mbit"),
         (f"{RELAY} 20Mbit --side left", "'download', 'seed'"),
@@ -104,6 +105,7 @@ def test_a_bad_settings_file(refusal, tmp_path, text, advice):
 
 def test_a_name_cannot_command_the_terminal():
     assert printable("pièce\x1b]0;x\x07\u202e\n") == "pièce\ufffd]0;x\ufffd\ufffd\ufffd"
+    assert printable(spelling := "Oui\u00a0! 港\u3000町 نامه\u200cها") == spelling
 
 
 def test_the_doctor_on_clocks_and_folders(tmp_path):

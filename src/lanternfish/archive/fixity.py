@@ -33,7 +33,7 @@ def expected_at(path: Path, baselines: Path, cache: Path, *, accept: bool = Fals
     That first check trusts the hashes in `cache`, and so finds what has rotted since it was first shared.
     With `accept`, files that were edited, added or removed since then make a new baseline.
     """
-    record = baselines / hashlib.sha256(bytes(path)).hexdigest()[:32]
+    record = _baseline(path, baselines)
     baseline = LOCAL.stat(record)
     if not accept and (download := saved_at(path, since=baseline.modified if baseline else 0)):
         return download
@@ -54,9 +54,20 @@ def expected_at(path: Path, baselines: Path, cache: Path, *, accept: bool = Fals
     return Holding(LOCAL.resolve(path), manifest, range(len(manifest.files)))
 
 
+def is_known(path: Path, baselines: Path) -> bool:
+    """If not, a first check has nothing to go by but the hashes from sharing it, if there are any."""
+    return bool(LOCAL.stat(_baseline(path, baselines)) or saved_at(path))
+
+
+def _baseline(path: Path, baselines: Path) -> Path:
+    return baselines / hashlib.sha256(bytes(path)).hexdigest()[:32]
+
+
 def check(holding: Holding) -> Findings:
     """Reads every byte."""
-    manifest, entries = holding.manifest, walk(LOCAL, holding.path, skip=STAGING)
+    manifest = holding.manifest
+    # We would not share a folder of that name, but another program might.
+    entries = walk(LOCAL, holding.path, None if any(STAGING in f.path for f in manifest.files) else STAGING)
     found = {parts or (manifest.name,): entry for parts, entry in entries if entry.kind is not Kind.FOLDER}
     damaged, missing = [], []
     for index in holding.files:

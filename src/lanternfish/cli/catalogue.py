@@ -77,6 +77,8 @@ def publish(
         elif event["event"] != "sharing":
             show(event, now)
 
+    for path in paths:
+        common.home.refuse_to_share(path)
     home, subscriptions = common.home, _subscriptions(common)
     with Process(common, "publish") as process, home.exclusive("catalogue"):
         secret = home.secret("catalogue")

@@ -2,6 +2,7 @@
 
 import json
 import sys
+import unicodedata
 from typing import Any
 
 from lanternfish.daemon.units import show_duration, show_size
@@ -23,7 +24,12 @@ def remark(text: str) -> None:
 
 def printable(text: str) -> str:
     """Strangers name the files in a collection, and must not get to send commands to the terminal."""
-    return "".join(c if c.isprintable() else "\N{REPLACEMENT CHARACTER}" for c in text)
+    return "".join(c if c.isprintable() or _spells(c) else "\N{REPLACEMENT CHARACTER}" for c in text)
+
+
+def _spells(character: str) -> bool:
+    """French, Japanese and Persian, among others, need spaces and joiners that Python will not print."""
+    return unicodedata.category(character) == "Zs" or character in "\u200c\u200d"
 
 
 def describe_size(files: int, size: int) -> str:

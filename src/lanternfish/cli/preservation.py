@@ -87,18 +87,24 @@ class _Inspector:
 
     def inspect(self, path: Path) -> bool:
         """Whether it is sound in the end."""
-        from lanternfish.archive.fixity import check, expected_at
+        from lanternfish.archive.fixity import check, expected_at, is_known
         from lanternfish.store import StoreError
 
         try:
-            holding = expected_at(path, self._common.home.folder("fixity"), self._cache, accept=self._accept)
+            baselines = self._common.home.folder("fixity")
+            first = not is_known(path, baselines)
+            holding = expected_at(path, baselines, self._cache, accept=self._accept)
             findings = check(holding)
             size = sum(holding.manifest.files[file].size for file in holding.files)
             damaged, missing = _names(holding, findings.damaged), _names(holding, findings.missing)
             lists = {"damaged": damaged, "missing": missing, "added": findings.added}
             verdict = "NOT INTACT" if findings.unsound else "intact"
             lines = [f"{path}: {verdict} ({describe_size(len(holding.files), size)})", *_listing(lists)]
-            self._record("checked", path, lines, intact=not findings.unsound, bytes=size, **lists)
+            if first:
+                lines.append("  This was its first check. Later ones will hold it to these files.")
+            self._record(
+                "checked", path, lines, intact=not findings.unsound, first=first, bytes=size, **lists
+            )
             if findings.unsound and self._repair:
                 kept = self._mend(holding, findings.unsound)
                 note = f" What was replaced is in {kept}" if findings.damaged else ""

@@ -80,7 +80,7 @@ def _events(transfer: dict[str, Any]) -> list[Event]:
         if transfer["verified_bytes"] or transfer["state"] == "downloading":
             add("progress", "verified_bytes", "total_bytes")
     if transfer["notice"]:
-        add("set_aside", message=transfer["notice"])
+        add("set_aside" if transfer["kind"] == "get" else "changed", message=transfer["notice"])
     if transfer["waiting"]:
         add("waiting", **transfer["waiting"])
     if transfer["state"] == "paused":

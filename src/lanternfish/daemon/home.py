@@ -45,6 +45,12 @@ class Home:
             ) from None
         return self.path / name
 
+    def refuse_to_share(self, path: Path) -> None:
+        """Raises Refused if the path holds this home, or is in it."""
+        path, home = Path(os.path.realpath(path)), self.path.resolve()
+        if home.is_relative_to(path) or path.is_relative_to(home):
+            raise Refused(f"{path} holds this node's keys and history. Share only folders that do not.")
+
     def memory(self, role: str) -> Memory:
         return Memory(self.folder() / f"{role}.db")
 

@@ -6,7 +6,6 @@ The daemon keeps its library in `library.json`. A command that works alone has o
 import dataclasses
 import json
 import logging
-import os
 import threading
 from dataclasses import dataclass
 from pathlib import Path
@@ -69,9 +68,8 @@ class Library:
 
     def add(self, intent: Intent, now: float) -> Transfer:
         """Asking again for what is there already resumes it, and widens it if more is asked for."""
-        path, home = Path(os.path.realpath(intent.path)), self.home.path.resolve()
-        if intent.kind == "share" and (home.is_relative_to(path) or path.is_relative_to(home)):
-            raise Refused(f"{path} holds this node's keys and history. Share only folders that do not.")
+        if intent.kind == "share":
+            self.home.refuse_to_share(Path(intent.path))
         old = self.with_link(intent.link) if intent.link else self._share_of(intent.path)
         if old is None:
             old = self._admit(intent)
@@ -81,6 +79,9 @@ class Library:
             raise Refused(f"That is already shared, in the other way. First: remove {old.intent.id}")
         elif isinstance(old, Get) and (intent.files != [] or intent.only):
             self._widen(old, intent, now)
+        elif isinstance(old, Share) and not old.is_reading:
+            old.stop(now)  # to be read again, since its files may have been changed or mended
+            old.intent.notice = None
         self.pause(old, False, now)
         return old
 
@@ -119,7 +120,7 @@ class Library:
                 (transfer.start if transfer in wanted else transfer.stop)(now)
         if self._lasting:
             self.user.stand_by(not wait, now)
-            self._note_records()
+            self._note_intents()
             if self._text != self._written:
                 self._host.run("library", self.save, ignore, lambda error, _: log.warning("%s", error))
 
@@ -144,7 +145,7 @@ class Library:
         if self.meter:
             self.meter.close()
         if self._lasting:
-            self._note_records()
+            self._note_intents()
             self.save()
 
     def _admit(self, intent: Intent) -> Transfer:
@@ -170,7 +171,7 @@ class Library:
         intent.only, intent.notice = intent.only + asked.only, None
         old.choose(asked.files, now)
 
-    def _note_records(self) -> None:
+    def _note_intents(self) -> None:
         self._text = json.dumps([dataclasses.asdict(one.intent) for one in self.transfers.values()]) + "\n"
 
     def _hear(self, event: Event, now: float) -> None:

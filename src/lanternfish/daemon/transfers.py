@@ -46,7 +46,7 @@ class Intent:
     total_bytes: int | None = None
     verified_bytes: int = 0
     saved: str | None = None
-    notice: str | None = None  # the last word of a changed file that was set aside
+    notice: str | None = None  # of a changed file that was set aside, or of a share's new link
 
 
 class Owner(Protocol):
@@ -130,6 +130,10 @@ class Share(Transfer):
             self._seeding.close(now)
             self._seeding = None
 
+    @property
+    def is_reading(self) -> bool:
+        return self.running and not self._seeding
+
     def activity(self, now: float) -> dict[str, Any]:
         if not self._seeding:
             return {"state": "reading"}
@@ -153,6 +157,11 @@ class Share(Transfer):
             self._fail(f"{intent.path} is the same collection as in {twin.intent.path}; keep only one", now)
             return
         self._shelf, self.manifest = shelf, manifest
+        if intent.link not in (None, str(manifest.link)):
+            intent.notice = (
+                f"{manifest.name} has changed, so it has a new link. The old one is no longer served."
+            )
+            self._host.report("changed", link=str(manifest.link), message=intent.notice)
         intent.link, intent.name = str(manifest.link), manifest.name
         intent.total_bytes = intent.verified_bytes = manifest.total_bytes
         self._seeding = self._owner.user.share(shelf, now, public=intent.public)
