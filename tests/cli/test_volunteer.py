@@ -2,6 +2,8 @@
 
 import io
 import socket
+import subprocess
+import sys
 import urllib.request
 
 import pytest
@@ -37,6 +39,12 @@ def test_a_relay_shows_aggregates_and_ends_gently(reader):
     console.print(view(reader.ask("status"), [0, 2_500_000]))
     shown = console.export_text()
     assert all(words in shown for words in ("listed on the", "of 20.0 Mbit/s", "of 500 GB", "▁█"))
+    command = [sys.executable, "-m", "lanternfish", "monitor"]
+    with subprocess.Popen(command, env=reader.environment, stdout=subprocess.PIPE, text=True) as piped:
+        try:
+            assert "listed on the" in piped.stdout.readline()
+        finally:
+            piped.kill()
     assert relay.terminate() == 0
 
 

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from lanternfish.cli.options import Common, common
-from lanternfish.cli.output import emit
+from lanternfish.cli.output import emit, result
 from lanternfish.daemon import Refused, survey
 from lanternfish.daemon.units import show_duration, show_size
 
@@ -16,28 +16,34 @@ if TYPE_CHECKING:
     from rich.table import Table
 
 REFRESH_INTERVAL = 1.0
+LOG_INTERVAL = 10.0  # when the output is not a terminal
 HISTORY = 60
+AWAY = "The relay is away."
 BARS = "▁▂▃▄▅▆▇█"
 
 
 @click.command()
 @common
 def monitor(common: Common) -> None:
-    """Watch this home's relay, until Ctrl-C."""
+    """Watch this home's relay, until Ctrl-C. Into a pipe or a file, it writes a line now and then."""
+    from rich.console import Console
     from rich.live import Live
 
     if (status := _relay_status(common)) is None:
         raise Refused(f"No relay is running in {common.home.path}. Name its home with --home.")
     history: deque[float] = deque(maxlen=HISTORY)
     with contextlib.suppress(KeyboardInterrupt), contextlib.ExitStack() as stack:
-        live = None if common.json else stack.enter_context(Live(auto_refresh=False))
+        drawn = not common.json and Console().is_interactive
+        live = stack.enter_context(Live(auto_refresh=False)) if drawn else None
         while True:
             history.append(_sending(status) if status else 0)
             if live:
-                live.update(view(status, list(history)) if status else "The relay is away.", refresh=True)
-            else:
+                live.update(view(status, list(history)) if status else AWAY, refresh=True)
+            elif common.json:
                 emit(status or {})
-            time.sleep(REFRESH_INTERVAL)
+            else:
+                result(f"{time.strftime('%Y-%m-%d %H:%M:%S')} {_line(status) if status else AWAY}")
+            time.sleep(REFRESH_INTERVAL if live or common.json else LOG_INTERVAL)
             status = _relay_status(common)
 
 
@@ -72,6 +78,11 @@ def view(status: dict[str, Any], history: list[float]) -> "Table":
     for row in rows.items():
         table.add_row(*row)
     return table
+
+
+def _line(status: dict[str, Any]) -> str:
+    sending, used = _mbit(_sending(status)), show_size(status["month"]["used_bytes"])
+    return f"{_state(status)}; {status['circuits']} circuits; sending {sending}; {used} this month"
 
 
 def _state(status: dict[str, Any]) -> str:

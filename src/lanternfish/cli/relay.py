@@ -5,10 +5,12 @@ import ipaddress
 import click
 
 from lanternfish.cli.options import ADDRESS, RATE, SIZE, Common, common, setting
+from lanternfish.cli.output import remark
 from lanternfish.cli.process import Process
 from lanternfish.crypto import PrivateKey
 from lanternfish.daemon import Refused
 from lanternfish.directory import Side
+from lanternfish.directory.addresses import show_address
 from lanternfish.host import Host
 from lanternfish.wire import Address
 
@@ -74,6 +76,8 @@ def relay(
         process.callback(volunteer.close)
         if mapping:
             volunteer.keep_mapped(mapping, now)
+        if not common.json:
+            remark(f"Asking the directories to list this relay at {show_address(address)}.")
         process.run(volunteer, on_signal=lambda now: volunteer.stop(process.finish, now))
 
 
