@@ -193,3 +193,23 @@ def test_sharing_again_after_a_change_gives_the_new_link(reader, archivist):
     assert "new link" in archivist.transfer(name="note")["notice"]
     reader.ask("get", second)
     assert (reader.folder / "note").read_bytes() == b"second draft"
+
+
+def test_commands_beside_the_daemon_keep_to_its_limits(reader, archivist):
+    (archivist.folder / "tape").write_bytes(content := os.urandom(4_000_000))
+    catalogue = archivist.start("catalogue", "publish", "tape", "--title", "Tapes").wait_for("published")[
+        "link"
+    ]
+    daemon = reader.daemon("--download-limit", "2Mbit", "--monthly-limit", "2MB")
+    mirror = reader.start("catalogue", "mirror", catalogue, "--to", reader.folder / "mirror")
+    mirror.wait_for("waiting", lambda event: event["stage"] == "monthly limit")
+    assert not mirror.said("mirrored")
+    assert mirror.terminate() == 0
+
+    (copy := reader.folder / "tape").write_bytes(content)
+    reader.ask("verify", copy)
+    copy.write_bytes(b"")
+    assert "--monthly-limit" in reader.run("verify", copy).stdout
+    assert "--monthly-limit" in reader.refusal("catalogue", "update")
+    assert daemon.terminate() == 0
+    assert reader.ask("verify", copy)["event"] == "repaired"

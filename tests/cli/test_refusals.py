@@ -105,7 +105,7 @@ def test_a_bad_settings_file(refusal, tmp_path, text, advice):
 
 def test_a_name_cannot_command_the_terminal():
     assert printable("pièce\x1b]0;x\x07\u202e\n") == "pièce\ufffd]0;x\ufffd\ufffd\ufffd"
-    assert printable(spelling := "Oui\u00a0! 港\u3000町 نامه\u200cها") == spelling
+    assert printable(spelling := "Oui\u00a0! 港\u3000町 می\u200cکنم") == spelling
 
 
 def test_the_doctor_on_clocks_and_folders(tmp_path):

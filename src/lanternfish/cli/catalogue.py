@@ -5,14 +5,16 @@ import math
 import resource
 from collections.abc import Sequence
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING
 
 import click
 
-from lanternfish.cli.options import DURATION, Common, Parsed, common, link_text
+from lanternfish.cli.options import DURATION, Common, Parsed, common, limits, link_text
 from lanternfish.cli.output import describe_size, emit, printable, remark, result
 from lanternfish.cli.process import Process
+from lanternfish.cli.work import Part, Work
 from lanternfish.daemon import Refused
 from lanternfish.host import Event, ignore
 
@@ -20,14 +22,10 @@ if TYPE_CHECKING:
     from lanternfish.archive.catalogue import Item
     from lanternfish.archive.pointer import CatalogueLink
     from lanternfish.archive.subscriptions import Subscription, Subscriptions
-    from lanternfish.node.user import UserNode
+    from lanternfish.daemon.library import Limits
 
 WATCH_INTERVAL = 0.25
 EXPLAIN_INTERVAL = 6
-
-
-class _Closable(Protocol):
-    def close(self, now: float) -> None: ...
 
 
 def _parse_link(text: str) -> "CatalogueLink":
@@ -52,22 +50,32 @@ def catalogue() -> None:
 @click.option("--publisher", help="Who you say you are. Remembered, like the title.")
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
 @common
+@limits
 def publish(
-    common: Common, paths: tuple[Path, ...], title: str | None, publisher: str | None, public: bool
+    common: Common,
+    paths: tuple[Path, ...],
+    title: str | None,
+    publisher: str | None,
+    public: bool,
+    limits: "Limits",
 ) -> None:
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
     from lanternfish.archive import bags
     from lanternfish.archive.catalogue import Catalogue, Item
     from lanternfish.archive.herald import Herald, issue
     from lanternfish.archive.pointer import CatalogueLink
-    from lanternfish.node.user import UserNode
     from lanternfish.store import StoreError
+    from lanternfish.swarm import Seeding
 
-    def findable(now: float) -> None:
+    def begin(now: float) -> list[Part]:
+        seedings = [work.user.share(shelf, now, public=public) for shelf in (edition, *shelves.values())]
+        return [Herald(work.user, pointer, now, partial(findable, seedings)), *seedings]
+
+    def findable(seedings: list[Seeding], now: float) -> None:
         if all(seeding.findable for seeding in seedings):
             process.host.report("published", link=str(link), edition=pointer.version, signer=link.fingerprint)
-        else:
-            process.host.timer(findable, now + WATCH_INTERVAL)
+        elif not seedings[0].closed:
+            process.host.timer(partial(findable, seedings), now + WATCH_INTERVAL)
 
     def narrate(event: Event, now: float) -> None:
         if event["event"] == "published":
@@ -109,26 +117,26 @@ def publish(
             raise Refused(str(error)) from None
         if not common.json:
             show, process.show = process.show, narrate
-        user = UserNode(process.host, process.network, now)
-        seedings = [user.share(shelf, now, public=public) for shelf in (edition, *shelves.values())]
-        herald = Herald(user, pointer, now, findable)
-        _run(process, user, [herald, *seedings])
+        work = Work(common, process, limits)
+        work.run(begin, lasting=True)
 
 
 @catalogue.command()
 @click.argument("link", type=CATALOGUE_LINK)
 @common
-def subscribe(common: Common, link: "CatalogueLink") -> None:
+@limits
+def subscribe(common: Common, link: "CatalogueLink", limits: "Limits") -> None:
     """Fetch a catalogue's newest edition, and remember the catalogue. Give - to read LINK from stdin."""
-    _refresh(common, [link], math.inf)
+    _refresh(common, [link], math.inf, limits)
 
 
 @catalogue.command()
 @click.option("--patience", type=DURATION, default="1m", help="How long to wait for a catalogue.")
 @common
-def update(common: Common, patience: float) -> None:
+@limits
+def update(common: Common, patience: float, limits: "Limits") -> None:
     """Fetch the newest edition of each catalogue that you follow."""
-    _refresh(common, [subscription.link for subscription in _chosen(common, None)], patience)
+    _refresh(common, [subscription.link for subscription in _chosen(common, None)], patience, limits)
 
 
 @catalogue.command("list")
@@ -178,10 +186,10 @@ def unsubscribe(common: Common, which: str) -> None:
     "--to", type=click.Path(file_okay=False, path_type=Path), required=True, help="The folder to fill."
 )
 @common
-def mirror(common: Common, link: "CatalogueLink", to: Path) -> None:
+@limits
+def mirror(common: Common, link: "CatalogueLink", to: Path, limits: "Limits") -> None:
     """Download and seed all that a catalogue lists, and follow its new editions, until stopped."""
     from lanternfish.archive.mirror import CatalogueMirror
-    from lanternfish.node.user import UserNode
 
     def narrate(event: Event, now: float) -> None:
         if event["event"] == "failed":
@@ -196,29 +204,26 @@ def mirror(common: Common, link: "CatalogueLink", to: Path) -> None:
         to.mkdir(parents=True, exist_ok=True)
         if not common.json:
             show, process.show = process.show, narrate
-        now = process.driver.now()
-        user = UserNode(process.host, process.network, now)
-        _run(process, user, [CatalogueMirror(user, link, _subscriptions(common), to.absolute(), now)])
+        work, subscriptions = Work(common, process, limits), _subscriptions(common)
+        work.run(
+            lambda now: [CatalogueMirror(work.user, link, subscriptions, to.absolute(), now)], lasting=True
+        )
 
 
-def _run(process: Process, user: "UserNode", parts: Sequence[_Closable]) -> None:
-    def close(now: float) -> None:
-        for part in parts:
-            part.close(now)
-        process.finish(now)
-
-    process.run(user, on_signal=close)
-
-
-def _refresh(common: Common, links: list["CatalogueLink"], patience: float) -> None:
+def _refresh(common: Common, links: list["CatalogueLink"], patience: float, limits: "Limits") -> None:
     import tempfile
 
     from lanternfish.archive.subscriber import Subscriber
-    from lanternfish.node.user import UserNode
+
+    def begin(now: float) -> list[Subscriber]:
+        subscribers.extend(Subscriber(work.user, link, subscriptions, Path(scratch), now) for link in links)
+        process.host.timer(watch, now)
+        process.host.timer(explain, now + EXPLAIN_INTERVAL)
+        return subscribers
 
     def watch(now: float) -> None:
         if now > began + patience or all(subscriber.is_settled(now) for subscriber in subscribers):
-            process.finish(now)
+            work.finish(now)
         else:
             process.host.timer(watch, now + WATCH_INTERVAL)
 
@@ -235,11 +240,9 @@ def _refresh(common: Common, links: list["CatalogueLink"], patience: float) -> N
     ):
         show, process.show = process.show, ignore  # how editions travel is of no interest
         began, subscriptions = process.driver.now(), _subscriptions(common)
-        user = UserNode(process.host, process.network, began)
-        subscribers = [Subscriber(user, link, subscriptions, Path(scratch), began) for link in links]
-        process.host.timer(watch, began)
-        process.host.timer(explain, began + EXPLAIN_INTERVAL)
-        _run(process, user, subscribers)
+        subscribers: list[Subscriber] = []
+        work = Work(common, process, limits)
+        work.run(begin, lasting=False)
     troubles = []
     for subscriber in subscribers:
         known, heard = subscriber.subscription, subscriber.heard

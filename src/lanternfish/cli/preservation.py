@@ -4,18 +4,21 @@ import os
 import time
 from collections.abc import Sequence
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
-from lanternfish.cli.options import DURATION, Common, common
+from lanternfish.cli.options import DURATION, Common, common, limits
 from lanternfish.cli.output import describe_size, emit, remark, result
 from lanternfish.cli.process import Process
+from lanternfish.cli.work import Work
 from lanternfish.daemon import Refused, explain
 from lanternfish.daemon.units import show_duration
 
 if TYPE_CHECKING:
+    from lanternfish.daemon.library import Limits
     from lanternfish.store import Holding
 
 NAMES_SHOWN = 10  # the log has them all
@@ -36,6 +39,7 @@ LONGEST_SLEEP = 60  # a sleep does not count the time for which the machine is s
     "--log", type=click.Path(dir_okay=False, path_type=Path), help="Instead of the home's fixity.log."
 )
 @common
+@limits
 def verify(
     common: Common,
     paths: tuple[Path, ...],
@@ -44,6 +48,7 @@ def verify(
     patience: float,
     accept: bool,
     log: Path | None,
+    limits: "Limits",
 ) -> None:
     """Check collections for damage, and repair them.
 
@@ -51,7 +56,9 @@ def verify(
     """
     if accept and every:
         raise click.UsageError("--accept is for one occasion, and cannot be used with --every")
-    inspector = _Inspector(common, log or common.home.folder() / "fixity.log", repair, patience, accept)
+    inspector = _Inspector(
+        common, log or common.home.folder() / "fixity.log", repair, patience, accept, limits
+    )
     places = [Path(os.path.abspath(path)) for path in paths]
     if every:
         inspector.watch(places, every)
@@ -60,7 +67,9 @@ def verify(
 
 
 class _Inspector:
-    def __init__(self, common: Common, log: Path, repair: bool, patience: float, accept: bool) -> None:
+    def __init__(
+        self, common: Common, log: Path, repair: bool, patience: float, accept: bool, limits: "Limits"
+    ) -> None:
         from lanternfish.archive.fixity import Log
 
         self.log = Log(log)
@@ -68,6 +77,7 @@ class _Inspector:
         self._repair = repair
         self._patience = patience
         self._accept = accept
+        self._limits = limits
         self._cache = common.home.folder("hashes")
         log.touch(0o600)  # so that a log that cannot be written is found before hours of reading
 
@@ -121,7 +131,6 @@ class _Inspector:
         from lanternfish.archive.order import Order
         from lanternfish.archive.repair import Repair
         from lanternfish.host import Event
-        from lanternfish.node.user import UserNode
 
         repair = Repair(holding, files, self._cache)
         repair.prepare()
@@ -133,22 +142,22 @@ class _Inspector:
             elif event["event"] == "waiting" or self._common.json:
                 show(event, now)
 
-        def end(_: Path | None, now: float) -> None:
-            timer.cancel()
-            order.close(now)
-            process.finish(now)
+        def begin(now: float) -> list[Order]:
+            link = holding.manifest.link
+            order = Order(work.user, link, repair.claim, now, lambda _, now: work.finish(now), files=files)
+            watch(order, now)
+            return [order]
 
-        def watch(now: float) -> None:
-            timer.set(order.moved_at + self._patience)
-            if timer.due <= now:
-                end(None, now)
+        def watch(order: Order, now: float) -> None:
+            if now >= order.moved_at + self._patience:
+                work.finish(now)
+            else:
+                process.host.timer(partial(watch, order), order.moved_at + self._patience)
 
         with Process(self._common, "verify") as process:
-            show, process.show, now = process.show, hear, process.driver.now()
-            user = UserNode(process.host, process.network, now)
-            order = Order(user, holding.manifest.link, repair.claim, now, end, files=files)
-            timer = process.host.timer(watch, now)
-            process.run(user)
+            show, process.show = process.show, hear
+            work = Work(self._common, process, self._limits)
+            work.run(begin, lasting=False)
         if process.signalled:
             raise click.Abort
         if outcome.get("event") != "saved":

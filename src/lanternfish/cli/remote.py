@@ -1,8 +1,9 @@
 """Commands as clients of the daemon."""
 
+import dataclasses
 import time
 from collections.abc import Iterator
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import click
 from click.core import ParameterSource
@@ -11,6 +12,9 @@ from lanternfish.cli.options import Common
 from lanternfish.daemon import Refused, ask
 from lanternfish.daemon.control import daemon_socket
 from lanternfish.host import Event
+
+if TYPE_CHECKING:
+    from lanternfish.daemon.library import Limits
 
 POLL_INTERVAL = 0.2
 ABSENT_POLL_INTERVAL = 1
@@ -45,6 +49,19 @@ class Remote:
                     f"A daemon is running here. Give --{name.replace('_', '-')} to the daemon instead."
                 )
         return True
+
+    def completes(self, own: "Limits") -> "Limits":
+        """Where a command has no limit of its own, it takes that of the daemon, if one is running."""
+        try:
+            overview = ask(self._path, "list")
+        except (*ABSENT, TimeoutError):
+            return own
+        return dataclasses.replace(
+            own,
+            upload=own.upload or overview["upload_limit"],
+            download=own.download or overview["download_limit"],
+            monthly=own.monthly or overview["month"]["limit_bytes"],
+        )
 
     def follow(self, id: str) -> Iterator[Event]:
         """Watches a transfer until it is saved or can be found, and makes the events that it would alone."""

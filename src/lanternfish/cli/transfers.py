@@ -113,6 +113,7 @@ def files(common: Common, link: "ShareLink", limits: "Limits") -> None:
     from lanternfish.daemon.transfers import Intent
 
     intent = Intent("get", str(common.home.path), str(link), files=[])
+    limits = Remote(common).completes(limits)
     [transfer] = _alone(
         common, "files", [intent], limits, emit_event if common.json else Narrator(), "manifest"
     )

@@ -18,7 +18,6 @@ from lanternfish.daemon.home import Home
 from lanternfish.daemon.meter import Meter
 from lanternfish.daemon.transfers import Get, Intent, Share, Transfer
 from lanternfish.daemon.turns import Turns
-from lanternfish.daemon.units import show_size
 from lanternfish.directory import Network, Side
 from lanternfish.host import Event, ignore
 from lanternfish.node.user import UserNode
@@ -99,10 +98,7 @@ class Library:
 
     def limit_wait(self, now: float) -> dict[str, object] | None:
         """Why nothing is running, if the month's limit is the reason."""
-        if not (self.meter and self.meter.spent):
-            return None
-        cause = f"all of this month's {show_size(self.meter.limit or 0)} is used; --monthly-limit raises it"
-        return {"stage": "monthly limit", "cause": cause, "retry_s": round(self.meter.renews_in(now))}
+        return self.meter.wait(now) if self.meter else None
 
     def changed(self, now: float) -> None:
         """Starts and stops whatever should be, and has the intents saved."""

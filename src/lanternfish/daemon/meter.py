@@ -14,6 +14,7 @@ from pathlib import Path
 
 from lanternfish.daemon.driver import Driver
 from lanternfish.daemon.home import Home
+from lanternfish.daemon.units import show_size
 from lanternfish.wire import sizes
 
 log = logging.getLogger(__name__)
@@ -48,6 +49,13 @@ class Meter:
     def renews_in(self, now: float) -> float:
         year, month = divmod(self._month + 1, 12)
         return calendar.timegm((year, month + 1, 1, 0, 0, 0)) - self._driver.host.unix_time(now)
+
+    def wait(self, now: float) -> dict[str, object] | None:
+        """What to tell a user whose limit is reached."""
+        if not self.spent:
+            return None
+        cause = f"all of this month's {show_size(self.limit or 0)} is used; --monthly-limit raises it"
+        return {"stage": "monthly limit", "cause": cause, "retry_s": round(self.renews_in(now))}
 
     def close(self) -> None:
         """After the loop has ended."""
