@@ -196,8 +196,8 @@ def test_sharing_again_after_a_change_gives_the_new_link(reader, archivist):
 
 
 def test_commands_beside_the_daemon_keep_to_its_limits(reader, archivist):
-    (archivist.folder / "tape").write_bytes(content := os.urandom(4_000_000))
-    catalogue = archivist.start("catalogue", "publish", "tape", "--title", "Tapes").wait_for("published")[
+    (tape := archivist.folder / "tape").write_bytes(content := os.urandom(4_000_000))
+    catalogue = archivist.start("catalogue", "publish", tape, "--title", "Tapes").wait_for("published")[
         "link"
     ]
     daemon = reader.daemon("--download-limit", "2Mbit", "--monthly-limit", "2MB")
