@@ -13,6 +13,9 @@ beside [protocol.md](../docs/protocol.md). It was one reading by one reviewer fr
 | 4 | The threat model said that injected cells die at the next honest hop. On the way back they are sealed and carried to the user, who drops them | corrected |
 | 5 | It did not say that paths lack forward secrecy from relays, that an introduction point with the link knows the collection, or that a link follows from the files | added |
 | 6 | The protocol said that every key is retired after 2^32 cells. Links never check; they rely on the initiator's new keys, and a link without circuits gets none. No nonce repeats either way | corrected |
+| 11 | RESET tokens depended only on the index, for ever, and are given to anybody. By calculation, a day at a 100 Mbit/s relay's ration collects 0.4% of them. An observer who sees one of those indices can end that link | they lapse each day, so 0.4% is the most. A restart in the day's first ten minutes may be noticed only by silence (`link/test_gate.py`) |
+| 15 | A relay can claim any public IPv6 address as its second. Directories with IPv6 then sent 28 HELLOs there at each probe: under 8 kB/s from each, by calculation | after eleven silent tries, a sixteenth of that, whatever addresses it goes on to claim, unless one answers (`directory/test_attackers.py`) |
+| 16 | A PROBE, GAUGE or GOSSIP from any neighbour cost a signature check, with no ration | four failures a second for each address and port (`directory/test_attackers.py`) |
 
 ## Found and left
 
@@ -22,12 +25,9 @@ beside [protocol.md](../docs/protocol.md). It was one reading by one reviewer fr
 | 8 | CREATEs are remembered only until 32,768 more have come, which a listed relay can send in minutes, and not across a restart. A middle can then replay one. It gets no keys, but a replayed LISTEN takes over a mailbox until the seeder's next circuit, and a replayed ANNOUNCE restores an old record at one relay | That middle could drop the circuit anyway. Changing onion keys would bound this too |
 | 9 | On the way out, a cell has the same number in every layer, and repeats of a CREATE are passed on. An entry and a last hop that collude get exact sequence numbers, and a way to signal | Colluding ends are not defended against; timing already suffices |
 | 10 | A forged cell on the way back does not end the circuit, so a hop can send any pattern of them at no cost | As 9. Ending it would not undo the first signal |
-| 11 | RESET tokens depend only on the index, for ever, and are given to anybody. By calculation, a day at a 100 Mbit/s relay's ration collects 0.4% of them. An observer who sees one of those indices can end that link | Tokens must outlast a restart. Mixing in the week would bound it |
 | 12 | A COOKIE is authenticated only by the HELLO that it answers, so an observer can forge one, and stall a handshake with a relay that is demanding cookies. One that gets copies of cells there first can pass a CHALLENGE on, and hold the link at its own address | It needs the path, and gains only an outage. QUIC accepts the second too |
 | 13 | A link keeps its index when the user's address changes | The relay connects the two addresses anyway; an observer beside it can too |
 | 14 | If a period ends without a list, the next votes repeat the same reveals. A hostile directory that has seen them can make a key for a chosen place on the ring. It can cause such a period only while an honest directory is down | It needs a second fault, and gets one place for one day's topic |
-| 15 | A relay can claim any public IPv6 address as its second. Directories with IPv6 then send 28 HELLOs there at each probe: under 8 kB/s from each, by calculation | It needs a working relay, and is small |
-| 16 | A PROBE, GAUGE or GOSSIP from any neighbour costs a signature check, with no ration | Read, not measured. It takes a proven address |
 | 17 | A seeder's collections share its uplink, its limit on channels and its table of introductions, so loading one shows in another | Like a seeder's hours, this cannot be hidden without wasting the uplink |
 
 ## Looked for, and not found

@@ -6,11 +6,12 @@ from dataclasses import replace
 import pytest
 
 from lanternfish.crypto import verify
-from lanternfish.directory import Side
+from lanternfish.directory import Network, Side
 from lanternfish.directory.editions import Subject, statement
 from lanternfish.directory.enrolment import encode_any_address
 from lanternfish.directory.gauge import SLACK, SLACK_BEYOND_OUR_LIMIT, Train
 from lanternfish.directory.gossip import Testimony as Signed
+from lanternfish.directory.keys import DirectoryKey
 from lanternfish.directory.messages import NAME_SIZE, Ask, Heading, Part, name_of
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.directory.records import decode_relay
@@ -260,3 +261,38 @@ def test_an_address_can_draw_only_a_few_places_on_the_ring_a_day():
         admitted += roll.admit(relay, attempt * 10 * MINUTE) is None
         roll.remove(relay.key)
     assert admitted == MOST_ADMISSIONS_PER_DAY
+
+
+@pytest.mark.parametrize("heading", [Heading.PROBE, Heading.GAUGE, Heading.GOSSIP])
+def test_forged_signatures_soon_go_unchecked_and_shut_nobody_out(heading, monkeypatch):
+    federation, checked, signed = Federation().settled(), [], DirectoryKey.signed
+    forged, relay, member = b"f" * 64, federation.relays[0], federation.network.directories[0]
+    monkeypatch.setattr(DirectoryKey, "signed", lambda *said: checked.append(said[2]) or signed(*said))
+    if heading is Heading.GOSSIP:
+        victim, body = (member.address, member.key.link), forged + bytes([1, *bytes(8), 1, 1, 1, *bytes(105)])
+    else:
+        victim, body = (relay.address, key_of(relay)), b"\0" + forged + bytes(8)
+    forger = federation.user()
+    for _ in range(1000):
+        forger.node.links.connect(*victim, federation.sim.now).send_message(heading, body, federation.sim.now)
+        federation.sim.run(0.01)
+    assert 8 < checked.count(forged) < 50
+    assert listing(relay, federation.a)
+    assert follower(federation.a).status(federation.sim.now)["age_s"] < 9
+
+
+def test_a_relay_cannot_keep_directories_knocking_at_a_stranger_s_door():
+    federation, knocks = Federation(relays=0), []
+    members = [f"{member},[2600:{n + 1}::1]:7000" for n, member in enumerate(federation.network.directories)]
+    federation.network = Network.create(members, testing=True)
+    for name in "abc":
+        federation.machines[name].wipe()
+        federation.start(name, federation.network)
+    federation.sim.taps.append(lambda sender, to, datagram, now: knocks.append(to[0]) or ":" not in to[0])
+    federation.relay(address6=("2600:99::1", 7000))
+    federation.sim.run(40)
+    eager = knocks.count("2600:99::1") / 40
+    federation.sim.run(20)
+    knocks.clear()
+    federation.sim.run(200)
+    assert 0 < knocks.count("2600:99::1") / 200 < eager / 3

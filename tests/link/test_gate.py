@@ -87,6 +87,16 @@ def test_a_forged_reset_is_ignored():
     assert end.lost_at is None
 
 
+def test_a_token_that_a_stranger_collected_lapses():
+    rig = Rig()
+    relay, stranger, tokens = rig.relay(100), rig.user(), []
+    rig.taps.append(lambda sender, to, datagram, now: tokens.append(handshake.read_reset(datagram)))
+    for wait in 1, gate.TOKEN_PERIOD, 1:
+        rig.inject(handshake.pad(b"abcd", Random(1)), stranger.address, relay)
+        rig.run(wait)
+    assert tokens[0] == tokens[1] != tokens[2]
+
+
 def test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use(monkeypatch):
     monkeypatch.setattr(links, "MOST_INCOMING_BY_PARTY", 3)
     rig = Rig()

@@ -38,6 +38,7 @@ MOST_RULINGS = 4096  # then the oldest is forgotten
 RECENT_PROBES = 32
 BUSY_LOAD = 0.9
 IPV6_MISSES = 5  # the second address gets one try with each routine probe
+IPV6_SELDOM = 16  # after this many, one with as many probes: the address may be a stranger's
 
 
 class Watch:
@@ -159,8 +160,9 @@ class Census:
             watch.link = self._links.connect(watch.address, watch.key, now)
             watch.link.send_message(Heading.PROBE, probe, now)
             if watch.address6 and not watch.misses and self._follower.network.directories[seat].address6:
-                watch.link6 = self._links.connect(watch.address6, watch.key, now)
-                watch.link6.send_message(Heading.PROBE, probe, now)
+                if watch.misses6 < IPV6_SELDOM or not watch.misses6 % IPV6_SELDOM:
+                    watch.link6 = self._links.connect(watch.address6, watch.key, now)
+                    watch.link6.send_message(Heading.PROBE, probe, now)
                 watch.misses6 += 1
             self._note_outcome(watch, answered=False)
             watch.misses += watch.candidate or now - self._heard_at < self._periods.edition
@@ -198,7 +200,7 @@ class Census:
         if relay.address6 != watch.address6 and (
             not relay.address6 or self._testing or is_public(relay.address6)
         ):
-            watch.address6, watch.misses6 = relay.address6, IPV6_MISSES
+            watch.address6, watch.misses6 = relay.address6, max(watch.misses6, IPV6_MISSES)
         self._enrol(
             watch, replace(relay, address6=watch.address6 if watch.misses6 < IPV6_MISSES else None), now
         )

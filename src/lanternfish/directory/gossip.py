@@ -12,6 +12,7 @@ from statistics import median
 from lanternfish.crypto import SIGNATURE_SIZE
 from lanternfish.directory.editions import DIGEST_SIZE, Subject, statement
 from lanternfish.directory.follower import Follower
+from lanternfish.directory.forgeries import Forgeries
 from lanternfish.directory.keys import DirectorySecret
 from lanternfish.directory.messages import Heading, listen, split
 from lanternfish.directory.network import Directory, Network
@@ -55,6 +56,7 @@ class Gossip:
         self.on_heard: Callable[[float], None] = ignore
         self._host, self._links, self._follower, self._secret = host, links, follower, secret
         self._locate = locate
+        self._forgeries = Forgeries()
         self._fragments: dict[int, dict[bytes, dict[int, bytes]]] = {}  # by sender, label and number
         self._ahead: dict[int, tuple[float, float]] = {}  # how far our clock leads each sender's, and when
         self._clock_reported_at = -CLOCK_REPORT_EVERY
@@ -112,9 +114,8 @@ class Gossip:
         unfinished = self._fragments.setdefault(sender, {})
         if our_seat is None or number in unfinished.get(label, ()):
             return  # one of the copies
-        if not network.directories[sender].key.signed(
-            _addressed(network.directories[our_seat], content), signature
-        ):
+        key, addressed = network.directories[sender].key, _addressed(network.directories[our_seat], content)
+        if not self._forgeries.is_genuine(key, addressed, signature, link.address, now):
             raise Malformed("not from that directory")
         self._ahead[sender] = self._host.unix_time(now) - clock, now
         self.on_heard(now)

@@ -8,6 +8,7 @@ from typing import Any
 from lanternfish.crypto import SIGNATURE_SIZE, PrivateKey
 from lanternfish.directory.enrolment import RULINGS, Ruling, credential, describe, encode_any_address
 from lanternfish.directory.follower import Follower
+from lanternfish.directory.forgeries import Forgeries
 from lanternfish.directory.gauge import ATTEMPTS, send_train, train_length
 from lanternfish.directory.keys import DirectoryKey
 from lanternfish.directory.messages import Heading, listen
@@ -62,6 +63,7 @@ class Registrar:
         self._family = family
         self._present(Relay(identity.public, address, side, capacity, address6=address6))
         self._contacts: dict[DirectoryKey, Contact] = {}
+        self._forgeries = Forgeries()
         self._withdrawn = self._ready = False
         self._listed_since = math.inf
         self._explain_at = now + PATIENCE
@@ -185,7 +187,7 @@ class Registrar:
                 contact.ruling = RULINGS[number]
 
     def _on_probe(self, link: Link, reader: Reader, now: float) -> None:
-        member, contact = self._authenticate(reader)
+        member, contact = self._authenticate(link, reader, now)
         serial = reader.uint(8)
         link.send_message(
             Heading.DESCRIPTION, self._name + (b"" if self._withdrawn else self._description), now
@@ -198,7 +200,7 @@ class Registrar:
                 self._follower.hurry(now, member.address)
 
     def _on_gauge(self, link: Link, reader: Reader, now: float) -> None:
-        _, contact = self._authenticate(reader)
+        _, contact = self._authenticate(link, reader, now)
         circuit_id, cells = reader.uint(3), reader.uint(3)
         if contact is None:
             raise Malformed("not from a directory")
@@ -207,13 +209,17 @@ class Registrar:
             contact.trains = [*recent, (circuit_id, now)]
             send_train(link, circuit_id, max(1, min(cells, train_length(self._relay.capacity))), now)
 
-    def _authenticate(self, reader: Reader) -> tuple[Directory, Contact] | tuple[None, None]:
+    def _authenticate(
+        self, link: Link, reader: Reader, now: float
+    ) -> tuple[Directory, Contact] | tuple[None, None]:
         """A probe is answered in any case: it may come from a directory that we have yet to hear of."""
         seat, signature, members = reader.uint(1), reader.take(SIGNATURE_SIZE), self._members()
         if seat >= len(members):
             return None, None
         member, contact = members[seat], self._contact(members[seat])
-        if signature != contact.credential and not member.key.signed(credential(self._relay.key), signature):
+        if signature != contact.credential and not self._forgeries.is_genuine(
+            member.key, credential(self._relay.key), signature, link.address, now
+        ):
             return None, None
         contact.credential = signature
         return member, contact

@@ -34,6 +34,10 @@ COURTESY_FRACTION = 0.05
 
 COOKIE_PERIOD = 120
 
+# Anybody may ask for tokens, so they lapse. Until its next keys, a link that spans the change learns of a
+# restart only by silence.
+TOKEN_PERIOD = 86_400
+
 # In both tables the oldest entry makes way.
 MOST_HALF_OPEN = 2048
 MOST_PARTIES = 4096
@@ -91,7 +95,7 @@ class Gate:
         if hello is None:
             self._host.drops["unknown link"] += 1
             if self._affords(self._resets, RESET_FRACTION, now):
-                self._answer(handshake.reset(index, self._token(index)), source, now)
+                self._answer(handshake.reset(index, self._token(index, now)), source, now)
             return
         message, cookie = hello
         known = self._by_hello.get((message, source))
@@ -114,11 +118,11 @@ class Gate:
             return
         self._answer(index + known.reply, source, now)
 
-    def respond(self, prologue: bytes, message: bytes) -> tuple[Session, bytes]:
+    def respond(self, prologue: bytes, message: bytes, now: float) -> tuple[Session, bytes]:
         """Raises `Malformed`."""
         responder = Responder(self.identity, prologue, message)
         index = self._new_index()
-        keys, reply = responder.reply(index + self._token(index), self._host.random)
+        keys, reply = responder.reply(index + self._token(index, now), self._host.random)
         return Session(keys, index, responder.payload), reply
 
     def challenge(self, cell: bytes, address: Address, now: float) -> None:
@@ -135,7 +139,7 @@ class Gate:
         del self._by_hello[entry.message, entry.address]
 
     def _open(self, message: bytes, source: Address, now: float) -> HalfOpen:
-        session, reply = self.respond(handshake.PROLOGUE, message)
+        session, reply = self.respond(handshake.PROLOGUE, message, now)
         if len(self.half_open) >= MOST_HALF_OPEN:
             self.forget(next(iter(self.half_open)))
         entry = HalfOpen(session, source, message, reply, now)
@@ -170,5 +174,6 @@ class Gate:
     def _cookie(self, address: Address, period: int) -> bytes:
         return handshake.mac(self._cookie_key, b"address", f"{period} {address[0]} {address[1]}".encode())
 
-    def _token(self, index: bytes) -> bytes:
-        return handshake.mac(self._reset_key, b"token", index)
+    def _token(self, index: bytes, now: float) -> bytes:
+        day = int(self._host.unix_time(now) // TOKEN_PERIOD)
+        return handshake.mac(self._reset_key, b"token", index + day.to_bytes(8))

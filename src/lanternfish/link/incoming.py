@@ -62,7 +62,7 @@ class IncomingLink(SealedLink):
                 return
             self._rekeyed_at = now
             try:
-                session, reply = self._gate.respond(handshake.REKEY_PROLOGUE, message)
+                session, reply = self._gate.respond(handshake.REKEY_PROLOGUE, message, now)
             except Malformed:
                 self._host.drops["bad handshake"] += 1
                 return
