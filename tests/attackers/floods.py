@@ -123,7 +123,11 @@ class Attacker:
             yield offer._persona.sign(self.random.random() < 0.5, True, mailboxes.current, 0)
 
     def announce(
-        self, fakes: Iterator[Peer], relays: list[Relay], slots: int = ring_store.MOST_SLOTS_PER_TOPIC
+        self,
+        fakes: Iterator[Peer],
+        relays: list[Relay],
+        slots: int = ring_store.MOST_SLOTS_PER_TOPIC,
+        cores: float = CORES,
     ):
         """Holds every slot, each with another fake, and spreads all its work evenly over their bids."""
         salts = {relay.id: work.NO_SALT for relay in relays}
@@ -148,7 +152,19 @@ class Attacker:
         for _ in places:
             place(16)
             self.sim.run(0.005)
-        self.every(gap, partial(place, int(CORES * TRIES_PER_SECOND * gap)))
+        self.every(gap, partial(place, int(cores * TRIES_PER_SECOND * gap)))
+
+    def churn(self, fakes: Iterator[Peer], per_second: float) -> None:
+        """Looks like an honest crowd: ever new fakes, which take turns and never bid."""
+
+        def place() -> None:
+            for relay in self.replicas:
+                proof = work.Proof(work.NO_SALT, lucky_score(16, self.random))
+                sealed = self.topic.seal(next(fakes).encode(), self.random)
+                announcement = Announcement(self.topic.position, self.random.randbytes(16), 90, proof, sealed)
+                self.ask(relay, Request.ANNOUNCE, announcement.encode())
+
+        self.every(1 / per_second, place)
 
     def introduce(self, peer: Peer, per_second: float) -> None:
         """Valid introductions to meetings where nobody waits, at each mailbox, with all its work as bids."""
@@ -235,6 +251,24 @@ def early_announcements(
     quiet(world)
 
 
+def siege(world: World, **options: object) -> None:
+    """The same, but the newcomer comes when the seeder's first bids have lapsed, and it has made no more."""
+    early_announcements(world, **options)
+    world.sim.run(150 + world.sim.random.uniform(0, 60))
+
+
+def false_crowd(world: World) -> None:
+    """Token bids hold most slots, so that the seeder has to take turns with the rest."""
+    attacker = Attacker(world)
+    fakes = attacker.silent_seeders()
+    attacker.announce(fakes, attacker.replicas, slots=40, cores=0.1)
+    world.sim.run(70)
+    attacker.churn(fakes, 20)
+    world.sim.run(5)
+    quiet(world)
+    world.sim.run(150 + world.sim.random.uniform(0, 60))
+
+
 def introductions(world: World, per_second: float) -> None:
     seeder = real_seeder(world)
     world.settle()
@@ -262,6 +296,11 @@ ATTACKS: dict[str, Callable[[World], None]] = {
     "early announcements, fakes that answer": partial(early_announcements, kind="idle_seeders"),
     "early announcements, lying replica": partial(early_announcements, liar=True),
     "early announcements, lookups": partial(early_announcements, hot=True),
+    "siege": siege,
+    "siege, fakes that answer": partial(siege, kind="idle_seeders"),
+    "siege, lying replica": partial(siege, liar=True),
+    "siege, lookups": partial(siege, hot=True),
+    "false crowd": false_crowd,
     "introductions, high bids": partial(introductions, per_second=FULL_MAILBOX),
     "introductions, many": partial(introductions, per_second=120),
     "lookups": lookups,

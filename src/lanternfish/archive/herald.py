@@ -36,7 +36,7 @@ def issue(
 
 
 class Herald:
-    """It announces through the seeding side's relays, and bids for its places as an origin does."""
+    """It announces through the seeding side's relays, and bids for its places whenever they are short."""
 
     def __init__(
         self, user: UserNode, pointer: Pointer, now: float, on_findable: Callable[[float], object]
@@ -47,7 +47,9 @@ class Herald:
         self._findable = False
         announcer = Announcer(host, user.circuits(Side.SEED), user.follower, public=False)
         topic = CatalogueLink(pointer.key).topic
-        self._notice = Notice(announcer, topic, derive(secret, pointer.key), True, self._on_stored)
+        self._notice = Notice(
+            announcer, topic, derive(secret, pointer.key), True, self._on_stored, vigilant=True
+        )
         self._notice.publish(pointer, now)
         self._follower.listeners.append(self._notice.review)
 

@@ -2,8 +2,12 @@
 
 Every announcement has a circuit of its own, which carries it in the CREATE and closes on the reply. So a ring
 relay cannot tell that two collections have the same seeder, and a seeder at rest holds nothing open there.
+
+A seeder cannot tell a crowd of honest rivals from a flood, and need not: only a downloader knows whether
+those who hold the slots serve it. So a price is no reason to bid. A reader's alarm is.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -14,6 +18,7 @@ from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.messages import (
     ADMISSION_SCORE,
+    ALARM_LASTS,
     CLAIM_SIZE,
     Announcement,
     Receipt,
@@ -38,8 +43,12 @@ CONTESTED_INTERVAL = 15.0
 BIDDING_PAUSE = CONTESTED_INTERVAL / 3
 OUTBID_PAUSE = 1.0
 FIRST_RETRY = 0.25  # doubles with each failure
-LOWEST_BID = 4 * ADMISSION_SCORE
+TOKEN_BID = 4 * ADMISSION_SCORE
+LOWEST_BID = 2 * TOKEN_BID
 HIGHEST_BID = 2**17  # some twelve seconds of one core
+# An origin that is shut out bids its way in once without an alarm. This is too seldom for even hundreds of
+# them to keep a topic's slots bid for, and so to shut each other out again.
+PATIENCE = 1200.0
 
 
 class Announcer:
@@ -78,7 +87,7 @@ class Announcer:
 
 
 class Notice:
-    """One collection's record, wherever it belongs. An origin fights for its places when others take them."""
+    """One collection's record, wherever it belongs."""
 
     def __init__(
         self,
@@ -87,12 +96,17 @@ class Notice:
         secret: bytes,
         origin: bool,
         on_stored: Callable[[float], None],
+        *,
+        vigilant: bool = False,
     ) -> None:
+        """A `vigilant` origin waits for no alarm, because its readers could not tell when to raise one."""
         self.announcer = announcer
         self.secret = secret
         self.origin = origin
         self.on_stored = on_stored
         self._link = link
+        self._vigilant = vigilant
+        self._patient_until = -math.inf
         self._record: Record | None = None
         self._topics: dict[Topic, bytes] = {}  # each with the record sealed for it
         self._placements: dict[tuple[Topic, bytes], _Placement] = {}
@@ -108,9 +122,25 @@ class Notice:
                 return False
         return bool(self._topics)
 
-    def is_contested(self, topic: Topic) -> bool:
+    def must_bid(self, topic: Topic, now: float) -> bool:
         """One relay's word is not enough, or any ring relay could set its seeders to work for nothing."""
-        return sum(each.contested for each in self._placements.values() if each.topic == topic) >= 2
+        places = [each for each in self._placements.values() if each.topic == topic]
+        if sum(each.contested for each in places) < 2:
+            return False
+        shut_out = sum(each.stored for each in places) < 2 <= sum(each.refused for each in places)
+        alarmed = sum(now < each.alarm_until for each in places) >= 2
+        return self._vigilant or alarmed or (shut_out and now >= self._patient_until)
+
+    def rouse(self, topic: Topic, now: float) -> None:
+        """One place has begun to bid. The others ask their prices now, as a downloader may be waiting."""
+        for each in self._placements.values():
+            if each.topic == topic and each.contested and not each.bidding:
+                each.renew(now)
+
+    def note_success(self, now: float) -> None:
+        """A bid has won a place."""
+        if self.is_stored:
+            self._patient_until = now + PATIENCE
 
     def publish(self, record: Record, now: float) -> None:
         self._record = record
@@ -176,6 +206,8 @@ class _Placement:
         self.failing = False
         self.hot = False
         self.contested = False
+        self.refused = False
+        self.alarm_until = now
         self._notice = notice
         self._announcer = notice.announcer
         self._claim = derive(notice.secret, b"claim" + topic.position + relay.id, CLAIM_SIZE)
@@ -188,6 +220,10 @@ class _Placement:
         self._closed = False
         self._rest = self._announcer.host.timer(self._prepare, now)
         self._announcer.placement_count += 1
+
+    @property
+    def bidding(self) -> bool:
+        return self._target > TOKEN_BID
 
     def renew(self, now: float) -> None:
         """One under way is left to finish, so that the old record cannot arrive after the new."""
@@ -241,24 +277,39 @@ class _Placement:
             return
         self.stored, self.hot, self.failing, self._failures = receipt.stored, receipt.hot, False, 0
         pause = self._announcer.interval * self._announcer.host.random.uniform(0.75, 1.25)
-        self.contested = bool(receipt.price.score or not receipt.stored)
-        if self._notice.origin and self.contested:
+        self.contested, self.refused = bool(receipt.price.score or not receipt.stored), not receipt.stored
+        self.alarm_until = now + ALARM_LASTS * receipt.alarm
+        if self.stored and self.bidding:
+            self._notice.note_success(now)
+        if not (self._notice.origin and self.contested):
+            self._target = ADMISSION_SCORE
+        elif self._notice.must_bid(self.topic, now):
+            if not self.bidding:
+                self._notice.rouse(self.topic, now)
             pause = self._bid(receipt.price)
         else:
-            self._target = ADMISSION_SCORE
+            pause = self._take_turns(receipt.price)
         self._rest.set(now + pause if self._sent == self._notice.sealed(self.topic) else now)
         self._tell_notice(now)
+
+    def _take_turns(self, price: Price) -> float:
+        """A token bid spares origins their turns while they are few. Returns the pause to take."""
+        self._target = TOKEN_BID
+        if price.score <= 1 and self._salt != price.salt:  # most slots are not bid for
+            self._salt, self._proof = price.salt, None
+            return OUTBID_PAUSE
+        return CONTESTED_INTERVAL if self.stored else BIDDING_PAUSE
 
     def _bid(self, price: Price) -> float:
         """Stays above the median bid, and doubles whenever that was not enough. Returns the pause to take."""
         lost_a_bid = not self.stored and self._salt == price.salt
-        limit = HIGHEST_BID if self._notice.is_contested(self.topic) else LOWEST_BID
-        target = min(limit, max(LOWEST_BID, 2 * price.score, 2 * self._target * lost_a_bid))
-        enough = self._target >= limit or (self.stored and self._target > price.score)
+        target = min(HIGHEST_BID, max(LOWEST_BID, price.score + 1, 2 * self._target * lost_a_bid))
+        enough = self._target >= HIGHEST_BID or (self.stored and self._target > price.score)
         if enough and self._salt == price.salt:
             return CONTESTED_INTERVAL if self.stored else BIDDING_PAUSE
+        pause = BIDDING_PAUSE if self.stored and self.bidding else OUTBID_PAUSE
         self._salt, self._target, self._proof = price.salt, target, None
-        return OUTBID_PAUSE if not self.stored else BIDDING_PAUSE
+        return pause
 
     def _broke(self, why: Closed, now: float) -> None:
         assert self._circuit is not None

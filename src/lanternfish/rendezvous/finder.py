@@ -33,7 +33,9 @@ HOT_MEMORY = 300.0
 MOST_PEERS = 2048  # remembered, to report each record once; the longest unchanged is forgotten
 # What one ring relay may tell us, so that it cannot bury the others' records under its own inventions.
 RECORD_BURST = 80.0
-RECORDS_PER_SECOND = 1.0
+RECORDS_PER_SECOND = (
+    1.0  # twice as many during an alarm, when an origin's record may be behind a whole topic's
+)
 
 R = TypeVar("R", bound=Record)
 
@@ -58,6 +60,7 @@ class Lookup(Generic[R]):
         self._decode = decode
         self._on_record = on_record
         self._eager = True
+        self._alarmed = False
         self._closed = False
         self._answered = False
         self._versions: dict[bytes, int] = {}
@@ -78,6 +81,18 @@ class Lookup(Generic[R]):
             for reader in self._readers:
                 reader.hurry()
         self._eager = eager
+
+    @property
+    def alarmed(self) -> bool:
+        """Those whom the ring names are of no use. It tells the origins, who then bid for their places."""
+        return self._alarmed
+
+    @alarmed.setter
+    def alarmed(self, alarmed: bool) -> None:
+        if alarmed and not self._alarmed:
+            for reader in self._readers:
+                reader.rouse()
+        self._alarmed = alarmed
 
     @property
     def interval(self) -> float:
@@ -133,7 +148,7 @@ class Lookup(Generic[R]):
         allowance = self._allowances.pop(relay_id, None) or Allowance(RECORD_BURST)
         self._allowances[relay_id] = allowance
         trim(self._allowances, 2 * HOT_REPLICAS)
-        if not allowance.take(RECORDS_PER_SECOND, now):
+        if not allowance.take(RECORDS_PER_SECOND * (1 + self._alarmed), now):
             return False
         signed = self._decode(record)
         self._records[record] = signed.key
@@ -171,13 +186,18 @@ class _Reader:
         self._cursor = 0  # we have every record up to this serial number
         self._unanswered = 0
         self._found = False
+        self._rationed = False  # the relay's allowance ran out at the cursor
         self._visiting = False  # one of a hot topic's further relays
-        self._hot_until = self._resting_until = self._built_at = self._polled_at = now
+        self._hot_until = self._resting_until = self._built_at = self._polled_at = self._asked_at = now
         self._timer = lookup._host.timer(self._act, now)
 
     def hurry(self) -> None:
         if self._circuit is not None and self._circuit.is_open:
             self._timer.set_by(self._polled_at + EAGER_INTERVAL)
+
+    def rouse(self) -> None:
+        if self._circuit is None or self._circuit.is_open:
+            self._timer.set_by(self._polled_at)
 
     def hurry_if_idle(self, now: float) -> None:
         if self._circuit is None:
@@ -196,8 +216,8 @@ class _Reader:
             self._move(now)
         else:
             self._unanswered += 1
-            self._polled_at = now
-            self._circuit.send(Command.POLL, self._cursor.to_bytes(4), now)
+            self._polled_at = self._asked_at = now
+            self._circuit.send(Command.POLL, self._cursor.to_bytes(4) + bytes([self._lookup.alarmed]), now)
             self._timer.set(now + self._circuit.rtt + UNANSWERED_AFTER)
 
     def _should_move(self, now: float) -> bool:
@@ -222,8 +242,8 @@ class _Reader:
         for relay in lookup._candidates(self._topic, self._visiting, now):
             if path := circuits.paths.choose(now, last=relay, busy=circuits.busy):
                 self.relay_id, self._built_at = relay.id, now
-                self._cursor, self._unanswered, self._found = 0, 0, False
-                request = bytes([Request.LOOK_UP]) + self._topic.position
+                self._cursor, self._unanswered, self._found, self._rationed = 0, 0, False, False
+                request = bytes([Request.LOOK_UP]) + self._topic.position + bytes([lookup.alarmed])
                 self._circuit = circuits.build(
                     path, request, now, on_open=self._read, on_cell=self._receive, on_close=self._broke
                 )
@@ -244,11 +264,14 @@ class _Reader:
             self._leave(RETRY_PAUSE, now)
             return
         lookup._answered, self._unanswered, self._polled_at = True, 0, now
-        whole = self._take(page, now)
+        # A short allowance goes to the oldest records, or a stream of new ones would hide those for good.
+        in_turn = page.after <= self._cursor
+        whole = (in_turn or not self._rationed) and self._take(page, now)
         if self._circuit is None:
             return  # our owner has closed us
-        if whole and page.after <= self._cursor:
+        if whole and in_turn:
             self._cursor = max(self._cursor, page.through)
+        self._rationed = not whole
         behind = whole and self._cursor < page.latest
         spread = lookup._host.random.uniform(0.5, 1.5)
         if page.hot:
@@ -263,6 +286,8 @@ class _Reader:
             self._move(now)
         elif behind:
             self._timer.set(now + RETRY_PAUSE / 2)  # the rest of this poll's pages may be on their way
+        elif lookup.alarmed or not whole:  # only a poll will do, so news must not put it off
+            self._timer.set(max(now, self._asked_at + lookup.interval / 2))
         else:
             self._timer.set(now + lookup.interval * spread)
 

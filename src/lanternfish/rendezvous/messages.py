@@ -14,6 +14,7 @@ CLAIM_SIZE = 16  # a secret that makes a slot or a mailbox its owner's
 COOKIE_SIZE = 16  # a secret that the two circuits of a meeting share
 
 ADMISSION_SCORE = 16  # the least work behind any announcement
+ALARM_LASTS = 20.0  # longer than the origins of a full topic leave between their announcements
 RECORDS_PER_REPLY = 3
 PAGE_HEADER = 3 * 4 + 2  # three serial numbers, the heat and a count
 RECORDS_PER_CELL = (sizes.PAYLOAD - PAGE_HEADER) // SEALED_SIZE
@@ -87,13 +88,14 @@ class Receipt:
     stored: bool
     hot: bool
     price: Price  # a score of 0 while there is room for all
+    alarm: bool = False  # a reader has lately found nobody here that serves it
 
     def encode(self) -> bytes:
-        return bytes([self.stored, self.hot]) + self.price.encode()
+        return bytes([self.stored, self.hot]) + self.price.encode() + bytes([self.alarm])
 
     @classmethod
     def read(cls, reader: Reader) -> "Receipt":
-        return cls(bool(reader.uint(1)), bool(reader.uint(1)), Price.read(reader))
+        return cls(bool(reader.uint(1)), bool(reader.uint(1)), Price.read(reader), bool(reader.uint(1)))
 
 
 @dataclass(frozen=True, slots=True)

@@ -15,6 +15,7 @@ from lanternfish.onion import Terminus
 from lanternfish.rendezvous import work
 from lanternfish.rendezvous.messages import (
     ADMISSION_SCORE,
+    ALARM_LASTS,
     RECORDS_PER_CELL,
     RECORDS_PER_REPLY,
     Announcement,
@@ -61,18 +62,23 @@ class _Slot:
 class _Board:
     """One topic. It lasts for as long as it has slots or readers."""
 
-    __slots__ = ("_heat", "_heat_at", "latest", "readers", "slots")
+    __slots__ = ("_heat", "_heat_at", "alarm_until", "latest", "readers", "slots")
 
     def __init__(self, now: float) -> None:
         self.slots: dict[bytes, _Slot] = {}  # by claim, the longest held first
         self.latest = 0
         self.readers: dict[_Reading, None] = {}
+        self.alarm_until = now
         self._heat = 0.0
         self._heat_at = now
 
     def count_lookup(self, now: float) -> None:
         self._heat = self._lookups_per_second(now) + 1 / HEAT_MEMORY
         self._heat_at = now
+
+    def hear_alarm(self, flag: bytes, now: float) -> None:
+        if any(flag):
+            self.alarm_until = now + ALARM_LASTS
 
     def is_hot(self, now: float) -> bool:
         return len(self.readers) > HOT_READERS or self._lookups_per_second(now) > HOT_LOOKUPS_PER_SECOND
@@ -117,12 +123,14 @@ class RingStore:
         else:
             self._host.drops["announcement outbid"] += 1
             self._forget_if_unused(position)
-        return Receipt(stored, board.is_hot(now), work.Price(self._salts.current(now), price)).encode()
+        quote = work.Price(self._salts.current(now), price)
+        return Receipt(stored, board.is_hot(now), quote, now < board.alarm_until).encode()
 
     def look_up(self, terminus: Terminus, request: Reader, now: float) -> bytes:
         position = request.take(POSITION_SIZE)
         board = self._board(position, now)
         board.count_lookup(now)
+        board.hear_alarm(request.rest()[:1], now)
         reader = _Reading(self._post, terminus, board)
         board.readers[reader] = None
         terminus.on_cell = reader.on_cell
@@ -220,6 +228,7 @@ class _Reading:
     def on_cell(self, command: int, payload: bytes, now: float) -> None:
         if command == Command.POLL:
             self._after = int.from_bytes(payload[:4])
+            self._board.hear_alarm(payload[4:5], now)
             self._queue_up(now)
         else:
             self._post.host.drops["unwanted cell at a ring relay"] += 1

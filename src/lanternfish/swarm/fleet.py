@@ -12,6 +12,7 @@ from lanternfish.manifest import PIECE, ShareLink
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous import Channel, Finder, Meeting, Peer
 from lanternfish.swarm import messages, sizing
+from lanternfish.swarm.alarm import Alarm
 from lanternfish.swarm.feed import Feed, Supplier
 from lanternfish.swarm.messages import Down, Hello, Up
 from lanternfish.swarm.roster import LONGEST_REST_WHEN_STRANDED, Roster
@@ -102,6 +103,7 @@ class Fleet:
             on_unanswered=self._on_unanswered,
             drop=self.drop,
         )
+        self._alarm = Alarm(now)
         self._finder = Finder(host, circuits, follower, link, now, self._on_peer)
 
     @property
@@ -148,6 +150,7 @@ class Fleet:
         self._count_doubtful(now)
         self._recount_if_starved(now)
         self._scouts.review(self._roster.suppliers.values(), self.feeds, self.size, now)
+        self._finder.alarmed = self._alarm.rings(self._roster.suppliers.values(), self.feeds, now)
         self._invite(now)
 
     def drop(self, feed: Feed, now: float) -> None:
@@ -271,6 +274,7 @@ class Fleet:
         ]
         via: Callable[[bytes, float], None] | None = partial(self._introduce, lively[0]) if lively else None
         supplier.invitations += 1
+        self._alarm.note_trial(supplier, now)
         self._invited[meeting] = supplier
         on_open = partial(self._on_open, meeting)
         meeting.invite(supplier.peer, self._link, hello.encode(), now, via=via, on_open=on_open)
