@@ -56,7 +56,7 @@ class Story:
                 lambda d=destination, f=files: d.open(d.stored_manifest() or self.manifest, f)
             )
             assert self.confirmed <= store.pieces()
-            assert not self.confirmed.intersection(self.attempt(lambda s=store: s.audit(s.unaudited())))
+            assert not self.confirmed & {*self.attempt(lambda s=store: s.audit(s.unaudited()))}
             self.confirmed |= store.pieces()
             missing = sorted(store.wanted() - store.pieces(), reverse=True)
             for batch in missing[:1], missing[1:3], missing[3:]:

@@ -18,7 +18,7 @@ from lanternfish.daemon.home import Home
 from lanternfish.host import Event, ignore
 from lanternfish.manifest import Manifest, ShareLink
 from lanternfish.node.user import UserNode
-from lanternfish.store import Destination, PieceStore, Shelf, StoreError
+from lanternfish.store import Destination, PieceSet, PieceStore, Shelf, StoreError
 from lanternfish.swarm import Download, Seeding, store_queue
 
 T = TypeVar("T")
@@ -230,11 +230,11 @@ class Get(Transfer):
     def look_inside(self, now: float) -> None:
         """Finds the files and pieces of a download that has not run since the daemon started."""
 
-        def look() -> tuple[Manifest, set[int]]:
+        def look() -> tuple[Manifest, PieceSet]:
             store = self._visit()
             return store.manifest, store.pieces()
 
-        def found(contents: tuple[Manifest, set[int]], now: float) -> None:
+        def found(contents: tuple[Manifest, PieceSet], now: float) -> None:
             self.manifest, self._held = contents
 
         if not (self._looked or self.running or self.manifest):

@@ -11,6 +11,7 @@ from lanternfish.daemon.meter import DATAGRAM_BYTES
 from lanternfish.daemon.transfers import Get, Transfer
 from lanternfish.daemon.turns import MOST_AT_ONCE
 from lanternfish.manifest import PIECE, Manifest
+from lanternfish.store import PieceSet
 
 HISTORY_SPAN = 120
 SETTLING_TIME = 10  # the time left is reckoned from the mean rate over this long
@@ -123,7 +124,7 @@ class Views:
             return None
         files, held = transfer.intent.files, transfer.held()
         chosen = None if files is None else frozenset(files)
-        return Contents(transfer.manifest, chosen, held.copy() if isinstance(held, set) else held)
+        return Contents(transfer.manifest, chosen, held.copy() if isinstance(held, PieceSet) else held)
 
     def _activity(self, transfer: Transfer, now: float) -> dict[str, Any]:
         if transfer.running:
@@ -166,7 +167,7 @@ def map_pieces(contents: Contents | None) -> dict[str, Any]:
     count = manifest.piece_count
     wanted: Collection[int] = range(count)
     if contents.chosen is not None:
-        wanted = {piece for file in contents.chosen for piece in manifest.pieces_of(file)}
+        wanted = PieceSet(piece for file in contents.chosen for piece in manifest.pieces_of(file))
     marks = min(count, MOST_MARKS)
     text, total = "", 0
     for mark in range(marks):

@@ -14,7 +14,7 @@ from lanternfish.manifest.encoding import BadManifest, File, decode, encode
 from lanternfish.manifest.merkle import BLOCK, HASH, PIECE, count
 from lanternfish.manifest.sharelink import LARGEST_MANIFEST, ShareLink
 
-MOST_PIECES = 1 << 20  # 256 GiB; a downloader keeps some 130 bytes for every piece, whether or not it exists
+MOST_PIECES = 1 << 20  # 256 GiB; a downloader keeps a few bytes for every piece, whether or not it exists
 MOST_FILES_IN_PIECE = 256  # bounds the files that one read opens
 
 

@@ -8,6 +8,7 @@ from lanternfish.store.destination import Destination
 from lanternfish.store.disk import LOCAL, Disk, Kind, LocalDisk, walk
 from lanternfish.store.memory import MemoryDisk
 from lanternfish.store.pieces import PieceStore
+from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.saved import Holding, saved_at, staging_name
 from lanternfish.store.shelf import Shelf
 from lanternfish.store.source import REPLACED, STAGING, Damaged, Source, StoreError
@@ -23,6 +24,7 @@ __all__ = [
     "Kind",
     "LocalDisk",
     "MemoryDisk",
+    "PieceSet",
     "PieceStore",
     "Shelf",
     "Source",

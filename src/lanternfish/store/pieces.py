@@ -6,16 +6,20 @@ believes it at once. What it cannot know is what has happened to the disk since,
 until this run has audited it: read it back, and checked it again.
 """
 
+import itertools
 import threading
+import zlib
+from array import array
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
 from lanternfish.manifest import PIECE, Manifest, Tree, merkle
 from lanternfish.store.disk import Disk, Stat
 from lanternfish.store.ledger import Ledger
+from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.places import Places
 from lanternfish.store.saved import note_saved, saved_at
-from lanternfish.store.source import Damaged, hash_pieces, read_or_nothing, read_parcel, require
+from lanternfish.store.source import Damaged, hash_pieces, read_or_nothing, read_parcel, read_spans, require
 
 
 class PieceStore:
@@ -41,21 +45,22 @@ class PieceStore:
         self._repair = repair
         self._moving = threading.RLock()  # held while files change places
         self._named: set[int] = set()  # large drafts whose names are known to be synced
-        self._held = {piece for piece in ledger.load() if 0 <= piece < manifest.piece_count}
+        self._held = PieceSet(piece for piece in ledger.load() if 0 <= piece < manifest.piece_count)
         if self._held and not disk.stat(places.draft) and not disk.stat(places.final):
             ledger.remove(self._held)
-            self._held.clear()
-        self._unaudited = set(self._held)
+            self._held = PieceSet()
+        self._unaudited = self._held.copy()
+        self._sums = array("I", bytes(4 * manifest.piece_count))  # CRCs of what this run wrote, or else 0
         self._as_left: dict[int, Stat | None] = {}  # large drafts, to notice anybody else's writing
         self._as_audited: dict[int, int] = {}  # the same for small files, which are many: a hash by piece
         self._note([file for file in self._take_stock() if manifest.files[file].size > PIECE])
 
-    def pieces(self) -> set[int]:
-        return set(self._held)
+    def pieces(self) -> PieceSet:
+        return self._held.copy()
 
-    def wanted(self) -> set[int]:
+    def wanted(self) -> PieceSet:
         """The pieces of the chosen files, held or not."""
-        return {piece for file in self._files for piece in self.manifest.pieces_of(file)}
+        return PieceSet(piece for file in self._files for piece in self.manifest.pieces_of(file))
 
     def read(self, piece: int) -> bytes:
         parcel = self._parcel(piece)
@@ -93,25 +98,35 @@ class PieceStore:
         self._ledger.add({piece: parcels[piece][: self.manifest.proof_size(piece)] for piece in pieces})
         self._held.update(pieces)
         self._unaudited.update(pieces)
+        for piece in pieces:
+            self._sums[piece] = zlib.crc32(memoryview(parcels[piece])[-self.manifest.piece_bytes(piece) :])
 
-    def unaudited(self) -> list[int]:
-        return sorted(self._unaudited)
+    def unaudited(self, most: int | None = None) -> list[int]:
+        return list(itertools.islice(self._unaudited, most))
 
     def doubt_everything(self) -> None:
-        self._unaudited.update(self._held)
+        self._unaudited = self._held.copy()
 
     def audit(self, pieces: Iterable[int]) -> list[int]:
         """Reads pieces back, and forgets and returns those that are damaged."""
-        held = [piece for piece in pieces if piece in self._held]
+        held = self._held.among(pieces)
         self._as_audited.update({piece: mark for piece in held if (mark := self._small_drafts(piece))})
-        damaged = [piece for piece in held if self._parcel(piece) is None]
+        damaged = [piece for piece in held if not self._is_as_written(piece) and self._parcel(piece) is None]
         self._forget(damaged)
         self._unaudited.difference_update(held)
         return damaged
 
+    def _is_as_written(self, piece: int) -> bool:
+        """Hashing it again would interrupt the network loop for each block, and slow a fast download."""
+        if not self._sums[piece]:
+            return False
+        contents = read_spans(self._disk, self.manifest, piece, self._places.path_of)
+        sizes = [span.size for span in self.manifest.spans(piece)]
+        return [*map(len, contents)] == sizes and zlib.crc32(b"".join(contents)) == self._sums[piece]
+
     def forget(self, piece: int) -> None:
         """For a piece that `read` found damaged. Its file leaves view until it has been mended."""
-        self._forget([piece] if piece in self._held else [])
+        self._forget(self._held.among([piece]))
 
     def _forget(self, pieces: list[int]) -> None:
         if not pieces:
@@ -161,7 +176,7 @@ class PieceStore:
                 self._doubt(file)
 
     def _doubt(self, file: int) -> None:
-        self._unaudited.update(self._held.intersection(self.manifest.pieces_of(file)))
+        self._unaudited.update(self._held.among(self.manifest.pieces_of(file)))
 
     def publish(self) -> Path:
         """Brings the chosen files into view. Raises Damaged, naming them, if pieces must be fetched again."""
@@ -178,7 +193,7 @@ class PieceStore:
                 p for p, mark in marks if p in self._held and mark != self._small_drafts(p)
             )
             wanted = self.wanted()
-            self.audit(sorted(self._unaudited & wanted))
+            self.audit(wanted.among(self._unaudited))
             if missing := wanted - self._held:
                 raise Damaged(missing)
             # Empty files are in no piece, so nothing has made them yet.
@@ -206,7 +221,7 @@ class PieceStore:
             for file in found
             if files[file].size
             and file not in drafts
-            and self._held.issuperset(self.manifest.pieces_of(file))
+            and all(piece in self._held for piece in self.manifest.pieces_of(file))
         }
         # People and their file managers may add things to a folder that we saved.
         if stranger:
@@ -243,5 +258,5 @@ class PieceStore:
             places.sync(places.under(places.final, file) for file in files)
             places.sync(places.folders(places.final, files))
             self._ledger.add(whole)
-            self._unaudited.update(self._held.intersection(proofs))
+            self._unaudited.update(self._held.among(proofs))
             self._held.update(whole)

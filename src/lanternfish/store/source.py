@@ -1,7 +1,7 @@
 """What a seeder needs of a collection, and the reading and hashing that all kinds of store share."""
 
 import errno
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 from pathlib import Path
 from typing import Protocol
 
@@ -32,7 +32,7 @@ class Source(Protocol):
     @property
     def manifest(self) -> Manifest: ...
 
-    def pieces(self) -> set[int]:
+    def pieces(self) -> Set[int]:
         """Those that are held."""
 
     def read(self, piece: int) -> bytes:
@@ -42,12 +42,16 @@ class Source(Protocol):
 def read_parcel(
     disk: Disk, manifest: Manifest, piece: int, proof: bytes, path_of: Callable[[int], Path]
 ) -> bytes | None:
+    return manifest.pack(piece, proof, read_spans(disk, manifest, piece, path_of))
+
+
+def read_spans(disk: Disk, manifest: Manifest, piece: int, path_of: Callable[[int], Path]) -> list[bytes]:
     contents = []
     for file, offset, size in manifest.spans(piece):
         # Asking for a byte past the end shows up a file that has grown.
         past_end = offset + size == manifest.files[file].size
         contents.append(read_or_nothing(disk, path_of(file), offset, size + past_end))
-    return manifest.pack(piece, proof, contents)
+    return contents
 
 
 def read_or_nothing(disk: Disk, path: Path, offset: int, size: int) -> bytes:

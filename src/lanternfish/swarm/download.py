@@ -8,7 +8,7 @@ from typing import Any
 
 from lanternfish.host import Host
 from lanternfish.manifest import BadManifest, Manifest, ShareLink
-from lanternfish.store import Destination, PieceStore, StoreError
+from lanternfish.store import Destination, PieceSet, PieceStore, StoreError
 from lanternfish.swarm import bits
 from lanternfish.swarm.errand import DISK_RETRY, DiskErrand
 from lanternfish.swarm.fetch import Fetch
@@ -50,7 +50,7 @@ class Download:
         self.manifest: Manifest | None = None
         self.store: PieceStore | None = None
         self.seeding: Seeding | None = None
-        self.held: set[int] = set()
+        self.held = PieceSet()
         self.saved: Path | None = None
         self.closed = False
         self.verified_bytes = self.total_bytes = 0
@@ -58,7 +58,7 @@ class Download:
         self._destination = destination
         self._new_seeding = new_seeding
         self._files = files
-        self._wanted: set[int] = set()
+        self._wanted = PieceSet()
         self._set_aside = 0  # how many of the store's copies have been reported
         self._keeper: Keeper | None = None
         self._errand = DiskErrand(host, store_queue(link), self._fail)
@@ -144,11 +144,11 @@ class Download:
         else:
             self._errand.run(partial(self._open, manifest), self._on_open)
 
-    def _open(self, manifest: Manifest) -> tuple[PieceStore, set[int], set[int]]:
+    def _open(self, manifest: Manifest) -> tuple[PieceStore, PieceSet, PieceSet]:
         store = self._destination.open(manifest, self._files)
         return store, store.pieces(), store.wanted()
 
-    def _on_open(self, opened: tuple[PieceStore, set[int], set[int]], now: float) -> None:
+    def _on_open(self, opened: tuple[PieceStore, PieceSet, PieceSet], now: float) -> None:
         self.store, self.held, self._wanted = opened
         self.total_bytes = self._size(self._wanted)
         self._progress(self._size(self.held))
@@ -183,7 +183,7 @@ class Download:
         message = f"{len(pieces)} stored pieces were damaged, and will be fetched again."
         self._report("repairing", pieces=len(pieces), message=message)
         self._progress(-self._size(pieces))
-        self._want(self._wanted.intersection(pieces), now)
+        self._want(self._wanted.among(pieces), now)
         if self.seeding:
             self.seeding.lose(bits.of(pieces))
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Protocol
 
 from lanternfish.host import Host
-from lanternfish.store import Damaged, PieceStore
+from lanternfish.store import Damaged, PieceSet, PieceStore
 from lanternfish.swarm.errand import DiskErrand
 
 # A sync costs the same for one piece as for fifty.
@@ -42,8 +42,8 @@ class Keeper:
         host: Host,
         errand: DiskErrand,
         store: PieceStore,
-        held: set[int],
-        wanted: set[int],
+        held: PieceSet,
+        wanted: PieceSet,
         owner: Owner,
     ) -> None:
         self._errand = errand
@@ -114,14 +114,13 @@ class Keeper:
         self.proceed(now)
 
     def _forget(self, pieces: list[int]) -> list[int]:
-        held = self._store.pieces()
-        pieces = [piece for piece in dict.fromkeys(pieces) if piece in held]
+        pieces = self._store.pieces().among(dict.fromkeys(pieces))
         for piece in pieces:
             self._store.forget(piece)
         return pieces
 
     def _audit(self) -> tuple[list[int], bool]:
-        pieces = self._store.unaudited()
+        pieces = self._store.unaudited(AUDIT_BATCH + 1)
         return self._store.audit(pieces[:AUDIT_BATCH]), len(pieces) <= AUDIT_BATCH
 
     def _on_audited(self, result: tuple[list[int], bool], now: float) -> None:
@@ -133,7 +132,7 @@ class Keeper:
     def _on_damaged(self, pieces: list[int], now: float) -> None:
         if pieces:
             self._saved = False
-            self._lacking.update(self._wanted.intersection(pieces))
+            self._lacking.update(self._wanted.among(pieces))
             self._owner.on_damaged(pieces, now)
         self.proceed(now)
 

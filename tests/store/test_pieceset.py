@@ -1,0 +1,33 @@
+import tracemalloc
+from pathlib import Path
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from lanternfish.manifest import PIECE, File, Manifest
+from lanternfish.manifest.manifest import MOST_PIECES
+from lanternfish.store import Destination, MemoryDisk, PieceSet
+
+pieces = st.lists(st.integers(0, 40))
+
+
+@settings(derandomize=True)
+@given(pieces, pieces, pieces)
+def test_it_agrees_with_a_set(first, added, removed):
+    ours = PieceSet(first)
+    before = ours.copy()
+    ours.update(added)
+    left, model = ours - removed, {*first, *added} - {*removed}
+    assert (list(left), len(left)) == (sorted(model), len(model))
+    assert left.among(range(-2, 50)) == sorted(model)
+    assert (before, ours) == ({*first}, {*first, *added})
+
+
+def test_a_manifest_that_claims_a_vast_file_costs_little():
+    manifest = Manifest.build("vast", [File(("vast",), MOST_PIECES // 4 * PIECE, bytes(32))], is_folder=False)
+    store = Destination(manifest.link, Path("/"), disk=MemoryDisk()).open(manifest)
+    tracemalloc.start()
+    assert len(store.wanted() - store.pieces()) == manifest.piece_count
+    _, peak = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak < 4 * manifest.piece_count
