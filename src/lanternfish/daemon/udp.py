@@ -2,6 +2,8 @@
 
 There is one socket for each address family. A single dual-stack socket would spell IPv4 addresses as
 `::ffff:a.b.c.d`, and translating them would cost every cell some time.
+
+Where `_batches.c` could be built, it moves a turn's IPv4 datagrams in one system call each way.
 """
 
 import contextlib
@@ -13,6 +15,11 @@ from collections import Counter
 
 from lanternfish.daemon.errors import Refused, explain
 from lanternfish.wire import Address, sizes
+
+try:
+    from lanternfish.daemon import _batches
+except ImportError:  # installed without a compiler, or not on Linux
+    _batches = None  # type: ignore[assignment]
 
 # Carries a node over a pause of about 200 ms at 150 Mbit/s. The kernel may grant less.
 BUFFER_BYTES = 4 << 20
@@ -52,6 +59,10 @@ class Udp:
     def receive(self, descriptor: int) -> list[tuple[bytes, Address]]:
         """Up to BATCH datagrams that are waiting in one of `sockets`."""
         sock = self.sockets[descriptor]
+        if _batches and sock is self._v4:
+            batch = _batches.receive(descriptor, BATCH, _READ_BYTES)
+            self.received += len(batch)
+            return batch
         read = sock.recvfrom
         batch = []
         try:
@@ -66,6 +77,10 @@ class Udp:
 
     def send(self, outbox: list[tuple[bytes, Address]], drops: Counter[str]) -> None:
         """A datagram that the system refuses is lost like any other: networks come and go."""
+        if _batches and self._v4:
+            self.sent += len(outbox)
+            outbox = _batches.send(self._v4.fileno(), outbox, sizes.CELL)
+            self.sent -= len(outbox)
         runs: dict[Address, list[bytes]] = {}
         for datagram, address in outbox:
             if address in runs:

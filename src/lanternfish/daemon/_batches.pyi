@@ -1,0 +1,6 @@
+from lanternfish.wire import Address
+
+def receive(descriptor: int, most: int, longest: int, /) -> list[tuple[bytes, Address]]: ...
+def send(
+    descriptor: int, outbox: list[tuple[bytes, Address]], cell_size: int, /
+) -> list[tuple[bytes, Address]]: ...
