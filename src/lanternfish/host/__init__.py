@@ -5,7 +5,19 @@ on their `Host`. A driver carries it out: `daemon` on a real machine, `lab` in v
 """
 
 from lanternfish.host.bounds import Allowance, trim
+from lanternfish.host.copies import give_own_copies
 from lanternfish.host.host import Event, Host, Job, Node, ignore
 from lanternfish.host.timers import Timer, Timers
 
-__all__ = ["Allowance", "Event", "Host", "Job", "Node", "Timer", "Timers", "ignore", "trim"]
+__all__ = [
+    "Allowance",
+    "Event",
+    "Host",
+    "Job",
+    "Node",
+    "Timer",
+    "Timers",
+    "give_own_copies",
+    "ignore",
+    "trim",
+]

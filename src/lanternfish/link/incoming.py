@@ -17,6 +17,8 @@ REKEY_AT_MOST_EVERY = 30
 
 
 class IncomingLink(SealedLink):
+    __slots__ = ("_challenge", "_challenged_at", "_expiry", "_gate", "_offer", "_rekeyed_at")
+
     def __init__(self, table: Table, gate: Gate, opened: HalfOpen, now: float) -> None:
         super().__init__(table, opened.address, False, now)
         self.rtt = min(now - opened.since, 1.0)

@@ -28,6 +28,20 @@ class Switchboard(Protocol):
 
 
 class Link(ABC):
+    __slots__ = (
+        "_common_lane",
+        "_host",
+        "_switchboard",
+        "_uplink",
+        "address",
+        "circuits",
+        "closed",
+        "heard_at",
+        "is_open",
+        "outgoing",
+        "rtt",
+    )
+
     def __init__(
         self, switchboard: Switchboard, uplink: Uplink, address: Address, outgoing: bool, now: float
     ) -> None:

@@ -6,7 +6,7 @@ from typing import Protocol
 
 from lanternfish.crypto import Initiator
 from lanternfish.link import handshake
-from lanternfish.link.cell import CIRCUIT_MASK, INDEX, KIND_SHIFT, Kind
+from lanternfish.link.cell import INDEX, Kind
 from lanternfish.link.gauge import DelayGauge
 from lanternfish.link.sealed import SealedLink, Table
 from lanternfish.link.session import Session
@@ -37,6 +37,21 @@ class Dialler(Table, Protocol):
 
 
 class OutgoingLink(SealedLink):
+    __slots__ = (
+        "_cookie",
+        "_creating_since",
+        "_dialler",
+        "_held",
+        "_hello_round",
+        "_index",
+        "_initiator",
+        "_keyed_at",
+        "_timer",
+        "_token",
+        "_unanswered_creates",
+        "key",
+    )
+
     def __init__(self, table: Dialler, address: Address, key: bytes, now: float) -> None:
         super().__init__(table, address, True, now)
         self.key = key
@@ -87,13 +102,12 @@ class OutgoingLink(SealedLink):
         self._timer.set(now)
         self._lose([circuit_id for circuit_id in self.circuits if circuit_id not in building], now)
 
-    def _attend(self, head: int, now: float) -> int:
-        if head >> KIND_SHIFT == Kind.CREATE:
-            if self.heard_at > self._creating_since:
-                self._unanswered_creates.clear()
-                self._creating_since = now
-            self._unanswered_creates.add(head & CIRCUIT_MASK)
-        return super()._attend(head, now)
+    def _creating(self, circuit_id: int, now: float) -> None:
+        super()._creating(circuit_id, now)
+        if self.heard_at > self._creating_since:
+            self._unanswered_creates.clear()
+            self._creating_since = now
+        self._unanswered_creates.add(circuit_id)
 
     def _tend(self, now: float) -> None:
         if not self.is_open:

@@ -8,7 +8,7 @@ import math
 from abc import abstractmethod
 from typing import Protocol
 
-from lanternfish.host import Allowance
+from lanternfish.host import Allowance, give_own_copies
 from lanternfish.link.cell import CIRCUIT_MASK, DATA, HEADER, KIND_SHIFT, STAMPED, Kind
 from lanternfish.link.gate import party_of
 from lanternfish.link.gauge import DelayGauge
@@ -44,6 +44,7 @@ OLD_SESSION_GRACE = 10  # cells under the last keys may still be on their way
 
 _read_header, _write_header = HEADER.unpack_from, HEADER.pack
 _BODY_AT = HEADER.size
+_DATA = int(DATA)
 _PONG = Kind.PONG << KIND_SHIFT
 _CREATED = Kind.CREATED << KIND_SHIFT
 
@@ -59,7 +60,33 @@ class Table(Switchboard, Protocol):
 
 
 class SealedLink(Link):
+    __slots__ = (
+        "_attend_at",
+        "_control",
+        "_doubted_at",
+        "_heard",
+        "_patience",
+        "_pinged_at",
+        "_pongs",
+        "_retire",
+        "_round",
+        "_sent_at",
+        "_session",
+        "_sessions",
+        "_stamped_at",
+        "_table",
+        "_their_report",
+        "_unanswered",
+        "_unanswered_since",
+        "_watch",
+        "gauge",
+        "party",
+    )
+
     _session: Session  # while open
+
+    def __init_subclass__(cls) -> None:
+        give_own_copies(cls, "receive", "transmit", "_seal", "_attend", "_read_report")
 
     def __init__(self, table: Table, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)
@@ -94,7 +121,7 @@ class SealedLink(Link):
             self._read_report(report, head >= STAMPED, now)
             head &= ~STAMPED
         kind = head >> KIND_SHIFT
-        if kind == DATA and (carried := self.circuits.get(head & CIRCUIT_MASK)):
+        if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_MASK)):
             carried.on_cell(DATA, cell[_BODY_AT:], now)
         elif kind <= Kind.MESSAGE:
             self._deliver(head, cell[_BODY_AT:], now)
@@ -132,6 +159,10 @@ class SealedLink(Link):
     @abstractmethod
     def _on_control(self, kind: int, body: bytes, now: float) -> None: ...
 
+    def _creating(self, circuit_id: int, now: float) -> None:
+        """A CREATE is leaving, so somebody waits to hear whether this way is open."""
+        self._patience = LEAST_PATIENCE
+
     def _answer_ping(self, now: float) -> None:
         if self._pongs.take(PONGS_PER_S, now):
             self._control.push(Kind.PONG, b"", now)
@@ -145,8 +176,8 @@ class SealedLink(Link):
     def _attend(self, head: int, now: float) -> int:
         """The work that need not be done for every cell. Returns the cell's STAMPED flag."""
         self._sent_at = now
-        if head < _CREATED:  # somebody waits to hear whether this way is open
-            self._patience = LEAST_PATIENCE
+        if head < _CREATED:
+            self._creating(head & CIRCUIT_MASK, now)
         if not self._round:
             self._watch.set_by(now + self._patience + self.rtt)
         if self._unanswered >= UNREPORTED_CELLS and now - self.heard_at >= UNREPORTED_FOR and not self._round:
