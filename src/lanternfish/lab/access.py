@@ -5,7 +5,6 @@ queue. Programs that are not the lab's, such as a person's own `lanternfish get`
 the lab's end in both directions.
 """
 
-import itertools
 import math
 from collections import Counter
 from collections.abc import Callable, Container
@@ -22,7 +21,9 @@ from lanternfish.wire import Address
 
 # Datagrams are released on a grid of this many seconds, because waking a process costs more than a cell.
 TICK = 0.002
-LATE = TICK + 0.02  # a machine that often releases datagrams later than this is too busy to be trusted
+LATE = 0.02  # a machine that often releases datagrams later than this is too busy to be trusted
+# A driver reads at once all that came while it rested, which has in truth been queueing since.
+RESTED = 0.005  # so a wait in the downlink as short as this is not served again
 MOST_ROUTES = 20_000  # forgetting a route is harmless: it is drawn again, the same
 
 Datagrams = list[tuple[bytes, Address]]
@@ -30,26 +31,31 @@ Datagrams = list[tuple[bytes, Address]]
 
 class DelayLine:
     def __init__(self, host: Host, release: Callable[[Datagrams, float], object]) -> None:
-        self.waiting: list[tuple[float, int, bytes, Address]] = []
+        self.waiting: dict[float, Datagrams] = {}  # by the tick in which they fall due
         self.released = self.late = 0
+        self._ticks: list[float] = []  # the same, as a heap
         self._release = release
-        self._order = itertools.count()
         self._timer = host.timer(self._expire)
 
-    def hold(self, datagram: bytes, address: Address, due: float) -> None:
-        heappush(self.waiting, (due, next(self._order), datagram, address))
-        if due < self._timer.due - TICK:
-            self._timer.set(due - due % TICK + TICK)
+    def hold(self, addressed: tuple[bytes, Address], due: float) -> None:
+        tick = due // TICK
+        if together := self.waiting.get(tick):
+            together.append(addressed)
+        else:
+            self.waiting[tick] = [addressed]
+            heappush(self._ticks, tick)
+            if self._ticks[0] == tick:
+                self._timer.set((tick + 1) * TICK)
 
     def _expire(self, now: float) -> None:
-        waiting, batch = self.waiting, []
-        while waiting and waiting[0][0] <= now:
-            due, _, datagram, address = heappop(waiting)
-            self.late += now - due > LATE
-            batch.append((datagram, address))
+        ticks, batch = self._ticks, []
+        while ticks and (ends := (ticks[0] + 1) * TICK) <= now:
+            batch += (together := self.waiting.pop(heappop(ticks)))
+            if now - ends > LATE:
+                self.late += len(together)
         self.released += len(batch)
-        if waiting:
-            self._timer.set(waiting[0][0] - waiting[0][0] % TICK + TICK)
+        if ticks:
+            self._timer.set(ends)
         self._release(batch, now)
 
 
@@ -88,12 +94,13 @@ class EmulatedUdp(Udp):
     def send(self, outbox: Datagrams, drops: Counter[str]) -> None:
         if self.is_cut:
             return
-        now, up, hold = monotonic(), self.up, self.outgoing.hold
-        for datagram, address in outbox:
+        now, up, line, routes, chance = monotonic(), self.up, self.outgoing, self._routes, self.chance
+        for addressed in outbox:
+            datagram, address = addressed
             if up.admit(len(datagram) + HEADERS, now) is not None:
-                arrival = self.route(address).carry(up.idle_at, self.chance)
+                arrival = (routes.get(address) or self.route(address)).carry(up.idle_at, chance)
                 if arrival is not None:
-                    hold(datagram, address, arrival)
+                    line.hold(addressed, arrival)
 
 
 class _Behind:
@@ -114,10 +121,10 @@ class _Behind:
         if source[1] not in self._lab_ports:
             route = udp.route(source)
             due = math.inf if udp.chance.random() < route.loss else due + route.delay
-        if due < now + TICK and not self._incoming.waiting:
+        if due < now + RESTED and not self._incoming.waiting:
             self._node.receive(datagram, source, now)
         elif due < math.inf:
-            self._incoming.hold(datagram, source, due)
+            self._incoming.hold((datagram, source), due)
 
     def status(self, now: float) -> dict[str, Any]:
         return self._node.status(now)
