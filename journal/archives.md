@@ -22,7 +22,15 @@ enough to keep a reader on an old one unawares. Someone who has seen nothing can
 the publisher and all honest mirrors are away. An expiry date would stop that, but would also kill the catalogue
 of an archive that has closed, which is when its mirrors matter most. So the date is always shown.
 
-A key cannot be replaced or revoked.
+## Replacing a key
+
+- *The last edition names a successor.* A thief could name one too, and would then have the readers for good. It is no help with a lost key.
+- *Each edition names a spare key in advance.* Readers would look in two places for ever, and a newcomer with the old link could still be misled.
+- **The link's key stays offline, and signs deeds for working keys.** Chosen: a deed fits in the pointer's padding, and with its
+  generation in the high bits of the version, the rule "only ever higher" revokes old keys with no new state.
+
+The lasting key itself cannot be replaced, and one that was stolen before it was moved away is still stolen. A reader who has seen no
+edition by the new key can be given the thief's, as it can be given any old one.
 
 ## Repair on the side
 

@@ -36,8 +36,10 @@ files, 32 deep, with an emoji in each name, so that Python keeps four bytes for 
 other was 146 bytes long and claimed one file of 1 TiB: sets of its four million pieces took a downloader to 807 MiB.
 
 They are now 16 MiB, 150,000 entries, 24 MiB of paths and 256 GiB. 100,000 files with names of 76 letters, seven deep, still fit. The
-heaviest that we can make takes 75 MiB parsed and 89 meanwhile (`pytest -s tests/manifest -k heaviest`). A downloader that has opened
-one file of 256 GiB weighs 164 MiB, and with 149,700 files as well, 252. Bitmaps in place of those sets would allow a terabyte again.
+heaviest that we can make takes 75 MiB parsed and 89 meanwhile (`pytest -s tests/manifest -k heaviest`). A downloader that had opened
+one file of 256 GiB weighed 164 MiB, and with 149,700 files as well, 252. Most of that was Python's sets of pieces, which are now a byte for
+each piece (`store/pieceset.py`). In a second measurement, of a `UserNode` with no sockets, those two peaks fell from 151 to 57 MiB and
+from 263 to 171 MiB. What is left is mostly the parsed list of files, which an honest collection of that size needs too.
 
 **What is still short.** The list of files has one hash, so all of it must arrive before any data: 8 MB for
 100,000 files. Splitting it would have meant giving up the link being the BitTorrent info hash.

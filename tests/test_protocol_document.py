@@ -91,3 +91,5 @@ def test_catalogues():
     body = (1_800_000_000).to_bytes(8) + bytes(32) + (100).to_bytes(4)
     signature = Ed25519PrivateKey.from_private_bytes(KEY).sign(b"lanternfish catalogue" + body)
     assert (body + signature).hex() in DOCUMENT
+    statement = b"lanternfish deed" + (30_000_000).to_bytes(8) + ed25519(bytes(32))
+    assert (ed25519(bytes(32)) + Ed25519PrivateKey.from_private_bytes(KEY).sign(statement)).hex() in DOCUMENT

@@ -9,14 +9,15 @@ from lanternfish.archive import subscriber as subscribers
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.herald import Herald, issue
 from lanternfish.archive.mirror import AT_ONCE, CatalogueMirror
-from lanternfish.archive.pointer import LATEST_VERSION, CatalogueLink, Pointer
+from lanternfish.archive.pointer import LATEST_VERSION, TIME_BITS, CatalogueLink, Pointer
+from lanternfish.archive.signer import Signer
 from lanternfish.archive.subscriber import Subscriber, place_for
 from lanternfish.archive.subscriptions import Subscriptions
 from lanternfish.lab import MBIT
 from lanternfish.lab.world import Original, World
 from lanternfish.manifest import ShareLink
 from lanternfish.node.user import UserNode
-from lanternfish.store import MemoryDisk, Shelf
+from lanternfish.store import MemoryDisk, Shelf, StoreError
 from lanternfish.wire import Malformed
 from tests.weather import ROUGH_WITHOUT_JITTER
 
@@ -33,7 +34,7 @@ def listing(*originals: Original) -> Catalogue:
 
 
 def signed(version: int, catalogue: Catalogue, secret: bytes = SECRET) -> tuple[Pointer, Shelf]:
-    return issue(secret, catalogue, Subscriptions(HOME, MemoryDisk()), HOME, version)
+    return issue(Signer.lasting(secret), catalogue, Subscriptions(HOME, MemoryDisk()), HOME, version)
 
 
 class Person:
@@ -125,6 +126,32 @@ def test_an_edition_signed_by_another_key_is_ignored(world):
     assert reader.machine.host.drops["malformed announcement"]
 
 
+def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
+    stolen, new = (Signer.appoint(SECRET, bytes([n]) * 32, 0, 6000 * n) for n in (1, 2))
+    latest = (1 << TIME_BITS) - 1
+    forged, shelf = issue(stolen, listing(TALK), Subscriptions(HOME, MemoryDisk()), HOME, latest)
+    Person(world).announce(forged, shelf)
+    usurping = Pointer.sign(stolen.secret, new.first_version + latest, forged.edition)
+    record = usurping.encode()[:108] + stolen.deed
+    Person(world).announce(Pointer(LINK.key, usurping.version, forged.edition, record))
+    reader = Person(world)
+    assert reader.read().newest == forged
+    with pytest.raises(StoreError, match="rekey"):
+        issue(stolen, listing(MAPS), reader.subscriptions, HOME, 100)
+
+    Person(world).announce(*issue(new, listing(MAPS), Subscriptions(HOME, MemoryDisk()), HOME, 100))
+    assert reader.read().catalogue == Person(world).read().catalogue == listing(MAPS)
+
+
+def test_every_byte_of_a_deed_is_signed():
+    signer = Signer.decode(Signer.appoint(SECRET, bytes(32), 0, 1_800_000_000).encode())
+    record = signer.sign(signer.first_version + 5, MAPS.link).encode()
+    assert len(record) == len(Pointer.sign(SECRET, 5, MAPS.link).encode())
+    for at in range(108 + len(signer.deed)):
+        with pytest.raises(Malformed):
+            Pointer.decode(LINK, record[:at] + bytes([record[at] ^ 1]) + record[at + 1 :])
+
+
 def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
     seeder = world.seeder(MAPS, TALK)
     publisher = Person(world).announce(*signed(100, listing(*LOST, MAPS)))
@@ -168,7 +195,9 @@ def test_a_publisher_cannot_pass_off_junk_or_bulk_as_an_edition(world, monkeypat
 def test_a_new_edition_is_made_only_by_a_change_and_outranks_the_last_whatever_the_clock_says():
     subscriptions = Subscriptions(HOME, MemoryDisk())
     editions = [(listing(MAPS), 100), (listing(MAPS), 200), (listing(TALK), 50), (listing(MAPS), 300)]
-    versions = [issue(SECRET, each, subscriptions, HOME, time)[0].version for each, time in editions]
+    versions = [
+        issue(Signer.lasting(SECRET), each, subscriptions, HOME, time)[0].version for each, time in editions
+    ]
     assert versions == [100, 100, 101, 300]
 
 
@@ -223,3 +252,4 @@ def test_the_vectors_in_the_protocol_document():
     pointer = Pointer.sign(SECRET, 1_800_000_000, ShareLink(bytes(32), 100))
     for vector in str(LINK), LINK.fingerprint, LINK.topic.info_hash.hex(), pointer.encode()[:108].hex():
         assert vector in document
+    assert Signer.appoint(SECRET, bytes(32), 0, 1_800_000_000).deed.hex() in document

@@ -93,6 +93,8 @@ def test_the_archivists_guide(desks, tmp_path):
     fingerprint = until(publishing, r"(\w{4}-){5}\w{4}")
     desks.links["CATALOGUE"] = until(publishing, r"lanternfish-catalogue:\w+")
     interrupt(publishing)
+    (tmp_path / "usb-stick").mkdir()
+    assert fingerprint in output(desks.next("archivist"))
     (maps / "1920.tif").write_bytes(b"a new accession")
     publishing = desks.next("archivist")
     until(publishing, desks.links["CATALOGUE"])

@@ -4,7 +4,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from lanternfish.archive.catalogue import FILE_NAME, LARGEST_CATALOGUE, Catalogue
-from lanternfish.archive.pointer import CatalogueLink, Pointer
+from lanternfish.archive.pointer import CatalogueLink, Pointer, generation_of
+from lanternfish.archive.signer import Signer
 from lanternfish.archive.subscriptions import Subscriptions
 from lanternfish.crypto import derive
 from lanternfish.directory import Side
@@ -16,7 +17,7 @@ SECRET = "herald secret"
 
 
 def issue(
-    secret: bytes, catalogue: Catalogue, subscriptions: Subscriptions, folder: Path, unix_time: float
+    signer: Signer, catalogue: Catalogue, subscriptions: Subscriptions, folder: Path, unix_time: float
 ) -> tuple[Pointer, Shelf]:
     """The edition to share, which is the last one again if nothing has changed. Blocks."""
     document, disk = catalogue.encode(), subscriptions.disk
@@ -24,12 +25,14 @@ def issue(
         raise StoreError(f"a catalogue may have {LARGEST_CATALOGUE >> 20} MiB at most; split this one in two")
     disk.write(folder / FILE_NAME, 0, document, len(document))
     shelf = Shelf.open(folder / FILE_NAME, disk=disk)
-    last = subscriptions.get(CatalogueLink.of(secret))
-    if last and last.newest.edition == shelf.manifest.link:
+    last = subscriptions.get(signer.link)
+    if last and last.newest.edition == shelf.manifest.link and last.newest.version >= signer.first_version:
         pointer = last.newest
     else:
-        version = max(int(unix_time), last.newest.version + 1 if last else 0)
-        pointer = Pointer.sign(secret, version, shelf.manifest.link)
+        version = max(signer.first_version + int(unix_time), last.newest.version + 1 if last else 0)
+        if generation_of(version) != signer.generation:
+            raise StoreError("this home's key can sign no newer edition; run `lanternfish catalogue rekey`")
+        pointer = signer.sign(version, shelf.manifest.link)
     subscriptions.see(pointer)
     subscriptions.hold(pointer, catalogue)
     return pointer, shelf

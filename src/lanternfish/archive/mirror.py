@@ -10,7 +10,7 @@ from pathlib import Path
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.herald import Herald
 from lanternfish.archive.order import Order
-from lanternfish.archive.pointer import CatalogueLink, Pointer
+from lanternfish.archive.pointer import CatalogueLink, Pointer, time_of
 from lanternfish.archive.subscriber import Subscriber, place_for
 from lanternfish.archive.subscriptions import Subscriptions
 from lanternfish.host import ignore
@@ -96,4 +96,5 @@ class CatalogueMirror:
         self._review(now)
 
     def _report(self, event: str, message: str) -> None:
-        self._user.host.report(event, link=str(self._link), edition=self._version, message=message)
+        edition = self._version and time_of(self._version)
+        self._user.host.report(event, link=str(self._link), edition=edition, message=message)

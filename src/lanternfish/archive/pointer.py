@@ -11,11 +11,27 @@ from lanternfish.rendezvous import RECORD_SIZE
 from lanternfish.wire import Malformed, Reader
 
 SCHEME = "lanternfish-catalogue:"
-LATEST_VERSION = 2**37  # some time in the year 6325, so that every version can be shown as a date
+
+# A version is the generation of the key that signed it, and then the time. Both last beyond the year 2500.
+TIME_BITS = 34
+LATEST_VERSION = 2**63 - 1
 
 VERSION_SIZE = 8
+DEED_SIZE = KEY_SIZE + SIGNATURE_SIZE
 _CONTEXT = b"lanternfish catalogue"
-_SIGNED = VERSION_SIZE + ShareLink.SIZE
+_STATED = VERSION_SIZE + ShareLink.SIZE
+
+
+def generation_of(version: int) -> int:
+    return version >> TIME_BITS
+
+
+def time_of(version: int) -> int:
+    return version % (1 << TIME_BITS)
+
+
+def deed_statement(generation: int, working_key: bytes) -> bytes:
+    return b"lanternfish deed" + generation.to_bytes(VERSION_SIZE) + working_key
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,7 +64,7 @@ class CatalogueLink:
 @dataclass(frozen=True, slots=True)
 class Pointer:
     key: bytes = field(repr=False)
-    version: int  # the time of signing, so that it rises even after the publisher restores an old backup
+    version: int  # it follows the time, so that it rises even after the publisher restores an old backup
     edition: ShareLink
     _signed: bytes = field(repr=False)
 
@@ -63,11 +79,20 @@ class Pointer:
         """Raises `Malformed` unless that catalogue's publisher signed it."""
         reader = Reader(record)
         version, edition = reader.uint(VERSION_SIZE), ShareLink.decode(reader.take(ShareLink.SIZE))
-        if not verify(link.key, _CONTEXT + record[:_SIGNED], reader.take(SIGNATURE_SIZE)):
+        signature, signer = reader.take(SIGNATURE_SIZE), link.key
+        if generation := generation_of(version):
+            signer = reader.take(KEY_SIZE)
+            if not verify(link.key, deed_statement(generation, signer), reader.take(SIGNATURE_SIZE)):
+                raise Malformed("a deed is not signed by the catalogue's key")
+        if not verify(signer, _CONTEXT + record[:_STATED], signature):
             raise Malformed("a pointer is not signed by the catalogue's key")
         if version > LATEST_VERSION or not 0 < edition.manifest_size <= LARGEST_MANIFEST:
             raise Malformed("a pointer is out of range")
-        return cls(link.key, version, edition, record[: _SIGNED + SIGNATURE_SIZE])
+        return cls(link.key, version, edition, record[: len(record) - reader.remaining])
+
+    def with_deed(self, link: CatalogueLink, deed: bytes) -> "Pointer":
+        """For one that a working key has signed. Raises `Malformed` unless the deed entitles it to."""
+        return self.decode(link, self._signed + deed)
 
     def encode(self) -> bytes:
         """As long as a seeder's record, so that a ring relay cannot tell them apart."""

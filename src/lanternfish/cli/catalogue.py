@@ -63,7 +63,7 @@ def publish(
     from lanternfish.archive import bags
     from lanternfish.archive.catalogue import Catalogue, Item
     from lanternfish.archive.herald import Herald, issue
-    from lanternfish.archive.pointer import CatalogueLink
+    from lanternfish.daemon.catalogue_keys import signer_of
     from lanternfish.store import StoreError
     from lanternfish.swarm import Seeding
 
@@ -73,7 +73,9 @@ def publish(
 
     def findable(seedings: list[Seeding], now: float) -> None:
         if all(seeding.findable for seeding in seedings):
-            process.host.report("published", link=str(link), edition=pointer.version, signer=link.fingerprint)
+            process.host.report(
+                "published", link=str(link), edition=_time(pointer.version), signer=link.fingerprint
+            )
         elif not seedings[0].closed:
             process.host.timer(partial(findable, seedings), now + WATCH_INTERVAL)
 
@@ -89,8 +91,8 @@ def publish(
         common.home.refuse_to_share(path)
     home, subscriptions = common.home, _subscriptions(common)
     with Process(common, "publish") as process, home.exclusive("catalogue"):
-        secret = home.secret("catalogue")
-        link = CatalogueLink.of(secret)
+        signer = signer_of(home)
+        link = signer.link
         if (last := subscriptions.get(link)) and last.catalogue:
             title = title or last.catalogue.title
             publisher = last.catalogue.publisher if publisher is None else publisher
@@ -111,7 +113,7 @@ def publish(
             now = process.driver.now()
             document = Catalogue(printable(title), printable(publisher or ""), listed)
             pointer, edition = issue(
-                secret, document, subscriptions, home.folder("edition"), process.host.unix_time(now)
+                signer, document, subscriptions, home.folder("edition"), process.host.unix_time(now)
             )
         except StoreError as error:
             raise Refused(str(error)) from None
@@ -119,6 +121,26 @@ def publish(
             show, process.show = process.show, narrate
         work = Work(common, process, limits)
         work.run(begin, lasting=True)
+
+
+@catalogue.command()
+@click.argument("lasting", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
+@common
+def rekey(common: Common, lasting: Path) -> None:
+    """Replace the key that signs editions, and keep the link.
+
+    FILE holds the catalogue's lasting key, and belongs on a disk that you can lock away. The first time,
+    that key is moved there from the home.
+    """
+    from lanternfish.daemon.catalogue_keys import replace_key
+
+    with common.home.exclusive("catalogue"):
+        link = replace_key(common.home, lasting, _subscriptions(common), datetime.now(UTC).timestamp())
+    if common.json:
+        emit({"event": "rekeyed", "link": str(link), "signer": link.fingerprint})
+    else:
+        remark(f"This home has a new key for {link.fingerprint}. Lock {lasting} away, with a copy elsewhere.")
+        remark("Now publish again. Readers who have seen that edition accept none by an earlier key.")
 
 
 @catalogue.command()
@@ -291,8 +313,8 @@ def _show_heading(common: Common, subscription: "Subscription") -> None:
                 "title": document and document.title,
                 "publisher": document and document.publisher,
                 "collections": document and len(document.collections),
-                "edition": subscription.version,
-                "newest_edition": subscription.newest.version,
+                "edition": subscription.version and _time(subscription.version),
+                "newest_edition": _time(subscription.newest.version),
             }
         )
         return
@@ -322,8 +344,14 @@ def _show(common: Common, subscription: "Subscription", items: Sequence["Item"])
         result("")
 
 
+def _time(version: int) -> int:
+    from lanternfish.archive.pointer import time_of
+
+    return time_of(version)
+
+
 def _date(version: int) -> str:
-    return datetime.fromtimestamp(version, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
+    return datetime.fromtimestamp(_time(version), UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
 
 
 COMMANDS = (catalogue,)

@@ -10,6 +10,7 @@ hashes/                     hashes of shared files, so that a restart need not r
 fixity/, fixity.log         what each of one's own collections held at its first check, and the checks since
 catalogues.db               the catalogues followed, each with the newest edition ever seen
 catalogue.key, edition/     a publisher's signing key, and the edition that it shares
+catalogue-working.key       takes the place of catalogue.key, once that has been moved elsewhere
 run/                        a control socket for each running command, and locks
 """
 
