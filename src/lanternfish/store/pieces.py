@@ -8,18 +8,17 @@ until this run has audited it: read it back, and checked it again.
 
 import itertools
 import threading
-import zlib
-from array import array
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
 from lanternfish.manifest import PIECE, Manifest, Tree, merkle
+from lanternfish.store.checksums import Checksums
 from lanternfish.store.disk import Disk, Stat
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.places import Places
 from lanternfish.store.saved import note_saved, saved_at
-from lanternfish.store.source import Damaged, hash_pieces, read_or_nothing, read_parcel, read_spans, require
+from lanternfish.store.source import Damaged, hash_pieces, read_or_nothing, read_parcel, require
 
 
 class PieceStore:
@@ -50,9 +49,8 @@ class PieceStore:
             ledger.remove(self._held)
             self._held = PieceSet()
         self._unaudited = self._held.copy()
-        self._sums = array("I", bytes(4 * manifest.piece_count))  # CRCs of what this run wrote, or else 0
+        self._checksums = Checksums(disk, manifest, places.path_of)
         self._as_left: dict[int, Stat | None] = {}  # large drafts, to notice anybody else's writing
-        self._as_audited: dict[int, int] = {}  # the same for small files, which are many: a hash by piece
         self._note([file for file in self._take_stock() if manifest.files[file].size > PIECE])
 
     def pieces(self) -> PieceSet:
@@ -97,32 +95,30 @@ class PieceStore:
         self._note(large)
         self._ledger.add({piece: parcels[piece][: self.manifest.proof_size(piece)] for piece in pieces})
         self._held.update(pieces)
-        self._unaudited.update(pieces)
-        for piece in pieces:
-            self._sums[piece] = zlib.crc32(memoryview(parcels[piece])[-self.manifest.piece_bytes(piece) :])
+        self._checksums.note(part for part in spans if files[part[0].file].size > PIECE)
+        self._doubt_large(pieces)
 
     def unaudited(self, most: int | None = None) -> list[int]:
         return list(itertools.islice(self._unaudited, most))
 
     def doubt_everything(self) -> None:
-        self._unaudited = self._held.copy()
+        self._doubt_large(self._held)
+
+    def _doubt_large(self, pieces: Iterable[int]) -> None:
+        """Small files are left to `publish`. They can be too many to watch for other writers until then."""
+        self._unaudited.update(filter(self.manifest.proof_size, pieces))
 
     def audit(self, pieces: Iterable[int]) -> list[int]:
         """Reads pieces back, and forgets and returns those that are damaged."""
-        held = self._held.among(pieces)
-        self._as_audited.update({piece: mark for piece in held if (mark := self._small_drafts(piece))})
-        damaged = [piece for piece in held if not self._is_as_written(piece) and self._parcel(piece) is None]
+        held, sound, damaged = self._held.among(pieces), PieceSet(), []
+        for piece in held:
+            if piece not in sound:
+                sound.update(self._checksums.confirm(piece))
+            if piece not in sound and self._parcel(piece) is None:
+                damaged.append(piece)
         self._forget(damaged)
-        self._unaudited.difference_update(held)
+        self._unaudited.difference_update([*held, *sound])
         return damaged
-
-    def _is_as_written(self, piece: int) -> bool:
-        """Hashing it again would interrupt the network loop for each block, and slow a fast download."""
-        if not self._sums[piece]:
-            return False
-        contents = read_spans(self._disk, self.manifest, piece, self._places.path_of)
-        sizes = [span.size for span in self.manifest.spans(piece)]
-        return [*map(len, contents)] == sizes and zlib.crc32(b"".join(contents)) == self._sums[piece]
 
     def forget(self, piece: int) -> None:
         """For a piece that `read` found damaged. Its file leaves view until it has been mended."""
@@ -162,12 +158,6 @@ class PieceStore:
     def _note(self, files: Iterable[int]) -> None:
         self._as_left.update({file: self._disk.stat(self._places.path_of(file)) for file in files})
 
-    def _small_drafts(self, piece: int) -> int:
-        """Changes when one of the piece's small drafts does. It is 0 if there are none."""
-        places, files = self._places, [span.file for span in self.manifest.spans(piece)]
-        small = [f for f in files if self.manifest.files[f].size <= PIECE and f not in places.in_view]
-        return hash(tuple(self._disk.stat(places.path_of(file)) for file in small)) if small else 0
-
     def _doubt_changed(self, files: Iterable[int]) -> None:
         for file in files:
             entry = self._disk.stat(self._places.path_of(file))
@@ -185,13 +175,10 @@ class PieceStore:
         with self._moving:
             drafts = self._take_stock()
             for file in self._files:
-                if file not in places.in_view and drafts.get(file) != files[file].size:
+                size = files[file].size
+                if file not in places.in_view and (size <= PIECE or drafts.get(file) != size):
                     self._doubt(file)
             self._doubt_changed(self._as_left)
-            marks = self._as_audited.items()
-            self._unaudited.update(
-                p for p, mark in marks if p in self._held and mark != self._small_drafts(p)
-            )
             wanted = self.wanted()
             self.audit(wanted.among(self._unaudited))
             if missing := wanted - self._held:
@@ -203,7 +190,6 @@ class PieceStore:
                     self._disk.write(places.path_of(file), 0, b"", 0)
                 places.sync([*map(places.path_of, empty), *folders])
             places.show(self._files)
-            self._as_audited.clear()
         note_saved(self._disk, self._staging, self.manifest, self._files)
         return self.path
 

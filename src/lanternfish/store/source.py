@@ -42,16 +42,12 @@ class Source(Protocol):
 def read_parcel(
     disk: Disk, manifest: Manifest, piece: int, proof: bytes, path_of: Callable[[int], Path]
 ) -> bytes | None:
-    return manifest.pack(piece, proof, read_spans(disk, manifest, piece, path_of))
-
-
-def read_spans(disk: Disk, manifest: Manifest, piece: int, path_of: Callable[[int], Path]) -> list[bytes]:
     contents = []
     for file, offset, size in manifest.spans(piece):
         # Asking for a byte past the end shows up a file that has grown.
         past_end = offset + size == manifest.files[file].size
         contents.append(read_or_nothing(disk, path_of(file), offset, size + past_end))
-    return contents
+    return manifest.pack(piece, proof, contents)
 
 
 def read_or_nothing(disk: Disk, path: Path, offset: int, size: int) -> bytes:
