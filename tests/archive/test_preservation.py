@@ -207,3 +207,12 @@ def test_a_download_may_hold_a_folder_named_like_our_own(tmp_path):
         store = destination.open(manifest)
         store.commit({0: piece.read(0)})
         assert check(expected_at(store.publish(), tmp_path, tmp_path)) == Findings([], [], [])
+
+
+@pytest.mark.parametrize("name", ["out", "out/maps/data", "alias"])
+def test_a_damaged_download_is_not_called_intact_by_another_name(archive, name):
+    rot(archive.download() / "data/é.tif")
+    (archive.root / "alias").symlink_to("out/maps")
+    with pytest.raises(StoreError, match=r"name .*out/maps$"):
+        archive.expected(archive.root / name)
+    assert archive.expected(archive.root / name, accept=True)

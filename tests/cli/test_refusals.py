@@ -114,3 +114,8 @@ def test_the_doctor_on_clocks_and_folders(tmp_path):
     assert check_folder("downloads", tmp_path / "file" / "under").verdict == "problem"
     tmp_path.chmod(0o755)
     assert "chmod 700" in check_folder("home", tmp_path, private=True).advice
+
+
+def test_names_are_read_alike_in_any_locale(newcomer):
+    (newcomer.folder / "pièce").write_bytes(b"x")
+    assert newcomer.ask("verify", "pièce", LC_ALL="C", PYTHONUTF8="0")["path"].endswith("pièce")

@@ -11,8 +11,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from lanternfish.manifest import HASH, LARGEST_MANIFEST, Manifest, Tree
-from lanternfish.store import LOCAL, STAGING, Holding, Kind, Shelf, StoreError, saved_at, walk
+from lanternfish.manifest import HASH, LARGEST_MANIFEST, Manifest, Tree, shown
+from lanternfish.store import LOCAL, STAGING, Holding, Kind, Shelf, StoreError, saved_at, saved_in, walk
 from lanternfish.store.source import DAMAGE, hash_pieces
 
 
@@ -39,6 +39,8 @@ def expected_at(path: Path, baselines: Path, cache: Path, *, accept: bool = Fals
         return download
     if not path.exists():
         raise StoreError("it is not there; check the path, and that its disk is connected")
+    if not accept and not baseline:
+        _refuse_near_downloads(LOCAL.resolve(path))
     if accept or not baseline:
         manifest = Shelf.open(path, cache).manifest
         draft, stored = record.with_suffix(".new"), manifest.link.info_hash + manifest.encoded
@@ -57,6 +59,21 @@ def expected_at(path: Path, baselines: Path, cache: Path, *, accept: bool = Fals
 def is_known(path: Path, baselines: Path) -> bool:
     """If not, a first check has nothing to go by but the hashes from sharing it, if there are any."""
     return bool(LOCAL.stat(_baseline(path, baselines)) or saved_at(path))
+
+
+def _refuse_near_downloads(path: Path) -> None:
+    """Or a damaged download would be recorded as it stands, and called intact."""
+    for place in path, *path.parents:
+        with contextlib.suppress(PermissionError):
+            if saved_at(place):
+                raise StoreError(
+                    f"it belongs to a download; to check that against its link, name {shown(place)}"
+                )
+    if names := [holding.path.name for holding in saved_in(path) if holding.path.exists()]:
+        example = shown(path / names[0])
+        raise StoreError(
+            f"it holds downloads; to check those against their links, name each, as in {example}"
+        )
 
 
 def _baseline(path: Path, baselines: Path) -> Path:

@@ -202,6 +202,8 @@ def bag(common: Common, path: Path, to: Path | None) -> None:
         raise Refused(f"{path} was not saved there by `lanternfish get`. Give the path that it printed.")
     if not target.parent.is_dir():
         raise Refused(f"{target.parent} is not a folder. Name another place with --to.")
+    if len(holding.files) < len(holding.manifest.files):
+        remark(f"Only {len(holding.files):,} of its {len(holding.manifest.files):,} files were fetched.")
     try:
         bags.save(holding, target)
     except StoreError as error:

@@ -9,7 +9,7 @@ from lanternfish.store.disk import LOCAL, Disk, Kind, LocalDisk, walk
 from lanternfish.store.memory import MemoryDisk
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
-from lanternfish.store.saved import Holding, saved_at, staging_name
+from lanternfish.store.saved import Holding, saved_at, saved_in, staging_name
 from lanternfish.store.shelf import Shelf
 from lanternfish.store.source import REPLACED, STAGING, Damaged, Source, StoreError
 
@@ -30,6 +30,7 @@ __all__ = [
     "Source",
     "StoreError",
     "saved_at",
+    "saved_in",
     "staging_name",
     "walk",
 ]

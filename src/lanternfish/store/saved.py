@@ -4,7 +4,7 @@ Both can be read without the download's lock, so a collection can be verified wh
 """
 
 import hashlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -43,12 +43,17 @@ def note_saved(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[in
 
 def saved_at(path: Path, disk: Disk = LOCAL, *, since: int = 0) -> Holding | None:
     """The download that was last saved under this path, unless that was before `since` (in ns)."""
-    parent = path.parent / STAGING
+    return next((holding for holding in saved_in(path.parent, disk, since) if holding.path == path), None)
+
+
+def saved_in(folder: Path, disk: Disk = LOCAL, since: int = 0) -> Iterator[Holding]:
+    """The latest first."""
+    parent = folder / STAGING
     names = disk.names(parent) if disk.stat(parent) else []
     saved = [(entry.modified, name) for name in names if (entry := disk.stat(parent / name / "saved"))]
     for _, name in sorted((each for each in saved if each[0] > since), reverse=True):
         encoded = read_or_nothing(disk, parent / name / "manifest", 0, LARGEST_MANIFEST)
-        if staging_name(ShareLink.of(encoded)) == name and (manifest := Manifest(encoded)).name == path.name:
+        if staging_name(ShareLink.of(encoded)) == name:
+            manifest = Manifest(encoded)
             marks = disk.read(parent / name / "saved", 0, len(manifest.files))
-            return Holding(path, manifest, [file for file, mark in enumerate(marks) if mark])
-    return None
+            yield Holding(folder / manifest.name, manifest, [file for file, mark in enumerate(marks) if mark])

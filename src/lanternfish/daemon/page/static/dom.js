@@ -1,4 +1,4 @@
-// Small helpers for building the page. Strangers name the files, so text is only ever set as text.
+// Small functions for building the page. Strangers name the files, so text is only ever set as text.
 
 export const $ = (id) => document.getElementById(id);
 
