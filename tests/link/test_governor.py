@@ -63,6 +63,16 @@ def test_a_relay_follows_its_uplink_down_and_up_again():
     assert rig.mbit_sent(relay, 2) > 0.97 * 8
 
 
+def test_two_slow_neighbours_do_not_outvote_an_idle_one():
+    rig = Rig(**LOSSY)
+    relay = rig.relay(5, up=5 * MBIT)
+    for troubled in neighbours(rig, relay, 3)[:2]:
+        troubled.down.rate = 1 * MBIT
+        rig.steady(relay, troubled, cells_per_second(2))
+    rig.run(8)
+    assert relay.node.links.uplink.governor.cuts == 0
+
+
 @pytest.mark.parametrize("trouble", ["slow downlink", "pauses", "lies"])
 @pytest.mark.parametrize("others_busy", [True, False])
 def test_one_neighbour_cannot_slow_the_uplink(trouble, others_busy):

@@ -104,3 +104,12 @@ def test_many_channels_are_held_to_a_thin_line():
         downlink.allowance(members[0], world.now)
         world.run(tenth / 10)
     assert 10 < sum(downlink.allowance(member, world.now) for member in members) <= 20
+
+
+def test_a_budget_does_not_outlast_the_traffic_that_it_was_for():
+    home = Household()
+    home.run(15)
+    assert home.downlink.budget < math.inf
+    home.line.rate = 1e-6
+    home.run(6)
+    assert home.downlink.budget == math.inf

@@ -11,7 +11,7 @@ journal/governor.md has the measurements behind the numbers.
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from statistics import median
 from typing import NamedTuple
 
@@ -33,7 +33,8 @@ SHORTEST_BURST, LONGEST_BURST = 0.005, 0.012
 
 LEAST_QUEUE = 0.035  # less than this may be jitter
 CONFIRM_AFTER = 0.1  # a queue must last this long, or it may be a stalled process
-LONE_CONFIRM_AFTER = 1.0  # time for other neighbours to contradict a lone witness
+FEW_WITNESSES = 2  # so few may each have a queue of their own
+FEW_CONFIRM_AFTER = 1.0  # time for other neighbours to contradict them
 EVIDENCE_SPAN = 0.8
 
 READINGS_PER_S = 200  # asked for. Twice as many are accepted
@@ -47,6 +48,7 @@ BEST_KEPT = 0.95  # of the best rate known, at each cut
 
 SETTLE_FRACTION = 0.975  # of the capacity, after a cut
 CREEP, SURGE = 0.005, 0.0003  # what the climb adds to that: with its seconds, and with their fourth power
+BLIND_AFTER = 1.5  # without a report the line may be cut, and would be flooded on its return
 SEARCH_ABOVE = 3  # times the capacity with no queue yet: the estimate is obsolete
 # At 4% over the capacity the climb rests, for a queue takes most of a second to be reported and confirmed.
 PLATEAU_AT, PLATEAU_LENGTH = 3.6, 1.6
@@ -63,8 +65,8 @@ class Reading(NamedTuple):
 
 
 class Governor:
-    def __init__(self, ceiling: float | None, ask_others: Callable[[str, float], bool]) -> None:
-        """`ask_others` has neighbours other than the one named report soon, and says if there are any."""
+    def __init__(self, ceiling: float | None, ask_others: Callable[[Container[str], float], bool]) -> None:
+        """`ask_others` has neighbours other than those named report soon, and says if there are any."""
         self.ceiling = ceiling
         self.cuts = 0
         self._ask_others = ask_others
@@ -73,7 +75,7 @@ class Governor:
         self._intake = Allowance(READING_BURST)
         self._stamp_at = self._step_at = self._reported_at = -math.inf
         self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
-        self._asking_since = -math.inf  # for others to confirm a lone witness
+        self._asking_since = -math.inf  # for others to confirm what few have seen
         self._held_back_s = 0.0  # since the last step
         self._pressure = 0.0  # the share of recent time in which cells waited for the shaper
         self._lag = FIRST_LAG  # from sending a cell to reading its report
@@ -134,6 +136,8 @@ class Governor:
             if now - self._reported_at < 2 * self._lag + STEP_TIME:  # never search blind
                 self._set(self.rate * 2 ** (seconds / max(SHORTEST_DOUBLING, 2 * self._lag)))
             return
+        if now - self._reported_at > BLIND_AFTER:
+            return
         self._calm_s += seconds * (2 if self._calm_s > HURRY_AFTER else 1)
         climbed_s = min(self._calm_s, max(PLATEAU_AT, self._calm_s - PLATEAU_LENGTH))
         fraction = SETTLE_FRACTION + CREEP * climbed_s + SURGE * climbed_s**4
@@ -160,9 +164,9 @@ class Governor:
         onset = median(onsets.values())
         if len(onsets) <= 3 * sum(at >= onset for at in calm.values()):
             return []
-        if len(onsets) == 1 and self._ask_others(next(iter(onsets)), now):
-            self._asking_since = asking_since if now - asking_since < 2 * LONE_CONFIRM_AFTER else now
-            if now - self._asking_since < LONE_CONFIRM_AFTER:
+        if len(onsets) <= FEW_WITNESSES and self._ask_others(onsets, now):
+            self._asking_since = asking_since if now - asking_since < 2 * FEW_CONFIRM_AFTER else now
+            if now - self._asking_since < FEW_CONFIRM_AFTER:
                 return []
         if recent[-1].sent_at - onset < CONFIRM_AFTER:
             return []

@@ -1,7 +1,7 @@
 """A node's table of links, and the door by which every datagram comes in."""
 
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
@@ -9,7 +9,7 @@ from lanternfish.host import Host
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
 from lanternfish.link.gate import Gate, party_of
-from lanternfish.link.governor import Governor
+from lanternfish.link.governor import LEAST_QUEUE, Governor
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, Loop
 from lanternfish.link.outgoing import OutgoingLink
@@ -26,6 +26,7 @@ EVICTION_SEARCH = 128
 
 WITNESSES_ASKED = 3
 FRESH_FOR = 0.5
+SECOND_OPINION_EVERY = 0.4
 LOOP_RATE = 1e9
 
 
@@ -54,6 +55,7 @@ class Links:
         self._outgoing: dict[tuple[Address, bytes], OutgoingLink] = {}
         self._incoming: dict[SealedLink, None] = {}  # ordered sets
         self._by_party: dict[str, dict[SealedLink, None]] = {}
+        self._second_opinion_at = 0.0
         self._loop: Loop | None = None
         self._gate = identity and Gate(
             host, identity, self.uplink, self.new_index, lambda address: self.is_relay(address), testing
@@ -94,8 +96,14 @@ class Links:
 
     def downlink_delay(self, now: float) -> float:
         """The queue in a user's own downlink, in seconds: what all its links' cells have in common."""
-        fresh = (link for link in self._outgoing.values() if link.is_open and now - link.heard_at < FRESH_FOR)
-        return min((link.gauge.inward_s for link in fresh), default=0.0)
+        links = [link for link in self._outgoing.values() if link.is_open]
+        delay = min((link.gauge.inward_s for link in links if now - link.heard_at < FRESH_FOR), default=0.0)
+        # The queue may be at the one or two relays that we hear from. Then another link will show none.
+        if delay > LEAST_QUEUE and now >= self._second_opinion_at:
+            self._second_opinion_at = now + SECOND_OPINION_EVERY
+            if quiet := [link for link in links if now - link.heard_at >= FRESH_FOR]:
+                max(quiet, key=lambda link: link.heard_at).ping(now)
+        return delay
 
     def status(self, now: float) -> dict[str, Any]:
         uplink = self.uplink
@@ -139,9 +147,9 @@ class Links:
         self._incoming[link] = self._by_party.setdefault(link.party, {})[link] = None
         link.receive(opened.session, cell, source, now)
 
-    def _ask_others(self, witness: str, now: float) -> bool:
+    def _ask_others(self, witnesses: Container[str], now: float) -> bool:
         links = itertools.chain(self._outgoing.values(), reversed(self._incoming))
-        others = (link for link in links if link.is_open and link.party != witness)
+        others = (link for link in links if link.is_open and link.party not in witnesses)
         asked = list(itertools.islice(others, WITNESSES_ASKED))
         for link in asked:
             link.ping(now)

@@ -94,7 +94,7 @@ class Downlink:
             self._delays.clear()
             self._counts.clear()
             self._standing_since = math.inf
-            self._relax(now, ACTIVE_FOR)
+            self.budget, self._stood_at = math.inf, -math.inf
             return
         self._timer.set(now + TICK)
         self._delays.append(self._delay(now))
