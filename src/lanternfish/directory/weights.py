@@ -25,7 +25,8 @@ HINT_LIFE = 20.0  # a hint's effect fades by a factor of e in this time
 LOWEST_PART = 0.003
 MOST_GAIN = 4.0  # over a typical relay of its capacity, for one that says it is idle, truly or not
 TYPICAL_WEIGHT = 0.1  # of each hint, in a geometric mean
-DOUBT = 0.25
+DOUBT = 0.35  # what each doubt leaves of a relay's weight. They fade as hints do
+MOST_DOUBTS = 6
 MOST_HINTS = 4096  # then the oldest is forgotten
 
 
@@ -107,26 +108,36 @@ class Load:
 
     def __init__(self) -> None:
         self._hints: dict[bytes, tuple[float, float]] = {}  # the part, and when, by relay id
+        self._doubts: dict[bytes, tuple[float, float]] = {}  # how many, and when
         self._typical = 1.0
 
     def observe(self, relay: Relay, share: float, now: float) -> None:
         part = min(1, max(LOWEST_PART, share * sizes.CELL / relay.capacity))
         self._typical *= math.pow(part / self._typical, TYPICAL_WEIGHT)
-        self._note(relay, part, now)
+        _note(self._hints, relay, part, now)
 
     def doubt(self, relay: Relay, now: float) -> None:
-        """A circuit through it did badly, and it may have been the cause."""
-        self._note(relay, max(LOWEST_PART, DOUBT * min(self._typical, self._part(relay, now))), now)
+        """A circuit through it did badly, and it may have been the cause.
+
+        No hint clears that. A relay whose downlink has slowed gets little to send, and says that it is idle.
+        """
+        _note(self._doubts, relay, min(MOST_DOUBTS, self._doubted(relay, now) + 1), now)
 
     def factor(self, relay: Relay, circuits: int, now: float) -> float:
         """Between 0 and 1, for a relay that already carries `circuits` of ours."""
-        return min(1, self._part(relay, now) / min(1, MOST_GAIN * self._typical)) / (1 + circuits)
+        free = min(1, self._part(relay, now) / min(1, MOST_GAIN * self._typical))
+        return free * math.pow(DOUBT, self._doubted(relay, now)) / (1 + circuits)
+
+    def _doubted(self, relay: Relay, now: float) -> float:
+        doubts, then = self._doubts.get(relay.id, (0, now))
+        return doubts * math.exp((then - now) / HINT_LIFE)
 
     def _part(self, relay: Relay, now: float) -> float:
         hinted, then = self._hints.get(relay.id, (self._typical, now))
         return self._typical * math.pow(hinted / self._typical, math.exp((then - now) / HINT_LIFE))
 
-    def _note(self, relay: Relay, part: float, now: float) -> None:
-        self._hints.pop(relay.id, None)
-        self._hints[relay.id] = part, now
-        trim(self._hints, MOST_HINTS)
+
+def _note(notes: dict[bytes, tuple[float, float]], relay: Relay, value: float, now: float) -> None:
+    notes.pop(relay.id, None)
+    notes[relay.id] = value, now
+    trim(notes, MOST_HINTS)

@@ -35,7 +35,6 @@ class Courier:
         self._on_undeliverable = on_undeliverable  # every mailbox is gone
         self._mailboxes = host.random.sample(list(dict.fromkeys(peer.mailboxes)), len(set(peer.mailboxes)))
         self._errands: dict[Mailbox, Circuit | Search] = {}
-        self._known = peer.mailboxes
         self._accepted_at = -math.inf
         self._bid = 0
 
@@ -48,14 +47,11 @@ class Courier:
             self._on_undeliverable(now)
 
     def follow(self, peer: Peer, now: float) -> None:
-        """Tries the mailboxes that a newer record adds."""
-        if added := [mailbox for mailbox in dict.fromkeys(peer.mailboxes) if mailbox not in self._known]:
-            self._known = peer.mailboxes
-            kept = [
-                mailbox for mailbox in self._mailboxes if mailbox in self._known or mailbox in self._errands
-            ]
-            self._mailboxes = added + [mailbox for mailbox in kept if mailbox not in added]
-            self.send(now)
+        """A newer record: the seeder has other mailboxes, or is back at those that it had left."""
+        added = [mailbox for mailbox in dict.fromkeys(peer.mailboxes) if mailbox not in self._mailboxes]
+        kept = [each for each in self._mailboxes if each in peer.mailboxes or each in self._errands]
+        self._mailboxes = added + kept
+        self.send(now)
 
     def close(self, now: float) -> None:
         for errand in self._errands.values():

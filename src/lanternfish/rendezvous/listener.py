@@ -178,6 +178,7 @@ class Offer:
         self._admit = admit
         self._on_open = on_open
         self._on_findable: Callable[[float], object] | None = on_findable
+        self._announced: object = None
         self._closed = False
         self._notice = Notice(listener._announcer, link, self._persona.secret, complete, self._check_findable)
         self._timer = listener._host.timer(self._update, now)
@@ -211,8 +212,11 @@ class Offer:
             self._listener._withdraw(self, now)
 
     def _update(self, now: float) -> None:
-        mailboxes, peer, listener = self._mailboxes.current, self.peer, self._listener
-        if mailboxes and (peer is None or (peer.mailboxes, peer.complete) != (mailboxes, self._complete)):
+        mailboxes, listener = self._mailboxes.current, self._listener
+        # After an outage the record may say nothing new, but it tells waiting downloaders to try again.
+        state = mailboxes, self._complete, max(1, self._mailboxes.spells)
+        if mailboxes and state != self._announced:
+            self._announced = state
             unix_time = listener._host.unix_time(now)
             self.peer = self._persona.sign(listener._public, self._complete, mailboxes, unix_time)
             self._notice.publish(self.peer, now)

@@ -32,6 +32,7 @@ class MailboxSet:
         self._public = public
         self._on_introduction = on_introduction
         self._on_change = on_change  # a mailbox has opened or moved
+        self.spells = 0  # how often a mailbox has opened while no other was open
         self._members = [_OwnMailbox(self, now) for _ in range(MAILBOXES)]
 
     @property
@@ -41,7 +42,7 @@ class MailboxSet:
 
     @property
     def is_open(self) -> bool:
-        return any(member.circuit is not None and member.circuit.is_open for member in self._members)
+        return any(member.is_open for member in self._members)
 
     def review(self, relays: RelayList, now: float) -> None:
         """Downloaders cannot reach a point that has left the list, however well it works for us."""
@@ -82,6 +83,10 @@ class _OwnMailbox:
         self._built_at = now
         self._timer = owner._host.timer(self._build, now)
 
+    @property
+    def is_open(self) -> bool:
+        return self.circuit is not None and self.circuit.is_open
+
     def move(self, now: float) -> None:
         self.close(now)
         self.relay = None
@@ -114,8 +119,9 @@ class _OwnMailbox:
         owner._on_change(owner, now)
 
     def _opened(self, _reply: bytes, now: float) -> None:
-        self._failures = 0
-        self._owner._on_change(self._owner, now)
+        owner, self._failures = self._owner, 0
+        owner.spells += not any(member.is_open for member in owner._members if member is not self)
+        owner._on_change(owner, now)
 
     def _receive(self, command: int, payload: bytes, now: float) -> None:
         reader = Reader(payload)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from lanternfish.crypto import Initiator
-from lanternfish.directory import Side
+from lanternfish.directory import Relay, Side
 from lanternfish.host import Host, ignore
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuit, Circuits, Closed
@@ -47,7 +47,7 @@ class Meeting:
     ) -> None:
         self._circuit: Circuit | None = None
         self.cause = "too few relays are usable"  # of the failure, for people
-        self.invited_at = now
+        self.begun_at = self.invited_at = now
         self._host = host
         self._circuits = circuits
         self._on_ready = on_ready
@@ -80,6 +80,9 @@ class Meeting:
     def suits(self, peer: Peer) -> bool:
         """A public seeder is next to the meeting relay, which therefore has to be on its side."""
         return self._circuit is not None and (not peer.public or self.circuit.path[-1].side is Side.SEED)
+
+    def crosses(self, relay: Relay) -> bool:
+        return self._circuit is not None and relay in self._circuit.path
 
     def invite(
         self,

@@ -156,6 +156,8 @@ class Download:
         self._keeper = Keeper(self._host, self._errand, self.store, self.held, self._wanted, self)
         if self._new_seeding:
             self.seeding = self._new_seeding(self.store, bits.of(self.held), now, self._keeper.forget)
+            if self.fetch:
+                self.fetch.fleet.leave_out(self.seeding.key)
         self._keeper.proceed(now)
 
     def _want(self, pieces: Collection[int], now: float) -> None:

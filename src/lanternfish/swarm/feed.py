@@ -36,6 +36,14 @@ SILENCE_SLACK, LONGEST_RUN_LOST = 0.6, 12
 # An idle channel carries a keepalive every ten seconds, and loses one in three on a bad path.
 IDLE_SILENCE = 45.0
 
+# A relay whose line has slowed lets a trickle through, so its channels are never silent. They lose more than
+# any sound path does, and fall to a part of their usual rate.
+CHOKED_LOSS = 0.5
+CHOKED_RATE = 0.4
+USUAL_RATE_LIFE = 8.0  # a past rate fades by a factor of e in this time
+SUSPECT_SILENCE = 0.7
+
+LIVELY = 0.7
 STARVED_AFTER = 1.0
 
 # In our own uplink, so that our seeding does not hold up our downloading.
@@ -93,11 +101,12 @@ class Feed:
         self.served_up_to = now  # seeders work in order, so whatever was asked before this was sent and lost
         self.outstanding = 0
         self.delivered = 0
-        siblings = [feed.rate for feed in supplier.feeds if feed.measured_for > RATE_WINDOW]
+        siblings = [feed.usual_rate for feed in supplier.feeds if feed.measured_for > RATE_WINDOW]
         hope = min(hello.share / 2, HOPEFUL_RATE, max(siblings, default=HOPEFUL_RATE))
         self.rate: float = max(LEAST_RATE, hope)  # chunks a second, while it has work
+        self.usual_rate: float = self.rate  # the same, but slow to fall
         self.measured_for: float = 0
-        self.loss = 0.0  # of its path, over its whole life
+        self.doubted = False  # its relays have been held to account for its present trouble
         self.retires_at: float | None = None  # if set, it only finishes what it has been asked for
         self.fed_at = now  # when its supplier last had work for it
         self._counted, self._counted_at = 0, now
@@ -152,13 +161,19 @@ class Feed:
         silent = now - max(self.receiver.heard_at, self._expected_since)
         return silent / (self.receiver.rtt + SILENCE_SLACK + LONGEST_RUN_LOST / self._rate_when_heard)
 
+    def ailing(self, now: float) -> bool:
+        """It may yet recover, but is not to be counted on."""
+        choked = self.receiver.loss > CHOKED_LOSS and self.rate < CHOKED_RATE * self.usual_rate
+        return self.silence(now) > SUSPECT_SILENCE or (choked and self.outstanding > 0)
+
+    def lively(self, now: float) -> bool:
+        return now < self.receiver.heard_at + LIVELY and not self.doubted and not self.retires_at
+
     def measure(self, now: float) -> None:
         elapsed, arrived = now - self._counted_at, self.delivered - self._counted
         self._counted, self._counted_at = self.delivered, now
         if elapsed <= 0:
             return
-        if arrived:
-            self.loss += (self.receiver.loss - self.loss) * arrived / self.delivered
         if not self.outstanding or now < self._expected_since:
             # It lacked work for some of the time, so it is at least this fast, and may be faster.
             self.rate = max(self.rate, arrived / elapsed)
@@ -167,6 +182,7 @@ class Feed:
         memory = min(max(RATE_WINDOW, RATE_CHUNKS / self.rate), HOPE_WEIGHT + self.measured_for / 2)
         weight = 1 - math.exp(-elapsed / memory)
         self.rate = max(LEAST_RATE, self.rate + weight * (arrived / elapsed - self.rate))
+        self.usual_rate = max(self.rate, self.usual_rate * math.exp(-elapsed / USUAL_RATE_LIFE))
         if arrived:
             self._rate_when_heard = self.rate
 

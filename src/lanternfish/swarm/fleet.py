@@ -1,14 +1,13 @@
 """The channels of one download: opens them, watches them, and replaces them. `roster` says with whom."""
 
 import math
-from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
 from lanternfish.crypto import derive
 from lanternfish.directory import Follower
 from lanternfish.host import Host
-from lanternfish.manifest import PIECE, ShareLink
+from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous import Channel, Finder, Meeting, Peer
 from lanternfish.swarm import messages, sizing
@@ -21,7 +20,6 @@ from lanternfish.swarm.spares import Spares
 from lanternfish.swarm.wait import Wait
 from lanternfish.transport import Downlink
 from lanternfish.wire import Malformed, Reader
-from lanternfish.wire.sizes import CHUNK
 
 MOST_INVITATIONS = 16
 SPARE_MEETINGS = 2
@@ -37,10 +35,9 @@ DEAD_SILENCE = 2.0
 REPLACE_INTERVAL = 1.5
 CRAWLING = 0.08
 
-WORTH_A_BETTER_PATH = 20.0  # seconds still to go
 
 LATE = 3.5  # for an invitation, of which 95% are answered in 2.1 s
-MOST_DOUBTFUL = 4  # channels to one peer that are being replaced before they have failed
+MOST_DOUBTFUL = 6  # channels to one peer that are being replaced before they have failed
 
 FAILURES_WHEN_OUTDATED = 4  # then any record of the peer's is as likely to work as the one we have
 
@@ -90,7 +87,6 @@ class Fleet:
         self._roster = Roster(host.random)
         self._invited: dict[Meeting, Supplier] = {}
         self._doubtful = 0
-        self._seconds_left = 0.0
         self._replace_at = self._recount_at = self._downlink_full_until = now
         self._spares = Spares(host, circuits) if spares is None else spares
         self._spares.on_ready = self._invite
@@ -110,6 +106,10 @@ class Fleet:
     def suppliers(self) -> list[Supplier]:
         return [supplier for supplier in self._roster.suppliers.values() if supplier.feeds]
 
+    def leave_out(self, key: bytes) -> None:
+        """For our own record, which lookups bring like any other."""
+        self._roster.own_key = key
+
     def resize(self, pieces: int | None, pieces_left: int, now: float) -> None:
         """Chooses `size`. A fleet that is never resized keeps exactly the size that it was given."""
         self._roster.fixed = False
@@ -117,7 +117,6 @@ class Fleet:
             pieces, pieces_left, self._roster.others_downloading, self._spares.rivals
         )
         rate = sum(supplier.rate for supplier in self.suppliers)
-        self._seconds_left = pieces_left * PIECE / CHUNK / rate if rate else 0
         if self._downlink and self._downlink.budget < math.inf:
             self._downlink_full_until = now + FULL_FOR
         if now < self._downlink_full_until:
@@ -140,10 +139,10 @@ class Fleet:
         self._roster.take_stock(self._spares.rivals)
         for feed in list(self.feeds):
             feed.measure(now)
-            if feed.silence(now) > DEAD_SILENCE:
+            if feed.ailing(now) and not feed.doubted:
                 self._doubt_path(feed, now)
-                self.drop(feed, now)
-            elif feed.has_retired(now):
+            feed.doubted = feed.ailing(now)
+            if feed.silence(now) > DEAD_SILENCE or feed.has_retired(now):
                 self.drop(feed, now)
         if now >= self._replace_at:
             self._replace_one(now)
@@ -193,7 +192,7 @@ class Fleet:
     def _count_doubtful(self, now: float) -> None:
         """Their replacements are invited at once, without waiting to be sure."""
         late = [supplier for meeting, supplier in self._invited.items() if now > meeting.invited_at + LATE]
-        late += [feed.supplier for feed in self.feeds if feed.retires_at or feed.silence(now) > 1]
+        late += [feed.supplier for feed in self.feeds if feed.retires_at or feed.doubted]
         self._doubtful = 0 if self._roster.fixed else min(len(late), self.size)
         for supplier in self._roster.suppliers.values():
             has_answered = supplier.feeds or supplier.worth is not None
@@ -202,7 +201,7 @@ class Fleet:
     def _doubt_path(self, bad: Feed, now: float) -> None:
         """The fault may be in the seeder's half. It is not at a relay that carries a sound channel."""
         sound = [feed for feed in self.feeds if feed.rate > 2 * bad.rate and feed.silence(now) < 0.5]
-        for relay in bad.circuit.path if sound else ():
+        for relay in bad.circuit.path:
             if not any(relay in feed.circuit.path for feed in sound):
                 self._paths.doubt(relay, now)
                 self._spares.avoid(relay, now)
@@ -210,8 +209,6 @@ class Fleet:
     def _replace_one(self, now: float) -> None:
         feeds = [feed for feed in self.feeds if not feed.retires_at]
         worst = self._roster.to_replace(feeds, self.size, self._vacancies(now) <= 0, now)
-        if worst is None and self._seconds_left > WORTH_A_BETTER_PATH and len(feeds) == len(self.feeds):
-            worst = self._roster.lossiest(feeds)
         if worst is None:
             return
         if worst.outstanding and worst.rate < CRAWLING * max(
@@ -269,10 +266,8 @@ class Fleet:
             seeds=self.seeds,
         )
         # Through an open channel if there is a lively one, which spares the peer's introduction points.
-        lively = [
-            feed for feed in supplier.feeds if now < feed.receiver.heard_at + 1 and not supplier.failures
-        ]
-        via: Callable[[bytes, float], None] | None = partial(self._introduce, lively[0]) if lively else None
+        lively = [feed for feed in supplier.feeds if feed.lively(now) and not supplier.failures]
+        via = partial(self._introduce, max(lively, key=lambda feed: feed.rate)) if lively else None
         supplier.invitations += 1
         self._alarm.note_trial(supplier, now)
         self._invited[meeting] = supplier
@@ -295,6 +290,7 @@ class Fleet:
         supplier = self._invited.pop(meeting)
         supplier.invitations -= 1
         supplier.failures = supplier.doubtful = 0
+        supplier.rest_until = now
         try:
             has = messages.read_greeting(channel.greeting)
         except Malformed:

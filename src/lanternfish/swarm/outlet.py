@@ -99,6 +99,9 @@ class Outlet:
     def only_copying(self) -> bool:
         return self._sender.copies > 1 and not self.busy
 
+    def delivery(self, now: float) -> float:
+        return self._sender.delivery(now)
+
     def waited_for_uplink(self) -> bool:
         """Since the last call, it had a cell ready at nearly every turn: its path was not the limit."""
         turns, passed, self._turns, self._turns_passed = self._turns, self._turns_passed, 0, 0

@@ -1,7 +1,6 @@
 """The peers that one download knows of: which to invite next, and which channel to give up."""
 
 import math
-import statistics
 from random import Random
 
 from lanternfish.rendezvous import Peer
@@ -26,10 +25,6 @@ PROVEN_AFTER = 2.5
 TRIAL_TIME = 8.0
 LAGGARD = 0.4
 
-# This many chunks tell a path's loss to about one point. Paths differ by three.
-LOSS_SAMPLE = 1000
-LOSS_MARGIN = 0.02
-
 # Channels beyond the number wanted that are let be, since that number wavers.
 SURPLUS = 1
 KEPT_WHILE_EXPLORING = 2  # a peer's channels beyond these make way for peers not yet tried
@@ -45,6 +40,7 @@ class Roster:
     def __init__(self, random: Random) -> None:
         self.suppliers: dict[bytes, Supplier] = {}
         self.fixed = True  # the number of channels is not ours to choose, and only broken ones are replaced
+        self.own_key = b""
         self._random = random
         self._answering = 0
         self._rivals = 1.0
@@ -54,9 +50,13 @@ class Roster:
         return sum(not s.peer.complete and not s.failures for s in self.suppliers.values())
 
     def learn(self, peer: Peer) -> Supplier | None:
+        if peer.key == self.own_key:
+            return None
         if supplier := self.suppliers.get(peer.key):
             if peer != supplier.peer:
                 supplier.peer, supplier.rest_until = peer, 0
+                if supplier.worth:  # it has served us before, and is evidently back
+                    supplier.failures = 0
             return supplier
         if len(self.suppliers) >= MOST_SUPPLIERS:
             if not (unused := [s for s in self.suppliers.values() if not s.feeds and not s.invitations]):
@@ -122,15 +122,6 @@ class Roster:
                 or feed.rate < LAGGARD * supplier.rate / channels  # the path is slow, not the peer
                 or (full and feed.rate < LAGGARD * mean and not supplier.irreplaceable)
             ):
-                return feed
-        return None
-
-    def lossiest(self, feeds: list[Feed]) -> Feed | None:
-        """A feed that loses clearly more than its like. Each lost cell wastes the seeder's uplink."""
-        known = [feed for feed in feeds if feed.delivered > LOSS_SAMPLE and feed.outstanding]
-        for feed in sorted(known, key=lambda feed: -feed.loss):
-            alike = [other.loss for other in known if other.supplier is feed.supplier]
-            if feed.loss > statistics.median_low(alike) + LOSS_MARGIN:
                 return feed
         return None
 

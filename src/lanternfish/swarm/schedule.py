@@ -39,6 +39,7 @@ class Schedule:
         for feed in feeds:
             if feed.outstanding and feed.silence(now) > 1:
                 self._table.cover_for(feed)
+                feed.fed_at = now  # it lacks no work, and must not keep others to its supplier away
             elif self._table.only in (None, feed.supplier):
                 healthy.append(feed)
         if healthy:

@@ -28,6 +28,11 @@ MOST_IN_FLIGHT = 80_000
 # Copies of what is in flight come after chunks that have not been sent at all.
 COPY_WEIGHT = 0.3
 
+# A lost cell has used our uplink for nothing, so a downloader's share goes mostly to those of its channels
+# that deliver best: a channel's weight goes with this power of the chance that its cells arrive.
+CHOOSINESS = 16
+LEAST_MERIT = 0.05
+
 REVIEW_INTERVAL = 0.25
 CENSUS_INTERVAL = 0.7
 DAMAGE_REPORT_INTERVAL = 2.0
@@ -68,12 +73,9 @@ class Seeder:
         return greediest if channels[greediest.token] > channels[token] + 1 else None
 
     def _review(self, now: float) -> None:
-        # The uplink is fair between lanes. Weights make it fair between downloaders instead.
         channels = Counter(outlet.token for outlet in self._outlets if outlet.busy)
+        self._weigh(now)
         for outlet in self._outlets:
-            outlet.circuit.weight = (COPY_WEIGHT if outlet.only_copying else 1) / max(
-                1, channels[outlet.token]
-            )
             outlet.offer_news(now)
         if now >= self._census_at:
             self._census_at = now + CENSUS_INTERVAL
@@ -85,6 +87,20 @@ class Seeder:
                     outlet.say_full(now)
         if self._outlets:
             self._timer.set(now + REVIEW_INTERVAL)
+
+    def _weigh(self, now: float) -> None:
+        """The uplink is fair between lanes. Weights make it fair between downloaders instead."""
+        by_token: dict[bytes, dict[Outlet, float]] = {}
+        for outlet in self._outlets:
+            by_token.setdefault(outlet.token, {})[outlet] = outlet.delivery(now)
+        for deliveries in by_token.values():
+            best = max(deliveries.values())
+            merits = {o: max(LEAST_MERIT, (each / best) ** CHOOSINESS) for o, each in deliveries.items()}
+            total = sum(merit for outlet, merit in merits.items() if outlet.busy)
+            for outlet, merit in merits.items():
+                outlet.circuit.weight = (
+                    merit / max(merit, total) * (COPY_WEIGHT if outlet.only_copying else 1)
+                )
 
 
 class Seeding:
@@ -120,6 +136,11 @@ class Seeding:
             on_open=self._on_open,
             on_findable=self._on_findable,
         )
+
+    @property
+    def key(self) -> bytes:
+        """What its record is signed with."""
+        return self._offer.key
 
     def gain(self, pieces: int, now: float) -> None:
         self._stock.gain(pieces)

@@ -16,6 +16,11 @@ SHELF_LIFE = 20.0
 # After a failure, so that a dead network is not asked in a tight loop.
 PAUSE = 0.25
 
+# A build that takes longer is probably stuck at a relay in trouble, so another is begun beside it.
+SLOW_BUILD = 2.0
+
+JUST_CHOSEN = 0.7  # a path this new was chosen with the present trouble in mind
+
 NEWS_WEIGHT = 0.25  # of each new circuit, in a geometric mean
 
 
@@ -40,8 +45,13 @@ class Spares:
                 self._discard(meeting, now)
         if self._circuits.backlogged:
             return
+        counted = [
+            side
+            for meeting, side in self._seed_side.items()
+            if meeting in self._ready or now < meeting.begun_at + SLOW_BUILD
+        ]
         for seed_side, wanted in (True, for_public), (False, for_hidden):
-            for _ in range(wanted - sum(side == seed_side for side in self._seed_side.values())):
+            for _ in range(wanted - counted.count(seed_side)):
                 if now >= self._resume_at and len(self._seed_side) - len(self._ready) < MOST_BUILDING:
                     meeting = Meeting(
                         self._host,
@@ -71,8 +81,9 @@ class Spares:
         return best
 
     def avoid(self, relay: Relay, now: float) -> None:
-        for meeting in [meeting for meeting in self._ready if relay in meeting.circuit.path]:
-            self._discard(meeting, now)
+        for meeting in [meeting for meeting in self._seed_side if meeting.crosses(relay)]:
+            if now > meeting.begun_at + JUST_CHOSEN:
+                self._discard(meeting, now)
 
     def close(self, now: float) -> None:
         for meeting in list(self._seed_side):

@@ -3,6 +3,7 @@
 Every transmission takes a new number, so no acknowledgement is ambiguous.
 """
 
+from bisect import bisect
 from collections import deque
 from collections.abc import Callable
 
@@ -33,13 +34,13 @@ class Flight:
     def __init__(self) -> None:
         self.sent = 0  # data cells, ever
         self.reported = 0  # how many had been sent when the highest acknowledged one left
+        self.arrived = 0
         self.unacknowledged = 0  # messages
         self.lost: deque[Message] = deque()
         self._cells: deque[tuple[int, int, float, Message]] = deque()  # number, ordinal, when sent, content
         self._skipped: deque[int] = deque()
         self._spares: list[Message] | None = None
         self._short = True
-        self._arrived = 0
 
     def admit(self, body: bytes) -> Message:
         self.unacknowledged += 1
@@ -90,6 +91,10 @@ class Flight:
             best = best or message
         return best
 
+    def sent_before(self, time: float) -> int:
+        """How many of the cells whose fate is unknown."""
+        return bisect(self._cells, time, key=lambda cell: cell[2])
+
     def withdraw(self, unwanted: Callable[[bytes], bool]) -> None:
         for message in [*self.lost, *(cell[3] for cell in self._cells)]:
             if message.body is not None and unwanted(message.body):
@@ -110,14 +115,14 @@ class Flight:
             if top - number >= depth or bits[top - number] == "0":
                 missing.append(cell)
                 continue
-            self._arrived += 1
+            self.arrived += 1
             if message.body is not None:
                 message.body = None
                 self.unacknowledged -= 1
             if ordinal > self.reported:
                 self.reported = ordinal
                 if number in marks:
-                    samples.append(Sample(ordinal, self._arrived, sent, marks[number]))
+                    samples.append(Sample(ordinal, self.arrived, sent, marks[number]))
         if missing:
             # Without news of a later cell, the missing ones have been missing since the last acknowledgement.
             overdue = samples[-1].sent + ack.time - samples[-1].arrived if samples else float("inf")

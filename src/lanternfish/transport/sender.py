@@ -47,6 +47,9 @@ SLOW_SPACING = 20
 CRAWL_ACK_INTERVAL = 5.0
 CRAWL_SPACING = 12
 
+# In the last flight every repair is waited for, so losses must be known sooner.
+HURRIED_ACKS = 4  # times as many
+
 # A new channel has everything to learn, so it hears more often.
 FIRST_SPACING = 4
 FIRST_ACK_INTERVAL = 0.2
@@ -55,6 +58,11 @@ FIRST_ACK_INTERVAL = 0.2
 # may as well use them.
 SPRINT_CELLS = 16
 SPRINT_GAP = 0.02
+
+# `delivery` rests on about this many cells, which tell it to one point. At first, on a few that all arrive.
+DELIVERY_CELLS = 1000
+HOPEFUL_CELLS = 50.0
+ACKS_EXCUSED = 2
 
 # One number in about this many is skipped, to catch a receiver that acknowledges what it never got.
 SKIP_ONE_IN = 256
@@ -88,6 +96,7 @@ class Sender:
 
         self._controller = controller(share, rtt)
         self._flight = Flight()
+        self._settled = self._arrived = HOPEFUL_CELLS
         self._inbox = Inbox()
         self._pongs: deque[bytes] = deque(maxlen=MOST_PONGS_WAITING)
         self._owes_answer = False
@@ -110,6 +119,11 @@ class Sender:
     @property
     def unacknowledged(self) -> int:
         return self._flight.unacknowledged
+
+    def delivery(self, now: float) -> float:
+        """The chance that a cell arrives, lately. Cells of which nothing is heard in time count as lost."""
+        overdue = max(0, self._flight.sent_before(now - self.rtt) - ACKS_EXCUSED * self._spacing)
+        return self._arrived / (self._settled + overdue)
 
     @property
     def _sprinting(self) -> bool:
@@ -149,7 +163,9 @@ class Sender:
                 return None
             if body is None and not self._dry:
                 self._controller.paused()
-            self._dry = body is None
+            if self._dry != (body is None):
+                self._dry = body is None
+                self._plan_feedback()
             if body is not None:
                 if not flight.unacknowledged:
                     self._progress_at = now
@@ -234,12 +250,15 @@ class Sender:
             raise Malformed("acknowledged a cell that was never sent")
         self._controller.allow(ack.allowance)
         flight = self._flight
-        first = not flight.reported
+        reported, arrived = flight.reported, flight.arrived
         samples = flight.settle(ack, self.rtt)
+        kept = math.exp((reported - flight.reported) / DELIVERY_CELLS)
+        self._settled = self._settled * kept + flight.reported - reported
+        self._arrived = self._arrived * kept + flight.arrived - arrived
         if samples:
             last = samples[-1]
             rtt = max(0.001, now - last.sent - max(0.0, ack.time - last.arrived))
-            self.rtt = rtt if first else self.rtt + (rtt - self.rtt) / 8
+            self.rtt = self.rtt + (rtt - self.rtt) / 8 if reported else rtt
             self._progress_at = now
             self._controller.acknowledged(samples, rtt, now)
 
@@ -248,6 +267,8 @@ class Sender:
         least = min(SLOW_SPACING, max(CRAWL_SPACING, rate * CRAWL_ACK_INTERVAL))
         wanted = max(rate * self.rtt / ACKS_A_ROUND_TRIP, min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), least)
         wanted = min(wanted, max(FIRST_SPACING, rate * FIRST_ACK_INTERVAL) + self._flight.reported / 2)
+        if self.copies > 1 and self._dry:
+            wanted = max(FIRST_SPACING, wanted / HURRIED_ACKS)
         self._spacing = every = SPACINGS[bisect(SPACINGS, wanted) - 1]
         self._hold = min(LONGEST_HOLD, max(PROMPT_HOLD, 2 * every / rate))
         self._header = header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)
