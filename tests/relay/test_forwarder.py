@@ -1,11 +1,15 @@
+import gc
+from functools import partial
+
 import pytest
 
+from lanternfish.host import ignore
 from lanternfish.link import Kind
 from lanternfish.onion import Closed
 from lanternfish.onion.layers import core
 from lanternfish.relay import admission, replays
 from lanternfish.relay.forwarder import DRAIN_TIME
-from lanternfish.relay.hop import IDLE_LIMIT
+from lanternfish.relay.hop import IDLE_LIMIT, Hop
 from lanternfish.relay.transit import Transit
 from tests.onion.rig import SAY, Bed
 
@@ -158,3 +162,25 @@ def test_junk_for_unknown_circuits_gets_few_answers():
         bed.sim.run(0.001)
     assert bed.machines[0].host.drops["no such circuit"] > 1000
     assert 0 < bed.machines[0].up.packets - before < 400
+
+
+@pytest.mark.parametrize("closer", ["user", "service"])
+def test_a_closed_circuit_is_freed_without_waiting_for_the_collector(closer, request):
+    """A busy relay may go for many minutes between full collections."""
+
+    def serve(end, _request, now):
+        end.on_cell = lambda *_: end.close(bed.sim.now)
+        end.on_close = partial(ignore, end)
+        return b""
+
+    bed = Bed()
+    forwarder = bed.machines[2].node.forwarder
+    forwarder._services[9] = serve
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    attempt = bed.build(b"\x09")
+    if closer == "user":
+        attempt.circuit.close(bed.sim.now)
+    bed.say(attempt, b"bye")
+    assert bed.held == [0, 0, 0]
+    assert not [each for each in gc.get_objects() if isinstance(each, Hop) and each._table is forwarder]

@@ -55,7 +55,9 @@ class LastHop(Hop):
             partner.partner = None
             partner.destroy(now)
         if end is not None:
-            end.on_close(now)
+            on_close = end.on_close
+            end.forget_service()
+            on_close(now)
 
 
 class End:
@@ -76,4 +78,9 @@ class End:
         self._hop.partner, other._hop.partner = other._hop, self._hop
 
     def close(self, now: float) -> None:
+        self.forget_service()
         self._hop.hang_up(now)
+
+    def forget_service(self) -> None:
+        """Its callbacks hold this end. That cycle would keep the whole hop until a full collection."""
+        self.on_cell = self.on_close = ignore
