@@ -1,15 +1,17 @@
 """More newcomers than the directories can serve: they must wait their turn, and not trample each other."""
 
+from dataclasses import replace
 from functools import partial
 
 import pytest
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import DirectorySecret, Follower, Mirror
+from lanternfish.directory import DirectorySecret, Follower, Mirror, periods
 from lanternfish.directory.follower import MEMORY
+from lanternfish.directory.messages import Heading
 from lanternfish.lab import MBIT
 from lanternfish.link import Links
-from tests.directory.rig import Federation, edition_of, made_up, secret
+from tests.directory.rig import Federation, edition_of, follower, listing, made_up, secret
 
 
 class Kiosk:
@@ -67,3 +69,44 @@ def test_a_rush_of_newcomers_keeps_the_directories_queues_short_and_wastes_littl
     assert queue_s < 1.5
     assert waste < 2
     assert slowness < 6
+
+
+@pytest.mark.slow
+def test_more_relays_than_the_directories_can_answer_are_listed_in_turn():
+    federation = Federation(relays=0)
+    for name in "abc":
+        federation.machines[name].up.rate = 3 * MBIT
+        federation.start(name, federation.network, bandwidth=3 * MBIT)
+    federation.periods(3)
+    for _ in range(300):
+        federation.relay()
+    federation.sim.run_until(lambda: len(follower(federation.a).edition.records) == 300, 90, step=1)
+
+
+def test_many_relays_get_fewer_lists_but_newcomers_need_not_wait_for_one(monkeypatch):
+    monkeypatch.setattr(periods, "TESTING", replace(periods.TESTING, fleet=1))
+    federation, serials = Federation(relays=10).settled(), set()
+    follower(federation.a).on_edition.append(lambda edition, now: serials.add(edition.serial))
+    federation.sim.run(90)
+    assert len(serials) == 3
+    assert not federation.a.reported("waiting")
+    newcomer = federation.relay()
+    federation.sim.run_until(lambda: listing(newcomer, federation.a), 12)
+
+
+def test_a_relay_that_the_directories_turn_away_gets_the_list_from_other_relays():
+    federation = Federation().settled()
+    late = federation.relays[0]
+    for directory in federation.a, federation.b, federation.c:
+        headings = directory.node.links.headings
+
+        def on_ask(link, body, now, serve=headings[Heading.ASK]):
+            if link.address == late.address:
+                link.send_message(Heading.BUSY, b"", now)
+            else:
+                serve(link, body, now)
+
+        headings[Heading.ASK] = on_ask
+    federation.periods(1)
+    newcomer = federation.relay()
+    federation.sim.run_until(lambda: listing(newcomer, late), 30)

@@ -110,3 +110,12 @@ def test_the_largest_vote_fits_its_messages():
     vote = Vote(records, bytes(16), bytes(16), network_of("abcdefghi"))
     assert Vote.decode(vote.encode(base), base) == vote
     assert len(vote.encode(base)) <= MOST_FRAGMENTS * FRAGMENT_SIZE
+
+
+def test_changes_that_are_outvoted_keep_neither_newcomers_nor_other_changes_waiting():
+    numbers = range(2 * MOST_CHANGES)
+    base, newcomers = records_of(map(made_up, numbers)), records_of(made_up(-n) for n in range(1, 20))
+    rerated = records_of(made_up(n, capacity=1000) for n in numbers)
+    votes = [limit_changes(base, tuple(sorted(rerated + newcomers)), serial) for serial in range(30)]
+    assert all(set(vote) >= set(newcomers) for vote in votes)
+    assert set().union(*votes) >= set(rerated)

@@ -88,12 +88,12 @@ class Census:
             watch, listed = self._watches[key, relay.address], self._listed(key)
             rating, uptime = watch.rating, now - watch.since
             assert rating
-            if listed or uptime >= (self._periods.probation if rating.proven else self._periods.gauge_wait):
+            awaited = not rating.proven and not self._gauge.swamped
+            if listed or uptime >= (self._periods.gauge_wait if awaited else self._periods.probation):
                 stable = uptime >= self._periods.stable_after or bool(listed and listed.stable)
                 place = listed.place if listed else b""
-                records.append(
-                    encode_relay(replace(relay, capacity=rating.capacity, place=place, stable=stable))
-                )
+                capacity = self._gauge.capacity(rating)
+                records.append(encode_relay(replace(relay, capacity=capacity, place=place, stable=stable)))
         return tuple(sorted(records))
 
     def hear(self, now: float) -> None:
@@ -145,7 +145,8 @@ class Census:
             self._candidates[where] += 1
             watch.timer.set(now)
         # Whoever shares the relay's address can knock in its name, so this must not speed up its misses.
-        watch.timer.set_by(now + self._periods.retry)
+        if watch.candidate or not self._strained():
+            watch.timer.set_by(now + self._periods.retry)
         return self._rulings.get((key, address), Ruling.CHECKING)
 
     def _probe(self, watch: Watch, now: float) -> None:
@@ -174,7 +175,8 @@ class Census:
 
     def _strained(self) -> bool:
         """When most relays seem to fail at once the trouble is likely ours, and asking faster adds to it."""
-        return self._answer_rate < 0.5 or self._host.load > BUSY_LOAD
+        behind = self._links.uplink.backlog_s > self._periods.retry / 2
+        return behind or self._answer_rate < 0.5 or self._host.load > BUSY_LOAD
 
     def _interval(self) -> float:
         return self._periods.probe * self._periods.stretch(len(self._watches))

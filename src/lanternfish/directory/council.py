@@ -26,7 +26,7 @@ from lanternfish.directory.follower import Follower
 from lanternfish.directory.gossip import Gossip, Testimony
 from lanternfish.directory.keys import DirectorySecret
 from lanternfish.directory.network import Network
-from lanternfish.directory.records import Records
+from lanternfish.directory.records import Records, by_key
 from lanternfish.directory.votes import Vote, commit, limit_changes, merge
 from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
@@ -35,6 +35,11 @@ MEMORY = "last-vote"
 FAILED_PERIODS_BEFORE_COMPLAINT = 3
 SIGNATURES_WITHIN = 0.5  # of a step
 FOUNDING_PATIENCE = 12  # periods
+URGENT_CHANGE = 0.01  # of the relays have come or gone: then the next list does not wait until it is due
+
+
+def _urgent(listed: Records, opinion: Records) -> bool:
+    return len(by_key(listed).keys() ^ by_key(opinion).keys()) > URGENT_CHANGE * len(listed)
 
 
 class Sitting:
@@ -110,12 +115,20 @@ class Council:
         # With no list we may be founding the network, or have lost our disk. Only the others can say which.
         if not base.serial and not self._follower.all_answered and now < self._found_without_all_at:
             return
+        opinion = self._opinion(now)
+        if sitting.serial < self._next_due() and not _urgent(base.records, opinion):
+            return
         sitting.base, self._last_vote = base, sitting.serial
         self._host.remember(MEMORY, sitting.serial.to_bytes(8))
         reveal, commitment = self._randomness(base.serial), commit(self._randomness(sitting.serial))
-        records = limit_changes(base.records, self._opinion(now))
+        records = limit_changes(base.records, opinion, sitting.serial)
         body = Vote(records, reveal, commitment, self._successor()).encode(base)
         self._testify(sitting, Subject.VOTE, hashlib.sha256(body).digest(), body, now)
+
+    def _next_due(self) -> int:
+        """Mirrors must see every list, or they cannot serve differences from it. So many relays get few."""
+        edition = self._follower.edition
+        return edition.serial + self._periods.edition * int(self._periods.stretch(len(edition.records)))
 
     def _randomness(self, serial: int) -> bytes:
         return self._secret.derive(b"draw" + serial.to_bytes(8))[:DRAW_SIZE]
@@ -200,9 +213,7 @@ class Council:
 
     def _adjourn(self, sitting: Sitting, now: float) -> None:
         del self._sittings[sitting.serial]
-        self._failed_periods = (
-            0 if self._follower.edition.serial >= sitting.serial else self._failed_periods + 1
-        )
+        self._failed_periods = 0 if sitting.serial < self._next_due() else self._failed_periods + 1
         trouble = self._gossip.clock_trouble(now)
         if self._failed_periods == FAILED_PERIODS_BEFORE_COMPLAINT and not trouble:
             trouble = (

@@ -30,6 +30,7 @@ AT_REST = 2  # a user who chooses no paths asks this much less often, as each ro
 LONGEST_RETRY = 8.0
 LONGEST_WAIT_FOR_A_TURN = 2 * MINUTE
 SILENT_ROUNDS_BEFORE_DIRECTORIES = 2
+FELLOWS_ASKED = 3  # by a relay that a directory has turned away
 STALE = 3 * HOUR  # a first list this old is used only once the other directories have had their say
 LONG_ABSENCE = DAY
 
@@ -58,6 +59,7 @@ class Follower:
         self.periods = periods(network)
         self._host, self._links, self._mirrors = host, links, mirrors
         self._directories = directories or self._listed_directories
+        self._queues = directories is None  # at the directories' doors. They themselves never wait their turn
         self._relays: dict[bytes, Relay] = {}  # by record
         self._saved_at = -math.inf
         self._ever_answered = False
@@ -66,7 +68,7 @@ class Follower:
         self._large: list[Inquiry] = []  # in the order in which they answered
         self._standby: list[Whereabouts] = []
         self._preferred: Address | None = None
-        self._in_round = self._thorough = False
+        self._in_round = self._thorough = self._fellows_asked = False
         self._began = self._ended = self._next_source_at = -math.inf
         self._due_if_used = math.inf
         self._answers = self._source_count = self._silent_rounds = 0
@@ -86,7 +88,7 @@ class Follower:
     def waiting(self) -> str | None:
         if self.current:
             return None
-        if not self._ever_answered:
+        if not self._ever_answered and not self._busy_rounds:
             return "no directory has answered: check the network file, and that UDP can leave this machine"
         if self._busy_rounds:
             return "the directories are busy with other newcomers: waiting for a turn"
@@ -107,7 +109,7 @@ class Follower:
 
     def hurry(self, now: float, source: Address | None = None) -> None:
         """Looks for a newer list now, at `source` first if that is one of ours."""
-        if not self._in_round:
+        if not self._in_round and not self._busy_rounds:
             self._preferred = source
             self._timer.set_by(max(now, self._ended + SHORTEST_PAUSE))
 
@@ -160,9 +162,12 @@ class Follower:
         if not self._in_round:
             self._begin_round(now)
         for inquiry in [inquiry for inquiry in self._inquiries if inquiry.silent and inquiry.due <= now]:
+            self._turned_away |= inquiry.kept_waiting
             self._finish(inquiry, answered=False)
         while self._standby and (self._thorough or not self._inquiries or now >= self._next_source_at):
-            self._inquiries.append(Inquiry(self._links, *self._standby.pop(), self.edition))
+            address, key = self._standby.pop()
+            gently = self._queues and any(key == member.key.link for member in self.network.directories)
+            self._inquiries.append(Inquiry(self._links, address, key, self.edition, gently))
             self._next_source_at = now + NEXT_SOURCE_AFTER
         if not self._inquiries or now >= self._began + LONGEST_ROUND:
             self._end_round(now)
@@ -173,7 +178,7 @@ class Follower:
             if inquiry not in held_back:
                 if inquiry.due <= now:
                     # Somebody is waiting for a first list, and should not wait for a retry too.
-                    inquiry.ask(now, copies=1 if self.current or inquiry.large else 2)
+                    inquiry.ask(now, copies=1 if self.current or inquiry.large or self._turned_away else 2)
                 self._timer.set_by(inquiry.due)
 
     def _begin_round(self, now: float) -> None:
@@ -184,6 +189,7 @@ class Follower:
             del self._standby[1:]  # the handshakes of a waiting crowd can swamp a directory by themselves
         self._in_round, self._began, self._preferred = True, now, None
         self._thorough = not (self.caught_up and self.current)
+        self._fellows_asked = False
         self._answers, self._source_count = 0, len(self._standby)
 
     def _sources(self, now: float) -> list[Whereabouts]:
@@ -222,10 +228,20 @@ class Follower:
             self._catch_up(now)
 
     def _on_busy(self, link: Link, reader: Reader, now: float) -> None:
-        if inquiry := next((inquiry for inquiry in self._inquiries if inquiry.link is link), None):
+        inquiry = next((inquiry for inquiry in self._inquiries if inquiry.link is link), None)
+        if inquiry and self._queues:
             self._ever_answered = self._turned_away = True
             self._finish(inquiry, answered=False)
             self._timer.set(now)
+            self._turn_to_fellows()
+
+    def _turn_to_fellows(self) -> None:
+        """A relay has nothing to hide from the others, and between them they have far more bandwidth."""
+        if self._mirrors is None and self.current and self.current.relays and not self._fellows_asked:
+            self._fellows_asked = True
+            fellows = self._host.random.choices(self.current.relays, k=FELLOWS_ASKED)
+            self._standby = [(relay.address, relay.key) for relay in dict.fromkeys(fellows)]
+            self._next_source_at = -math.inf
 
     def _on_document(self, inquiry: Inquiry, document: bytes, now: float) -> None:
         self._finish(inquiry, answered=False)

@@ -26,7 +26,7 @@ SLACK = 1.5  # a claim is believed up to this many times what was seen
 OUR_LIMIT = 0.6
 SLACK_BEYOND_OUR_LIMIT = 4
 
-UNPROVEN = 125_000  # the most for a relay that has had no turn yet
+LONG_QUEUE = 64  # of relays that have had no turn yet. Beyond it they are listed without waiting for one
 LOWEST = 8_000
 STEADY = 1.25  # a rating moves only by more than this, to keep the lists' differences small
 
@@ -81,10 +81,6 @@ class Rating:
         self.best = 0.0  # in this round of attempts
         self.attempts = 0
 
-    @property
-    def capacity(self) -> int:
-        return min(self.claim, self.proven or UNPROVEN)
-
 
 class SpeedGauge:
     def __init__(
@@ -99,6 +95,13 @@ class SpeedGauge:
         self._rated: dict[Rating, None] = {}
         self._free_at = -math.inf
         self._timer = host.timer(self._start_next)
+
+    @property
+    def swamped(self) -> bool:
+        return len(self._newcomers) > LONG_QUEUE
+
+    def capacity(self, rating: Rating) -> int:
+        return int(min(rating.claim, rating.proven or self._periods.unproven))
 
     def add(self, rating: Rating, now: float) -> None:
         self._rated[rating] = None
@@ -147,7 +150,7 @@ class SpeedGauge:
                 self._judge(rating, train.rate, now)
 
         self._host.timer(finish, now + link.rtt + TRAIN_PATIENCE)
-        self._free_at = now + cells * WIRE_BYTES / self._budget
+        self._free_at = now + cells * WIRE_BYTES / self._budget * self._periods.stretch(len(self._rated))
         self._timer.set(self._free_at)
 
     def _judge(self, rating: Rating, rate: float, now: float) -> None:

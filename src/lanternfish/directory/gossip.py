@@ -22,6 +22,7 @@ from lanternfish.wire import Address, Malformed, Reader
 
 COPIES = 4
 COPIES_WITHIN = 0.65  # of a step
+WEIGHT = 1000  # in the uplink, against each node that is being served: a late vote is of no use to anybody
 FRAGMENT_SIZE = 1100
 MOST_FRAGMENTS = 40  # room for a vote with the most changes
 MOST_UNFINISHED = 32  # testimonies from one sender; then its oldest is forgotten
@@ -81,6 +82,7 @@ class Gossip:
         def send(now: float) -> None:
             for member, message in messages:
                 link = self._links.connect(self._locate(member), member.key.link, now)
+                link.favour_messages(WEIGHT)
                 link.send_message(Heading.GOSSIP, message, now)
 
         for copy in range(COPIES):

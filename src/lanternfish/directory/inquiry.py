@@ -10,8 +10,8 @@ MOST_SILENT_ASKS = 5
 
 
 class Inquiry:
-    def __init__(self, links: Links, address: Address, key: bytes, held: Edition) -> None:
-        self._links, self.address, self._key = links, address, key
+    def __init__(self, links: Links, address: Address, key: bytes, held: Edition, gently: bool) -> None:
+        self._links, self.address, self._key, self._gently = links, address, key, gently
         self.link: Link | None = None
         self.restart(held)
 
@@ -37,10 +37,15 @@ class Inquiry:
     def silent(self) -> bool:
         return self._silent_asks >= MOST_SILENT_ASKS
 
+    @property
+    def kept_waiting(self) -> bool:
+        """By a directory that is too busy even to say so."""
+        return self._gently and self.link is not None and self.link.kept_waiting
+
     def ask(self, now: float, copies: int = 1) -> None:
         missing = [number for number in range(self._count) if number not in self._parts][:MOST_PARTS_ASKED]
         ask = Ask(self._held.serial, self._held.header.digest, self._name, tuple(missing)).encode()
-        self.link = self._links.connect(self.address, self._key, now)
+        self.link = self._links.connect(self.address, self._key, now, gently=self._gently)
         for _ in range(copies):
             self.link.send_message(Heading.ASK, ask, now)
         self._last_asked = missing[-1]

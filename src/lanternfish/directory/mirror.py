@@ -57,12 +57,7 @@ class Mirror:
         name = ask.name if ask.name in self._documents else self._prepare(edition, ask)
         serial, parts = self._documents[name]
         begins = len(parts) > FIRST_PARTS and (ask.name != name or FIRST_PARTS in ask.parts)
-        if (
-            begins
-            and self._rationed
-            and self._links.uplink.backlog_s > BUSY_ABOVE
-            and not self._links.is_relay(link.address)
-        ):
+        if begins and self._too_busy_for(link):
             self._host.drops["too busy for a whole list"] += 1
             link.send_message(Heading.BUSY, b"", now)
             return
@@ -73,6 +68,10 @@ class Mirror:
             if number < len(parts):
                 part = Part(echo, serial, name, len(parts), number, parts[number])
                 link.send_message(Heading.PART, part.encode(), now)
+
+    def _too_busy_for(self, asker: Link) -> bool:
+        colleague = any(asker.address == member.address for member in self._follower.network.directories)
+        return self._rationed and self._links.uplink.backlog_s > BUSY_ABOVE and not colleague
 
     def _prepare(self, edition: Edition, ask: Ask) -> bytes:
         base = self._history.get(ask.digest)

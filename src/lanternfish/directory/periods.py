@@ -1,5 +1,6 @@
 """How fast the directory protocol runs, in seconds. `--testing` changes these and nothing else about it."""
 
+import math
 from dataclasses import dataclass
 
 from lanternfish.directory.network import Network
@@ -20,9 +21,10 @@ class Periods:
     gauge: float  # between measurements of a relay's capacity
     regauge: float  # the same, after it fell short of its claim
     gauge_wait: float  # how long a new relay is kept off the list for want of a measurement
+    unproven: float  # the most capacity that it is then listed with
     gauge_budget: float  # bytes a second that a directory spends on those
     new_entry: float  # a user may replace one delisted entry relay this often
-    fleet: int  # with more relays than this, routine messages slow down so that directories can keep up
+    fleet: int  # with more relays than this, lists and routine messages slow down in proportion
 
     def stretch(self, relays: int) -> float:
         return max(1.0, relays / self.fleet)
@@ -40,6 +42,7 @@ REAL = Periods(
     gauge=12 * HOUR,
     regauge=HOUR,
     gauge_wait=5 * MINUTE,
+    unproven=125_000,
     gauge_budget=400_000,
     new_entry=2 * HOUR,
     fleet=5000,
@@ -56,6 +59,7 @@ TESTING = Periods(
     gauge=HOUR,
     regauge=MINUTE,
     gauge_wait=45,
+    unproven=math.inf,  # thousands cannot be measured in the few minutes that a test lasts
     gauge_budget=4_000_000,
     new_entry=30,
     fleet=300,

@@ -134,7 +134,7 @@ class Registrar:
             contact = self._contact(member)
             # While we are not listed, a knock is also how we hear why.
             if now >= contact.knock_at and not (listed and self._watched(contact, now)):
-                contact.knock_link = self._links.connect(member.address, member.key.link, now)
+                contact.knock_link = self._links.connect(member.address, member.key.link, now, gently=True)
                 contact.knock_link.send_message(Heading.KNOCK, self._name, now)
                 contact.knock_at = now + contact.knock_pause
                 contact.knock_pause = min(2 * contact.knock_pause, LONGEST_KNOCK_PAUSE * self._interval())

@@ -64,9 +64,16 @@ class Vote:
         return cls(records, reveal, commitment, successor)
 
 
-def limit_changes(base: Records, opinion: Records) -> Records:
+def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
+    """Comings and goings go first, and the order is new for each `serial`, but the same for every voter.
+
+    A directory that is outvoted repeats its opinion for ever. Such changes must not keep the others waiting.
+    """
     listed, wanted = by_key(base), by_key(opinion)
-    changed = sorted(key for key in listed | wanted if listed.get(key) != wanted.get(key))
+    changed = [key for key in listed | wanted if listed.get(key) != wanted.get(key)]
+    changed.sort(
+        key=lambda key: (key in listed and key in wanted, hashlib.sha256(serial.to_bytes(8) + key).digest())
+    )
     for key in changed[MOST_CHANGES:]:
         wanted[key] = listed.get(key, b"")
     return tuple(sorted(filter(None, wanted.values())))

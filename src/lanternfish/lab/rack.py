@@ -25,6 +25,7 @@ from lanternfish.store import Shelf
 from lanternfish.wire import Address
 
 TURN_TIME = 0.1
+NICENESS = 10  # of all but the directories, which would have machines of their own
 
 
 @dataclass(eq=False)
@@ -130,6 +131,8 @@ class Rack:
         try:
             signal.signal(signal.SIGINT, signal.SIG_IGN)  # the rack hears it, and ends us
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            if slot.member.role != "directory":
+                os.nice(NICENESS)
             Resident(self.site, slot.member, slot.address).run()
             status = 0
         except Exception:

@@ -71,6 +71,7 @@ class Gate:
         new_index: Callable[[], bytes],
         is_relay: Callable[[Address], bool],
         testing: bool,
+        longest_backlog: float,
     ) -> None:
         self.identity = identity
         self.half_open: dict[bytes, HalfOpen] = {}  # by our index
@@ -79,6 +80,7 @@ class Gate:
         self._new_index = new_index
         self._is_relay = is_relay
         self._testing = testing
+        self._longest_backlog = longest_backlog
         # With the address in the key, a HELLO replayed from elsewhere cannot collect this one's reply.
         self._by_hello: dict[tuple[bytes, Address], HalfOpen] = {}
         self._reset_key = derive(identity.secret, b"lanternfish reset")  # must outlive a restart
@@ -146,9 +148,15 @@ class Gate:
         self.half_open[session.index] = self._by_hello[message, source] = entry
         return entry
 
+    @property
+    def _behind(self) -> bool:
+        return self._uplink.backlog_s > self._longest_backlog
+
     def _admits_unproven(self, repeat: bool, now: float) -> bool:
         if not repeat and (
-            self._host.load > BUSY_LOAD or not self._unproven.take(UNPROVEN_HANDSHAKES_PER_S, now)
+            self._host.load > BUSY_LOAD
+            or self._behind
+            or not self._unproven.take(UNPROVEN_HANDSHAKES_PER_S, now)
         ):
             return False
         return self._affords(self._unproven_replies, REPLY_FRACTION, now)
@@ -159,7 +167,7 @@ class Gate:
             if party not in self._parties:
                 self._parties[party] = Allowance(PARTY_BURST)
                 trim(self._parties, MOST_PARTIES)
-            if not self._parties[party].take(HANDSHAKES_PER_PARTY_PER_S, now):
+            if self._behind or not self._parties[party].take(HANDSHAKES_PER_PARTY_PER_S, now):
                 return False
         return self._proven.take(PROVEN_HANDSHAKES_PER_S, now) and self._affords(
             self._proven_replies, REPLY_FRACTION, now

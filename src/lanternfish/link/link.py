@@ -57,6 +57,11 @@ class Link(ABC):
         self._uplink = uplink
         self._common_lane: Lane | None = None  # most links never need one
 
+    @property
+    def kept_waiting(self) -> bool:
+        """The neighbour is there, for it asked for a cookie, but it has had no time for our handshake."""
+        return False
+
     def lane(self, circuit_id: int) -> Lane:
         return Lane(self._uplink, self, circuit_id)
 
@@ -67,6 +72,11 @@ class Link(ABC):
 
     def send_message(self, heading: int, body: bytes, now: float) -> None:
         self.send(Kind.MESSAGE, 0, bytes([heading]) + sized(body), now)
+
+    def favour_messages(self, weight: float) -> None:
+        """They get as many turns in the uplink as that many other lanes."""
+        self._common_lane = self._common_lane or self.lane(0)
+        self._common_lane.weight = weight
 
     @abstractmethod
     def close(self, now: float) -> None:

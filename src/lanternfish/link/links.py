@@ -1,6 +1,7 @@
 """A node's table of links, and the door by which every datagram comes in."""
 
 import itertools
+import math
 from collections.abc import Callable, Container
 from typing import Any
 
@@ -40,7 +41,9 @@ class Links:
         identity: PrivateKey | None = None,
         ceiling: float | None = None,
         testing: bool = False,
+        longest_backlog: float = math.inf,
     ) -> None:
+        """While the uplink has more seconds than `longest_backlog` to send, strangers get no new links."""
         self.host = host
         self.testing = testing  # many nodes may share an address
         self.uplink = Uplink(host, Governor(ceiling, self._ask_others))
@@ -58,7 +61,13 @@ class Links:
         self._second_opinion_at = 0.0
         self._loop: Loop | None = None
         self._gate = identity and Gate(
-            host, identity, self.uplink, self.new_index, lambda address: self.is_relay(address), testing
+            host,
+            identity,
+            self.uplink,
+            self.new_index,
+            lambda address: self.is_relay(address),
+            testing,
+            longest_backlog,
         )
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
@@ -82,8 +91,8 @@ class Links:
         else:
             self.host.drops["unknown link"] += 1
 
-    def connect(self, address: Address, key: bytes, now: float) -> Link:
-        """The link to that neighbour, which may have yet to open."""
+    def connect(self, address: Address, key: bytes, now: float, *, gently: bool = False) -> Link:
+        """The link to that neighbour, which may have yet to open. `gently` makes it repeat itself less."""
         if self._gate and key == self._gate.identity.public:
             if not self._loop or self._loop.closed:
                 self._loop = Loop(
@@ -91,7 +100,7 @@ class Links:
                 )
             return self._loop
         if (address, key) not in self._outgoing:
-            self._outgoing[address, key] = OutgoingLink(self, address, key, now)
+            self._outgoing[address, key] = OutgoingLink(self, address, key, now, gently=gently)
         return self._outgoing[address, key]
 
     def downlink_delay(self, now: float) -> float:

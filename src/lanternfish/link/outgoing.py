@@ -15,6 +15,9 @@ from lanternfish.wire import Address, Malformed
 
 # Copies of the HELLO in each round, and the wait after it.
 HELLO_ROUNDS = ((2, 0.35), (2, 0.35), (3, 0.4), (3, 0.4), (4, 0.5), (4, 0.5), (5, 0.5), (5, 2.0))
+# For a neighbour that everybody needs. Its silence is more likely a crowd than loss, and copies add to it.
+GENTLE_HELLO_ROUNDS = ((2, 0.35), (2, 0.45), (1, 0.7), (1, 1.2), (1, 2.3))
+GENTLE_PING_ROUNDS, GENTLE_ROUND_TIME = (0, 1, 1), 1.5
 
 # Cells kept while links open. Beyond either limit new ones are dropped.
 MOST_HELD_BY_LINK = 256
@@ -43,6 +46,7 @@ class OutgoingLink(SealedLink):
         "_dialler",
         "_held",
         "_hello_round",
+        "_hello_rounds",
         "_index",
         "_initiator",
         "_keyed_at",
@@ -52,7 +56,9 @@ class OutgoingLink(SealedLink):
         "key",
     )
 
-    def __init__(self, table: Dialler, address: Address, key: bytes, now: float) -> None:
+    def __init__(
+        self, table: Dialler, address: Address, key: bytes, now: float, *, gently: bool = False
+    ) -> None:
         super().__init__(table, address, True, now)
         self.key = key
         self.rtt = UNMEASURED_RTT
@@ -62,9 +68,16 @@ class OutgoingLink(SealedLink):
         self._held: list[tuple[Lane, Held | None]] = []
         self._unanswered_creates: set[int] = set()
         self._creating_since = now
+        self._hello_rounds = GENTLE_HELLO_ROUNDS if gently else HELLO_ROUNDS
+        if gently:
+            self._ping_rounds, self._round_time = GENTLE_PING_ROUNDS, GENTLE_ROUND_TIME
         self._hello_round = 0
         self._keyed_at = now
         self._timer = self._host.timer(self._tend, now)
+
+    @property
+    def kept_waiting(self) -> bool:
+        return bool(self._cookie) and not self._token
 
     def answered(self, datagram: bytes, now: float) -> None:
         """Takes what may be a REPLY or a COOKIE."""
@@ -128,7 +141,7 @@ class OutgoingLink(SealedLink):
                 self._timer.set(self._sent_at + KEEPALIVE_INTERVAL)
 
     def _dial(self, now: float) -> None:
-        if self._hello_round == len(HELLO_ROUNDS):
+        if self._hello_round == len(self._hello_rounds):
             self._host.drops["no answer to handshake"] += 1
             self._end(now)
             return
@@ -139,7 +152,7 @@ class OutgoingLink(SealedLink):
                 self._end(now)
                 return
             self._keyed_at = now
-        copies, wait = HELLO_ROUNDS[self._hello_round]
+        copies, wait = self._hello_rounds[self._hello_round]
         self._hello_round += 1
         self._say_hello(copies, now)
         self._timer.set(now + wait)

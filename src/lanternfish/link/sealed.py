@@ -66,10 +66,12 @@ class SealedLink(Link):
         "_doubted_at",
         "_heard",
         "_patience",
+        "_ping_rounds",
         "_pinged_at",
         "_pongs",
         "_retire",
         "_round",
+        "_round_time",
         "_sent_at",
         "_session",
         "_sessions",
@@ -104,6 +106,8 @@ class SealedLink(Link):
         self._unanswered_since = now
         self._heard = 0  # cells since the last false alarm
         self._patience = LEAST_PATIENCE
+        self._ping_rounds: tuple[int, ...] = PING_ROUNDS
+        self._round_time = ROUND_TIME
         self._round = 0  # of pings. Zero while the neighbour is not in doubt
         self._doubted_at = now
         self._watch = self._host.timer(self._check)
@@ -211,15 +215,15 @@ class SealedLink(Link):
                 self._watch.set(due)
                 return
             self._doubted_at = now
-        if self._round == len(PING_ROUNDS):
+        if self._round == len(self._ping_rounds):
             self._host.drops["link went silent"] += 1
             self._end(now)
             return
-        for _ in range(PING_ROUNDS[self._round]):
+        for _ in range(self._ping_rounds[self._round]):
             self._control.push(Kind.PING, b"", now)
         self._round += 1
-        waits_for_answer = self._round in (1, len(PING_ROUNDS))
-        self._watch.set(now + ROUND_TIME + waits_for_answer * self.rtt)
+        waits_for_answer = self._round in (1, len(self._ping_rounds))
+        self._watch.set(now + self._round_time + waits_for_answer * self.rtt)
 
     def _doubt_due(self) -> float:
         if not (self.circuits or self.outgoing):

@@ -9,6 +9,8 @@ from lanternfish.link import Links
 from lanternfish.wire import Address
 
 USUAL_BANDWIDTH = 100e6 / 8
+# Whoever gets a link asks for more. With a longer queue answers come late, and are all asked for again.
+LONGEST_BACKLOG = 0.25
 
 
 class DirectoryNode:
@@ -19,7 +21,11 @@ class DirectoryNode:
         self.host = host
         keys = DirectorySecret(secret)
         self.links = Links(
-            host, identity=PrivateKey(keys.link_secret), ceiling=bandwidth, testing=network.testing
+            host,
+            identity=PrivateKey(keys.link_secret),
+            ceiling=bandwidth,
+            testing=network.testing,
+            longest_backlog=LONGEST_BACKLOG,
         )
         self.links.is_relay = self._is_listed
         self.office = Office(host, self.links, network, keys, bandwidth, now)
