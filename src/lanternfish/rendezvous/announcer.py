@@ -207,7 +207,7 @@ class _Placement:
         self.hot = False
         self.contested = False
         self.refused = False
-        self.alarm_until = now
+        self.alarm_until = self._modest_until = now
         self._notice = notice
         self._announcer = notice.announcer
         self._claim = derive(notice.secret, b"claim" + topic.position + relay.id, CLAIM_SIZE)
@@ -288,14 +288,17 @@ class _Placement:
                 self._notice.rouse(self.topic, now)
             pause = self._bid(receipt.price)
         else:
-            pause = self._take_turns(receipt.price)
+            pause = self._take_turns(receipt.price, now)
         self._rest.set(now + pause if self._sent == self._notice.sealed(self.topic) else now)
         self._tell_notice(now)
 
-    def _take_turns(self, price: Price) -> float:
+    def _take_turns(self, price: Price, now: float) -> float:
         """A token bid spares origins their turns while they are few. Returns the pause to take."""
         self._target = TOKEN_BID
-        if price.score <= 1 and self._salt != price.salt:  # most slots are not bid for
+        if price.score > 1:  # most slots are bid for
+            if self.refused:  # all of them are, so we leave it to others
+                self._modest_until = now + PATIENCE
+        elif self._salt != price.salt and (self.refused or now >= self._modest_until):
             self._salt, self._proof = price.salt, None
             return OUTBID_PAUSE
         return CONTESTED_INTERVAL if self.stored else BIDDING_PAUSE
@@ -303,7 +306,9 @@ class _Placement:
     def _bid(self, price: Price) -> float:
         """Stays above the median bid, and doubles whenever that was not enough. Returns the pause to take."""
         lost_a_bid = not self.stored and self._salt == price.salt
-        target = min(HIGHEST_BID, max(LOWEST_BID, price.score + 1, 2 * self._target * lost_a_bid))
+        # The lowest bid is usually about half the median, and beating that soon may be all that is needed.
+        needed = price.score + 1 if self.bidding else price.score // 2
+        target = min(HIGHEST_BID, max(LOWEST_BID, needed, 2 * self._target * lost_a_bid))
         enough = self._target >= HIGHEST_BID or (self.stored and self._target > price.score)
         if enough and self._salt == price.salt:
             return CONTESTED_INTERVAL if self.stored else BIDDING_PAUSE
