@@ -102,7 +102,7 @@ def test_a_relay_that_the_directories_turn_away_gets_the_list_from_other_relays(
 
         def on_ask(link, body, now, serve=headings[Heading.ASK]):
             if link.address == late.address:
-                link.send_message(Heading.BUSY, b"", now)
+                link.send_message(Heading.BUSY, b"\x01", now)
             else:
                 serve(link, body, now)
 

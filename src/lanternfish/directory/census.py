@@ -37,6 +37,7 @@ CANDIDATE_MISSES = 6
 MOST_RULINGS = 4096  # then the oldest is forgotten
 RECENT_PROBES = 32
 BUSY_LOAD = 0.9
+SLOWER_WHEN_BEHIND = 2.5  # not so much that relays take themselves for forgotten, and knock
 IPV6_MISSES = 5  # the second address gets one try with each routine probe
 IPV6_SELDOM = 16  # after this many, one with as many probes: the address may be a stranger's
 
@@ -175,11 +176,15 @@ class Census:
 
     def _strained(self) -> bool:
         """When most relays seem to fail at once the trouble is likely ours, and asking faster adds to it."""
-        behind = self._links.uplink.backlog_s > self._periods.retry / 2
-        return behind or self._answer_rate < 0.5 or self._host.load > BUSY_LOAD
+        return self._behind() or self._answer_rate < 0.5 or self._host.load > BUSY_LOAD
+
+    def _behind(self) -> bool:
+        return self._links.uplink.backlog_s > self._periods.retry / 4
 
     def _interval(self) -> float:
-        return self._periods.probe * self._periods.stretch(len(self._watches))
+        """Each probe brings a request for the list, so those who are listed could take the whole uplink."""
+        slower = SLOWER_WHEN_BEHIND if self._behind() else 1
+        return self._periods.probe * self._periods.stretch(len(self._watches)) * slower
 
     def _on_description(self, link: Link, reader: Reader, now: float) -> None:
         key = reader.take(KEY_SIZE)

@@ -28,7 +28,7 @@ SHORTEST_PAUSE = 0.5  # between rounds, however often we are hurried
 UNHURRIED = 3  # relays and directories hear of each new list, so their own rounds are only a backstop
 AT_REST = 2  # a user who chooses no paths asks this much less often, as each round costs a handshake
 LONGEST_RETRY = 8.0
-LONGEST_WAIT_FOR_A_TURN = 2 * MINUTE
+SHORTEST_WAIT_FOR_A_TURN, LONGEST_WAIT_FOR_A_TURN = 4.0, 2 * MINUTE
 SILENT_ROUNDS_BEFORE_DIRECTORIES = 2
 FELLOWS_ASKED = 3  # by a relay that a directory has turned away
 STALE = 3 * HOUR  # a first list this old is used only once the other directories have had their say
@@ -74,6 +74,7 @@ class Follower:
         self._answers = self._source_count = self._silent_rounds = 0
         self._turned_away = False  # since the last answer
         self._busy_rounds = 0
+        self._queue_length = math.inf  # in seconds, by the word of the last directory to turn us away
         self._timer = host.timer(self._advance, now)
         listen(host, links, Heading.PART, self._on_part)
         listen(host, links, Heading.BUSY, self._on_busy)
@@ -189,7 +190,7 @@ class Follower:
             del self._standby[1:]  # the handshakes of a waiting crowd can swamp a directory by themselves
         self._in_round, self._began, self._preferred = True, now, None
         self._thorough = not (self.caught_up and self.current)
-        self._fellows_asked = False
+        self._fellows_asked, self._queue_length = False, math.inf
         self._answers, self._source_count = 0, len(self._standby)
 
     def _sources(self, now: float) -> list[Whereabouts]:
@@ -230,6 +231,7 @@ class Follower:
     def _on_busy(self, link: Link, reader: Reader, now: float) -> None:
         inquiry = next((inquiry for inquiry in self._inquiries if inquiry.link is link), None)
         if inquiry and self._queues:
+            self._queue_length = reader.uint(1)
             self._ever_answered = self._turned_away = True
             self._finish(inquiry, answered=False)
             self._timer.set(now)
@@ -280,6 +282,7 @@ class Follower:
     def _pause(self) -> float:
         if self._busy_rounds:  # widely spread, so that those turned away together do not return together
             longest = min(2.0 ** min(self._busy_rounds + 2, 16), LONGEST_WAIT_FOR_A_TURN)
+            longest = min(longest, max(2 * self._queue_length, SHORTEST_WAIT_FOR_A_TURN))
             return longest * self._host.random.uniform(0.25, 1)
         retry = 2.0 ** min(self._silent_rounds - 1, 16)
         if not self.edition.serial:

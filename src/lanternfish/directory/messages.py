@@ -26,7 +26,7 @@ class Heading(IntEnum):
     DESCRIPTION = 6  # and the answer
     GAUGE = 7  # a directory to a relay: show me your speed
     GOSSIP = 8  # between directories: votes and signatures
-    BUSY = 9  # a directory to a stranger who asked for a whole list: come back later
+    BUSY = 9  # a directory to a stranger who asked for a whole list: come back in so many seconds
 
 
 def listen(

@@ -4,7 +4,7 @@ Askers keep track of what they lack, so a mirror holds nothing for them but a ca
 """
 
 from lanternfish.directory.editions import Edition
-from lanternfish.directory.follower import Follower
+from lanternfish.directory.follower import LONGEST_WAIT_FOR_A_TURN, Follower
 from lanternfish.directory.messages import (
     FIRST_PARTS,
     NAME_SIZE,
@@ -36,6 +36,7 @@ class Mirror:
         self._history: dict[bytes, Records] = {}  # by the header's digest
         self._documents: dict[bytes, tuple[int, list[bytes]]] = {}  # serial and parts, by name
         self._names: dict[tuple[bytes | None, int], bytes] = {}  # of the newest edition's documents
+        self._booked_until = self._began_at = 0.0
         self._keep(follower.edition, 0)
         follower.on_edition.append(self._keep)
         listen(host, links, Heading.ASK, self._on_ask)
@@ -59,8 +60,10 @@ class Mirror:
         begins = len(parts) > FIRST_PARTS and (ask.name != name or FIRST_PARTS in ask.parts)
         if begins and self._too_busy_for(link):
             self._host.drops["too busy for a whole list"] += 1
-            link.send_message(Heading.BUSY, b"", now)
+            link.send_message(Heading.BUSY, bytes([self._book(now)]), now)
             return
+        if begins and ask.name == name:
+            self._began_at = now
         numbers = ask.parts if ask.name in (name, NO_NAME) else (0,)
         if begins and ask.name != name:
             numbers = numbers[-1:]  # enough to make the offer: the asker takes the rest from one mirror only
@@ -72,6 +75,12 @@ class Mirror:
     def _too_busy_for(self, asker: Link) -> bool:
         colleague = any(asker.address == member.address for member in self._follower.network.directories)
         return self._rationed and self._links.uplink.backlog_s > BUSY_ABOVE and not colleague
+
+    def _book(self, now: float) -> int:
+        """The seconds that all who were turned away will take, at the pace at which transfers now begin."""
+        gap = now - self._began_at
+        self._booked_until = min(max(self._booked_until, now) + gap, now + LONGEST_WAIT_FOR_A_TURN)
+        return round(self._booked_until - now)
 
     def _prepare(self, edition: Edition, ask: Ask) -> bytes:
         base = self._history.get(ask.digest)
