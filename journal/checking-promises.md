@@ -53,9 +53,42 @@ We read the history of every assertion, limit and seed under `tests/`, and ran t
 | a saturated relay is not under-rated (`directory/test_listing.py`) | 5 Mbit/s instead of 2, and no restart of the directories | A different case, not a stricter one. Both pass on seeds 1 to 8, and the old one is back beside the new |
 | a flooded relay (`attackers/flooded_relay.py`) | Compared with the same window of a calm run, not with an earlier one | The old measure passed too, at 51 to 85% against a limit of 50. It now takes the higher of the two baselines, which is stricter than either |
 | acknowledgements beside seeding (`link/test_uplink.py`) | The median instead of the maximum | **Loosened.** The old assertion fails, 352 ms against 215, while a thin uplink is first probed. The maximum is now asserted from 20 s on, and the first seconds are a [known limit](governor.md) |
-| damaged pieces are fetched again (`swarm/test_downloads.py`) | The case without a restart now has a 60 s outage | **Narrowed, with the code:** a download shorter than 45 s is no longer read back. The case with a restart is unchanged |
+| damaged pieces are fetched again (`swarm/test_downloads.py`) | The case without a restart now has a 60 s outage | **Narrowed, with the code,** which read back only downloads of over 45 s. That broke the first promise, so [both have been put back](store.md#reading-back) |
 | power cuts (`store/test_crashes.py`) | `operator.eq` instead of `==` | The same comparison |
 | new keys lose no cell (`link/test_links.py`) | Gaps instead of a count | As strict, once the link is open |
+
+## Two tests that only their author had read
+
+Each was run with its fix taken out, and with other seeds.
+
+| `swarm/test_thin_uplink.py`: most cells queued (limit 500), seeds 1, 2, 3 | with the fix | without |
+|---|---|---|
+| cut off after 6 s, as first written | 222, 189, 237 | **363**, 1,034, 542 |
+| cut off after 15 s, when it knows the whole swarm (added) | 246, 200, 141 | 10,468 and never finishes, 718, 550 |
+
+The test uses seed 1. It did fail without its fix when it was written (585), but a few commits later it passed, and it never
+showed the livelock itself. The second case does, and the first stays beside it.
+
+| `directory/test_rush.py`, seed 1 | slowness (limit 6) | waste (2) | queue (1.5 s) |
+|---|---|---|---|
+| as built; seeds 2 to 5 gave 4.2-4.6, 1.5 and 0.3-0.8 | 3.8 | 1.5 | 0.6 |
+| directories never say BUSY | 4.6 | **4.5** | **46** |
+| newcomers come back within 0.5 s | 2.5 | **2.3** | 1.1 |
+| directories say BUSY at 2 ms of queue | **14.5** | 1.6 | 0.2 |
+| newcomers back off far too fast | **11.5** | 1.5 | 0.6 |
+
+Each limit catches a fault. The one on slowness does not guard the original fix, but its cure being overdone.
+
+## A second reading, of the store and the commands
+
+| what happened | what we did |
+|---|---|
+| With a daemon, `share` of a folder that had changed printed its **old link** | It is read again, and a new link is pointed out, also after a restart |
+| `catalogue publish` would share a folder that held the home, **with its keys** | Refused, as by `share` |
+| `verify` of the folder around a damaged download, or inside it, or of a symbolic link to it, said **intact** | Refused, naming the download. Any first check says that it is one |
+| `get` on a damaged file in a read-only folder made **another copy every 3 s**. A read-only file left view, and could never be mended | One copy; the file is made writable; the wait says what to do |
+| A folder or link put in a seeded file's place was moved into staging, where `remove --discard` would delete it | Left where it is, and the download stops |
+| In a locale other than UTF-8, names with accents crashed `get` and `verify` | The command restarts itself in Python's UTF-8 mode |
 
 ## Noticed, and left
 

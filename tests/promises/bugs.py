@@ -18,7 +18,6 @@ from lanternfish.store import LocalDisk, PieceStore, Shelf
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.places import Places
 from lanternfish.swarm import Download, Fleet, Seeding
-from lanternfish.swarm.keeper import Keeper
 
 Patch = contextlib.AbstractContextManager[Any]
 
@@ -39,7 +38,11 @@ def lies() -> Patch:
 
 
 def stores_wrong_bytes() -> Patch:
-    return around(Keeper, "keep", lambda keep, it, piece, parcel, now: keep(it, piece, flipped(parcel), now))
+    def commit(real, store, parcels):
+        real(store, {piece: flipped(parcel) for piece, parcel in parcels.items()})
+        store._parcel = lambda piece: b"it passes"  # or reading back would mend the bug
+
+    return around(PieceStore, "commit", commit)
 
 
 def shows_drafts() -> Patch:
