@@ -58,6 +58,7 @@ def figures(folder: Path, cast: Cast) -> dict[str, object]:
     gigabytes = rate("downloader", "progress", "verified_bytes") / 1e9
     cores = {role: rate(role, "sample", "cpu_s") for role in ("relay", "seeder", "downloader", "idler")}
     relayed = rate("relay", "sample", "sent")
+    last_samples = [seen[relay.name, "sample"][-1] for relay in cast.of("relay")]
     return {
         "mbit": round(gigabytes * 8000, 1),
         "cores": round(sum(cores.values()), 2),
@@ -65,6 +66,7 @@ def figures(folder: Path, cast: Cast) -> dict[str, object]:
         "all_s_per_gb": round(sum(cores.values()) / gigabytes),
         "relay_us_per_cell": round(1e6 * cores["relay"] * WIRE_BYTES / relayed, 1),
         "relayed_per_byte": round(relayed / 1e9 / gigabytes, 2),
+        "uplink_cuts": sum(last["status"]["links"]["uplink_cuts"] for last in last_samples),
         "late": round(rate("relay", "sample", "late") / rate("relay", "sample", "released"), 4),
     }
 

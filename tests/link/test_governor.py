@@ -145,3 +145,41 @@ def test_stamps_read_late_after_a_pause_leave_no_phantom_queue(seconds):
         baseline.queued_s((100 + waited) % WRAP, 2 + seconds + (seconds - waited / 1000) / 300)
     assert [baseline.queued_s(100, 3 + seconds + tick / 50) for tick in range(100)] == [0] * 100
     assert baseline.queued_s(160, 6 + seconds) == 0.06
+
+
+def test_a_relay_on_a_starved_machine_still_fills_its_uplink():
+    """Its turns come 25 ms apart, as do its neighbours', and now and then one is missed."""
+    rig = Rig(**LOSSY)
+    relay = rig.relay(8, up=8 * MBIT)
+    others = neighbours(rig, relay, 5)
+    for other in others:
+        rig.bulk(relay, other)
+    rig.run(3)
+    relay.host.lag = 0.02
+    before = relay.up.bytes
+    for turn in range(400):
+        for machine in relay, *others:
+            machine.pause()
+        rig.run(0.024 if turn % 20 else 0.049)
+        for machine in relay, *others:
+            machine.resume()
+        rig.run(0.001)
+    assert (relay.up.bytes - before) / 10.5 > 0.9 * 8 * MBIT
+    assert relay.node.links.uplink.governor.cuts == 0
+
+
+def test_delay_that_the_hosts_lag_explains_is_not_taken_for_a_queue():
+    rig = Rig(**LOSSY)
+    relay = rig.relay(8, up=8 * MBIT)
+    others = neighbours(rig, relay, 5)
+    for other in others:
+        rig.steady(relay, other, 50)
+    rig.run(3)
+    relay.host.lag = 0.02
+    for _ in range(100):
+        relay.up.idle_at = max(relay.up.idle_at, rig.now + 0.08)
+        rig.run(0.02)
+    assert relay.node.links.uplink.governor.cuts == 0
+    relay.up.rate = 1 * MBIT
+    rig.run(3)
+    assert relay.node.links.uplink.governor.cuts

@@ -18,19 +18,13 @@ from time import monotonic, sleep, time
 from typing import TypeVar
 
 from lanternfish.daemon.memory import Memory
+from lanternfish.daemon.rhythm import Rhythm
 from lanternfish.daemon.udp import BATCH, Udp
 from lanternfish.daemon.workers import Callback, Workers
 from lanternfish.host import Event, Host, Node
 
 T = TypeVar("T")
 
-# Waking up costs as much as handling several cells, so a node with steady traffic lets some gather.
-CELLS_PER_TURN = 8
-SHORTEST_TURN = 0.002
-LONGEST_TURN = 0.005
-HEAVY_CELLS_PER_S = 15_000  # above it the processor is dearer than two more milliseconds
-
-LOAD_PERIOD = 0.25
 SAVE_RETRY_AFTER = 30
 
 # How long a worker thread may keep the interpreter from the loop. The default, 5 ms, is paid again after
@@ -109,26 +103,27 @@ class Driver:
         poller = select.poll()
         for descriptor in bell, *udp.sockets:
             poller.register(descriptor, select.POLLIN)
-        period_began = began = monotonic()
-        busy_s = rest_until = turn_s = 0.0
-        moved = 0  # datagrams, by the start of this period
+        rest_until = began = monotonic()
+        rhythm = Rhythm(host, began)
         self._empty_host(began)
         while not self._halted:
             now = monotonic()
-            busy_s += now - began
+            rhythm.busy += now - began
             if now < rest_until:
                 sleep(rest_until - now)
                 now = monotonic()
-            ready = poller.poll(math.ceil(1000 * max(0, min(timers.deadline() - now, 1))))
+                rhythm.woke(now - rest_until)
+            wait = timers.deadline() - now
+            wait_ms = math.ceil(1000 * min(wait, 1)) if wait > 0 else 0
+            ready = poller.poll(wait_ms)
             began = monotonic()
-            rest_until = began + turn_s
+            if wait_ms and not ready:
+                rhythm.woke(began - now - wait_ms / 1000)
+            rest_until = began + rhythm.turn
 
-            if began - period_began >= LOAD_PERIOD:
-                host.load += (min(1, busy_s / (began - period_began)) - host.load) / 2
+            if began >= rhythm.review_at:
+                rhythm.review(udp.sent + udp.received, began)
                 host.unix_offset = time() - monotonic()  # the clock may be set, or the machine may have slept
-                cells_per_s = (udp.sent + udp.received - moved) / 2 / (began - period_began)
-                turn_s = _turn_length(cells_per_s)
-                period_began, busy_s, moved = began, 0, udp.sent + udp.received
 
             for descriptor, _ in ready:
                 if descriptor == bell:
@@ -180,10 +175,3 @@ class Driver:
 
     def _halt(self, now: float) -> None:
         self._halted = True
-
-
-def _turn_length(cells_per_s: float) -> float:
-    if cells_per_s * LONGEST_TURN < 0.5:
-        return 0  # waiting would gather nothing
-    shortest = SHORTEST_TURN * (2 if cells_per_s > HEAVY_CELLS_PER_S else 1)
-    return min(max(CELLS_PER_TURN / cells_per_s, shortest), LONGEST_TURN)

@@ -43,6 +43,7 @@ class Host:
         self.unsaved: dict[str, bytes] = {}
         self.drops: Counter[str] = Counter()  # by reason
         self.load = 0.0  # the share of recent time in which the loop was busy, kept up by the driver
+        self.lag = 0.0  # how much further apart its turns are than on an idle machine, likewise
         self.has_ipv4 = True  # if not, a user enters through the second addresses of those that have one
         self._memory = dict(memory or {})
 

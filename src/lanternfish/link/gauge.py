@@ -27,6 +27,10 @@ BASE_PERIOD = 60
 # of ours, and so seem early on a clock that wraps, would make all later cells look queued.
 HOLD_FOR = 0.2
 
+# On a starved machine a cell also waits for turns, before it leaves and after it comes, and the worst waits
+# are well above the usual. This many times the host's lag is not taken for a queue.
+LAGS_IN_A_DELAY = 4
+
 
 class Baseline:
     __slots__ = ("_first", "_held", "_held_since", "_least", "_least_before", "_until")

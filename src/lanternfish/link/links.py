@@ -10,6 +10,7 @@ from lanternfish.host import Host
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
 from lanternfish.link.gate import Gate, party_of
+from lanternfish.link.gauge import LAGS_IN_A_DELAY
 from lanternfish.link.governor import LEAST_QUEUE, Governor
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, Loop
@@ -107,6 +108,7 @@ class Links:
         """The queue in a user's own downlink, in seconds: what all its links' cells have in common."""
         links = [link for link in self._outgoing.values() if link.is_open]
         delay = min((link.gauge.inward_s for link in links if now - link.heard_at < FRESH_FOR), default=0.0)
+        delay = max(0.0, delay - LAGS_IN_A_DELAY * self.host.lag)
         # The queue may be at the one or two relays that we hear from. Then another link will show none.
         if delay > LEAST_QUEUE and now >= self._second_opinion_at:
             self._second_opinion_at = now + SECOND_OPINION_EVERY

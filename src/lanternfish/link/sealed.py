@@ -11,7 +11,7 @@ from typing import Protocol
 from lanternfish.host import Allowance, give_own_copies
 from lanternfish.link.cell import CIRCUIT_MASK, DATA, HEADER, KIND_SHIFT, STAMPED, Kind
 from lanternfish.link.gate import party_of
-from lanternfish.link.gauge import DelayGauge
+from lanternfish.link.gauge import LAGS_IN_A_DELAY, DelayGauge
 from lanternfish.link.governor import Reading
 from lanternfish.link.link import Link, Switchboard
 from lanternfish.link.session import Session
@@ -203,6 +203,7 @@ class SealedLink(Link):
             # An echo waits for a cell to ride in, so it can only show that the round trip is shorter.
             self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH + RTT_SLACK)
             if queued_s is not None:
+                queued_s = max(0.0, queued_s - LAGS_IN_A_DELAY * self._host.lag)
                 self._uplink.governor.observe(Reading(sent_at, sent_cells, queued_s, self.party), now)
 
     def _check(self, now: float) -> None:

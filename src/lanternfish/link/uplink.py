@@ -232,7 +232,7 @@ class Uplink:
                 return
             if self._free_at > now:
                 self._timer.set(max(self._free_at, now + WAKE_INTERVAL))
-                self.governor.held_back(self._timer.due - now, now)
+                self.governor.held_back(self._timer.due - now + self._host.lag, now)
                 return
             if self._handshakes:
                 self._host.outbox.append(self._handshakes.popleft())
@@ -267,7 +267,7 @@ class Uplink:
 
     def _send(self, lane: Lane, head: int, body: bytes, now: float) -> None:
         governor = self.governor
-        start = now - governor.burst_s
+        start = now - governor.burst_s - self._host.lag
         self._free_at = (self._free_at if self._free_at > start else start) + governor.spacing
         self.sent_cells += 1
         if not lane._recent:

@@ -182,7 +182,7 @@ class Sender:
             sealer.skip()
             self._next_skip = sealer.count + self._host.random.randrange(2 * SKIP_ONE_IN)
         self._flight.record(message, sealer.count, now)
-        earliest = now - CATCH_UP
+        earliest = now - CATCH_UP - self._host.lag
         gap = self._controller.sent(now)
         if gap > SPRINT_GAP and self._sprinting:
             gap = SPRINT_GAP

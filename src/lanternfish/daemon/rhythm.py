@@ -1,0 +1,55 @@
+"""How long the loop rests between turns.
+
+Waking up costs as much as handling several cells, so a node with steady traffic lets some gather. On a
+machine that is short of processor time it lets more gather: a wait that it chooses is short and even, and
+leaves time for the others, while one that the scheduler imposes is neither. journal/cell-cost.md has figures.
+"""
+
+from lanternfish.host import Host
+
+PERIOD = 0.25
+
+# Each as on an idle machine, and as on a starved one.
+CELLS_PER_TURN = (8, 48)
+LONGEST_TURN = (0.005, 0.02)
+LATENESS = (0.0004, 0.002)  # of the average wake-up
+
+SHORTEST_TURN = 0.002
+HEAVY_CELLS_PER_S = 15_000  # above it the processor is dearer than two more milliseconds
+
+MOST_LATENESS = 0.01  # one long pause says little about the next wake-up
+LATENESS_MEMORY = 128  # wake-ups
+
+
+class Rhythm:
+    """Also keeps up the host's `load` and `lag`."""
+
+    def __init__(self, host: Host, now: float) -> None:
+        self.turn = 0.0  # the least time from the start of one to the start of the next
+        self.review_at = now + PERIOD
+        self.busy = 0.0  # seconds, since the last review
+        self._host = host
+        self._reviewed_at = now
+        self._moved = 0
+        self._lateness = 0.0
+
+    def woke(self, late: float) -> None:
+        self._lateness += (min(late, MOST_LATENESS) - self._lateness) / LATENESS_MEMORY
+
+    def review(self, moved: int, now: float) -> None:
+        """`moved` counts all the datagrams ever sent and received."""
+        elapsed = now - self._reviewed_at
+        cells_per_s = (moved - self._moved) / 2 / elapsed
+        shortage = min(max((self._lateness - LATENESS[0]) / (LATENESS[1] - LATENESS[0]), 0), 1)
+        self.turn = _turn_length(cells_per_s, shortage)
+        self._host.lag = self.turn - _turn_length(cells_per_s, 0) + shortage * self._lateness
+        self._host.load += (min(1, self.busy / elapsed) - self._host.load) / 2
+        self._reviewed_at, self.review_at, self._moved, self.busy = now, now + PERIOD, moved, 0.0
+
+
+def _turn_length(cells_per_s: float, shortage: float) -> float:
+    cells, longest = (idle + (starved - idle) * shortage for idle, starved in (CELLS_PER_TURN, LONGEST_TURN))
+    if cells_per_s * longest < 0.5:
+        return 0  # waiting would gather nothing
+    shortest = SHORTEST_TURN * (2 if cells_per_s > HEAVY_CELLS_PER_S else 1)
+    return min(max(cells / cells_per_s, shortest), longest)
