@@ -47,3 +47,12 @@ def test_the_downlink_paces_everyone_and_only_strangers_are_delayed_again(link, 
     for millisecond in range(300):
         node.host.timers.expire(millisecond / 1000)
     assert node.heard == pytest.approx([delay + 0.008 * n for n in range(13)], abs=0.0035)
+
+
+def test_what_gathered_during_a_long_rest_is_not_queued_again_and_keeps_its_order(link):
+    _, node, outside = link
+    node.host.lag, order = 0.015, []
+    node.receive = lambda datagram, source, now: order.append((datagram[0], now))
+    for number, now in enumerate([0, 0, 0, 0, 0.02]):
+        outside.receive(bytes([number]) * 972, ("127.0.0.1", 7), now)
+    assert order == [(0, 0), (1, 0), (2, 0), (3, 0.02), (4, 0.02)]

@@ -35,7 +35,7 @@ class DelayLine:
         self.released = self.late = 0
         self._ticks: list[float] = []  # the same, as a heap
         self._release = release
-        self._timer = host.timer(self._expire)
+        self._timer = host.timer(lambda now: self.release(now, now))
 
     def hold(self, addressed: tuple[bytes, Address], due: float) -> None:
         tick = due // TICK
@@ -47,9 +47,9 @@ class DelayLine:
             if self._ticks[0] == tick:
                 self._timer.set((tick + 1) * TICK)
 
-    def _expire(self, now: float) -> None:
+    def release(self, until: float, now: float) -> None:
         ticks, batch = self._ticks, []
-        while ticks and (ends := (ticks[0] + 1) * TICK) <= now:
+        while ticks and (ends := (ticks[0] + 1) * TICK) <= until:
             batch += (together := self.waiting.pop(heappop(ticks)))
             if now - ends > LATE:
                 self.late += len(together)
@@ -121,7 +121,9 @@ class _Behind:
         if source[1] not in self._lab_ports:
             route = udp.route(source)
             due = math.inf if udp.chance.random() < route.loss else due + route.delay
-        if due < now + RESTED and not self._incoming.waiting:
+        if due < now + RESTED + self.host.lag:
+            if self._incoming.waiting:  # or this one would wait a turn behind them, and the next behind it
+                self._incoming.release(due + TICK, now)
             self._node.receive(datagram, source, now)
         elif due < math.inf:
             self._incoming.hold((datagram, source), due)
