@@ -63,6 +63,49 @@ def test_a_relay_follows_its_uplink_down_and_up_again():
     assert rig.mbit_sent(relay, 2) > 0.97 * 8
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_link_that_was_opened_behind_a_queue_does_not_vouch_for_it(seed):
+    rig = Rig(seed, **LOSSY)
+    user, late = rig.user(up=2 * MBIT, buffer=0.1), rig.relay(100)
+    busy = neighbours(rig, user, 2)
+    rig.circuit(user, late)
+    for _ in range(25):
+        user.up.idle_at = rig.now + 0.09
+        rig.run(0.02)
+    rig.run(5)
+    for other in busy:
+        rig.bulk(user, other)
+    rig.run(0.1)
+    rig.steady(user, late, 20)
+    rig.run(12)
+    dropped = user.up.dropped
+    assert rig.mbit_sent(user, 5) > 0.9 * 2
+    assert user.up.dropped - dropped < 50
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("mbit", "buffer", "seconds"), [(1, 0.25, 7), (1, 1, 20)])
+def test_a_thin_modem_that_overflows_at_once_is_soon_relieved(mbit, buffer, seconds, seed):
+    rig = Rig(seed, **LOSSY)
+    user = rig.user(up=mbit * MBIT, buffer=buffer)
+    for other in neighbours(rig, user, 3) * 3:
+        rig.bulk(user, other)
+    rig.run(seconds)
+    assert user.node.links.uplink.rate < 1.5 * mbit * MBIT
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_modem_that_drops_nine_cells_in_ten_is_not_flooded_for_good(seed):
+    rig = Rig(seed, **LOSSY)
+    user = rig.user(up=0.5 * MBIT)
+    for other in neighbours(rig, user, 3) * 3:
+        rig.bulk(user, other)
+    rig.run(10)
+    dropped = user.up.dropped
+    rig.run(20)
+    assert user.up.dropped - dropped < 500
+
+
 def test_two_slow_neighbours_do_not_outvote_an_idle_one():
     rig = Rig(**LOSSY)
     relay = rig.relay(5, up=5 * MBIT)

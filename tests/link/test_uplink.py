@@ -64,9 +64,8 @@ def test_acknowledgements_with_weight_do_not_wait_for_the_same_users_seeding():
     rig.run(10)
     assert len(arrivals(acknowledgements, relays[0])) > 0.97 * 400  # some are still on their way
     assert median(delays(acknowledgements, relays[0])) < 0.095 + 0.02
-    # Until the governor has found so slow an uplink, its modem fills now and then (journal/governor.md).
     rig.run(40)
-    assert max(delays(acknowledgements, relays[0], since=20)) < 0.095 + 0.12
+    assert max(delays(acknowledgements, relays[0])) < 0.095 + 0.12
 
 
 def test_a_neighbour_that_never_answers_delays_nobody():

@@ -12,6 +12,7 @@ import math
 from random import Random
 
 from lanternfish.host import trim
+from lanternfish.link.cell import LOSS_MASK
 
 TICKS_PER_S = 1000
 WRAP = 1 << 12
@@ -30,6 +31,8 @@ HOLD_FOR = 0.2
 # On a starved machine a cell also waits for turns, before it leaves and after it comes, and the worst waits
 # are well above the usual. This many times the host's lag is not taken for a queue.
 LAGS_IN_A_DELAY = 4
+
+LOSS_CELLS = 32  # that loss is judged over
 
 
 class Baseline:
@@ -80,6 +83,11 @@ class DelayGauge:
         self._marks: dict[int, tuple[float, int]] = {}  # by tag: (when sent, the uplink's cells by then)
         self._inward, self._outward = Baseline(), Baseline()
 
+    @property
+    def is_behind(self) -> bool:
+        """Stamps should be rare, or behind a deep queue each would be forgotten before its echo came."""
+        return len(self._marks) > MOST_MARKS // 2
+
     def stamp(self, sent_cells: int, now: float) -> None:
         """Puts the time in `report`, for a cell that leaves now."""
         self._stamp = self._clock(now)
@@ -109,3 +117,26 @@ class DelayGauge:
 
     def _clock(self, now: float) -> int:
         return (int(now * TICKS_PER_S) + self._zero) % WRAP
+
+
+class LossGauge:
+    """Tells heavy loss, in levels: at level n, at most 2 ** (-n / 2) of the cells arrive."""
+
+    __slots__ = ("_heard", "_number", "inward", "outward")
+
+    def __init__(self) -> None:
+        self.inward = self.outward = 0
+        self._number = self._heard = 0
+
+    @property
+    def arriving(self) -> float:
+        """The share of our cells, by the other side's word."""
+        return math.pow(2, -self.outward / 2)
+
+    def count(self, number: int, heard: int) -> None:
+        """Takes the latest cell's number, which starts again with new keys, and how many have come in all."""
+        sent = number - self._number
+        if sent >= LOSS_CELLS:
+            self.inward = min(LOSS_MASK, max(0, int(2 * math.log2(sent / (heard - self._heard)))))
+        if not 0 <= sent < LOSS_CELLS:
+            self._number, self._heard = number, heard

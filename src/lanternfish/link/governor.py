@@ -32,6 +32,8 @@ BURST_CELLS = 20
 SHORTEST_BURST, LONGEST_BURST = 0.005, 0.012
 
 LEAST_QUEUE = 0.035  # less than this may be jitter
+DEEP_QUEUE = 0.08
+HEAVY_LOSS = 0.5  # no more than this share arrives
 CONFIRM_AFTER = 0.1  # a queue must last this long, or it may be a stalled process
 FEW_WITNESSES = 2  # so few may each have a queue of their own
 FEW_CONFIRM_AFTER = 1.0  # time for other neighbours to contradict them
@@ -62,6 +64,7 @@ class Reading(NamedTuple):
     sent_cells: int  # on all links, up to this one
     queued_s: float
     witness: str
+    arriving: float = 1.0  # the share of our cells that reach it, or a little more
 
 
 class Governor:
@@ -76,6 +79,7 @@ class Governor:
         self._stamp_at = self._step_at = self._reported_at = -math.inf
         self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
         self._asking_since = -math.inf  # for others to confirm what few have seen
+        self._queued_s = 0.0  # by the latest report
         self._held_back_s = 0.0  # since the last step
         self._pressure = 0.0  # the share of recent time in which cells waited for the shaper
         self._lag = FIRST_LAG  # from sending a cell to reading its report
@@ -103,7 +107,7 @@ class Governor:
     def observe(self, reading: Reading, now: float) -> None:
         if not self._intake.take(2 * READINGS_PER_S, now):
             return
-        self._reported_at = now
+        self._reported_at, self._queued_s = now, reading.queued_s
         self._lag += (min(now - reading.sent_at, 1.0) - self._lag) / 16
         if reading.sent_at >= self._drained_at:
             self._readings.append(reading)
@@ -133,7 +137,8 @@ class Governor:
 
     def _climb(self, seconds: float, now: float) -> None:
         if self._capacity is None:
-            if now - self._reported_at < 2 * self._lag + STEP_TIME:  # never search blind
+            # Never search blind, nor while the verdict on a deep queue is awaited.
+            if now - self._reported_at < 2 * self._lag + STEP_TIME and self._queued_s < DEEP_QUEUE:
                 self._set(self.rate * 2 ** (seconds / max(SHORTEST_DOUBLING, 2 * self._lag)))
             return
         if now - self._reported_at > BLIND_AFTER:
@@ -151,11 +156,11 @@ class Governor:
         recent = sorted(reading for reading in self._readings if reading.sent_at > since)
         onsets: dict[str, float] = {}  # since when each witness has seen a queue
         calm: dict[str, float] = {}  # when each of the others last saw none
-        for sent_at, _, queued_s, witness in recent:
+        for sent_at, _, queued_s, witness, arriving in recent:
             if queued_s > LEAST_QUEUE:
                 onsets.setdefault(witness, sent_at)
                 calm.pop(witness, None)
-            else:
+            elif arriving > HEAVY_LOSS:  # or else it may never have known our modem other than full
                 onsets.pop(witness, None)
                 calm[witness] = sent_at
         asking_since, self._asking_since = self._asking_since, -math.inf
@@ -168,17 +173,19 @@ class Governor:
             self._asking_since = asking_since if now - asking_since < 2 * FEW_CONFIRM_AFTER else now
             if now - self._asking_since < FEW_CONFIRM_AFTER:
                 return []
-        if recent[-1].sent_at - onset < CONFIRM_AFTER:
+        # An overflowing modem lets too few reports through for a queue to be seen to last.
+        if recent[-1].sent_at - onset < CONFIRM_AFTER and recent[-1].arriving > HEAVY_LOSS:
             return []
         return [
             reading for reading in recent if reading.witness in onsets and reading.queued_s > LEAST_QUEUE / 2
         ]
 
     def _cut(self, evidence: list[Reading], now: float) -> None:
-        capacity = min(self.rate, _delivery_rate(evidence))
+        # A full modem drops what it cannot hold, and by its delay alone seems to carry all that it is sent.
+        arriving = median(reading.arriving for reading in evidence[-3:])
+        capacity = min(self.rate * arriving, _delivery_rate(evidence))
         queued_s = median(reading.queued_s for reading in evidence[-3:])
-        # A full modem drops what it cannot hold, and then seems to carry all that it is sent. If the queue
-        # outlived the last drain, the rate at which it was served during that drain is nearer the truth.
+        # If the queue outlived the last drain, the rate at which it was served then is nearer the truth.
         outlived = self._capacity and evidence[0].sent_at < self._drained_at + EVIDENCE_SPAN / 2
         witnesses = {reading.witness for reading in evidence}
         draining = sorted(reading for reading in self._drain_readings if reading.witness in witnesses)

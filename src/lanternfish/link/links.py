@@ -112,7 +112,7 @@ class Links:
         # The queue may be at the one or two relays that we hear from. Then another link will show none.
         if delay > LEAST_QUEUE and now >= self._second_opinion_at:
             self._second_opinion_at = now + SECOND_OPINION_EVERY
-            if quiet := [link for link in links if now - link.heard_at >= FRESH_FOR]:
+            if quiet := [link for link in links if link.circuits and now - link.heard_at >= FRESH_FOR]:
                 max(quiet, key=lambda link: link.heard_at).ping(now)
         return delay
 

@@ -26,6 +26,9 @@ MOST_HELD = 4096
 UNMEASURED_RTT = 0.3
 IDLE_TIMEOUT = 300  # an open link saves the next circuit a round trip, and costs nothing on the wire
 KEEPALIVE_INTERVAL = 25  # a NAT may forget a mapping after 30
+# A user opens its links in a burst, which queues in a thin modem, and the gauge would take that for no queue.
+# So a quiet link measures again after these times. A lower delay counts once it has been seen twice.
+CALIBRATION_PINGS = 0.8, 1.6, 2.4, 4.0
 REKEY_AFTER = 600
 REKEY_RETRY_AFTER = 2
 
@@ -199,6 +202,12 @@ class OutgoingLink(SealedLink):
                 lane.wake(now)
         # The other end has no link until a cell comes, and our gauge no base until one returns.
         self.ping(now)
+        for delay in CALIBRATION_PINGS if self._dialler.behind_nat else ():
+            self._host.timer(self._calibrate, now + delay)
+
+    def _calibrate(self, now: float) -> None:
+        if self.is_open and now > self._sent_at + CALIBRATION_PINGS[0] / 2:
+            self.ping(now)
 
     def _release(self) -> list[tuple[Lane, Held | None]]:
         held, self._held = self._held, []

@@ -9,9 +9,19 @@ from abc import abstractmethod
 from typing import Protocol
 
 from lanternfish.host import Allowance, give_own_copies
-from lanternfish.link.cell import CIRCUIT_MASK, DATA, HEADER, KIND_SHIFT, STAMPED, Kind
+from lanternfish.link.cell import (
+    CIRCUIT_MASK,
+    DATA,
+    HEADER,
+    KIND_AND_CIRCUIT,
+    KIND_SHIFT,
+    LOSS_MASK,
+    LOSS_SHIFT,
+    STAMPED,
+    Kind,
+)
 from lanternfish.link.gate import party_of
-from lanternfish.link.gauge import LAGS_IN_A_DELAY, DelayGauge
+from lanternfish.link.gauge import LAGS_IN_A_DELAY, DelayGauge, LossGauge
 from lanternfish.link.governor import Reading
 from lanternfish.link.link import Link, Switchboard
 from lanternfish.link.session import Session
@@ -65,6 +75,8 @@ class SealedLink(Link):
         "_control",
         "_doubted_at",
         "_heard",
+        "_heard_by_alarm",
+        "_losses",
         "_patience",
         "_ping_rounds",
         "_pinged_at",
@@ -104,7 +116,8 @@ class SealedLink(Link):
         self._sent_at = now  # give or take ATTEND_EVERY
         self._unanswered = 0  # cells sent since one was heard
         self._unanswered_since = now
-        self._heard = 0  # cells since the last false alarm
+        self._heard = self._heard_by_alarm = 0  # cells in all, and up to the last false alarm
+        self._losses = LossGauge()
         self._patience = LEAST_PATIENCE
         self._ping_rounds: tuple[int, ...] = PING_ROUNDS
         self._round_time = ROUND_TIME
@@ -122,8 +135,8 @@ class SealedLink(Link):
             self._came_differently(session, source, now)
         head, report = _read_header(cell)
         if head >= STAMPED or report != self._their_report:
-            self._read_report(report, head >= STAMPED, now)
-            head &= ~STAMPED
+            self._read_report(report, head, now)
+            head &= KIND_AND_CIRCUIT
         kind = head >> KIND_SHIFT
         if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_MASK)):
             carried.on_cell(DATA, cell[_BODY_AT:], now)
@@ -178,7 +191,7 @@ class SealedLink(Link):
         )
 
     def _attend(self, head: int, now: float) -> int:
-        """The work that need not be done for every cell. Returns the cell's STAMPED flag."""
+        """The work that need not be done for every cell. Returns the flags for the cell's head."""
         self._sent_at = now
         if head < _CREATED:
             self._creating(head & CIRCUIT_MASK, now)
@@ -190,25 +203,31 @@ class SealedLink(Link):
         age = now - self._stamped_at
         if age < ATTEND_EVERY:
             return 0
-        if age < STAMP_AT_LEAST_EVERY and not self._uplink.governor.wants_stamp(now):
+        if age < STAMP_AT_LEAST_EVERY and (
+            self.gauge.is_behind or not self._uplink.governor.wants_stamp(now)
+        ):
             return 0
         self._stamped_at = now
         self.gauge.stamp(self._uplink.sent_cells, now)
-        return STAMPED
+        return STAMPED | self._losses.inward << LOSS_SHIFT
 
-    def _read_report(self, report: int, stamped: bool, now: float) -> None:
+    def _read_report(self, report: int, head: int, now: float) -> None:
         self._their_report = report
+        if stamped := head >= STAMPED:
+            self._losses.outward = head >> LOSS_SHIFT & LOSS_MASK
+            self._losses.count(self._session.opener.number, self._heard)
         if echo := self.gauge.read(report, stamped, now):
             sent_at, sent_cells, queued_s = echo
             # An echo waits for a cell to ride in, so it can only show that the round trip is shorter.
             self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH + RTT_SLACK)
             if queued_s is not None:
                 queued_s = max(0.0, queued_s - LAGS_IN_A_DELAY * self._host.lag)
-                self._uplink.governor.observe(Reading(sent_at, sent_cells, queued_s, self.party), now)
+                reading = Reading(sent_at, sent_cells, queued_s, self.party, self._losses.arriving)
+                self._uplink.governor.observe(reading, now)
 
     def _check(self, now: float) -> None:
         if self._round and self.heard_at >= self._doubted_at:
-            self._round = self._heard = 0
+            self._round, self._heard_by_alarm = 0, self._heard
             self._patience = min(2 * self._patience, MOST_PATIENCE)
         if not self._round:
             due = self._doubt_due()
@@ -229,7 +248,9 @@ class SealedLink(Link):
     def _doubt_due(self) -> float:
         if not (self.circuits or self.outgoing):
             return math.inf
-        if self._heard >= LIVELY_CELLS:  # it has talked without a pause, so a pause is news
+        if (
+            self._heard - self._heard_by_alarm >= LIVELY_CELLS
+        ):  # it has talked without a pause, so a pause is news
             self._patience = max(self._patience / 2, LEAST_PATIENCE)
             return self.heard_at + self._patience + self.rtt
         return self._unanswered_since + self._patience + self.rtt if self._unanswered else math.inf
