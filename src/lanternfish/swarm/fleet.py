@@ -1,6 +1,5 @@
 """The channels of one download: opens them, watches them, and replaces them. `roster` says with whom."""
 
-import math
 from functools import partial
 from typing import Protocol
 
@@ -45,6 +44,7 @@ FAILURES_WHEN_OUTDATED = 4  # then any record of the peer's is as likely to work
 RECOUNT_WHEN_STARVED = 15.0
 
 FULL_FOR = 10.0  # how long a line is taken to be full, after the last sign of it
+DOWNLINK_FULL_FOR = 5.0
 
 _CHUNK = int(Down.CHUNK)  # looked up once, not for every chunk
 
@@ -117,8 +117,8 @@ class Fleet:
             pieces, pieces_left, self._roster.others_downloading, self._spares.rivals
         )
         rate = sum(supplier.rate for supplier in self.suppliers)
-        if self._downlink and self._downlink.budget < math.inf:
-            self._downlink_full_until = now + FULL_FOR
+        if self._downlink and self._downlink.is_full:
+            self._downlink_full_until = now + DOWNLINK_FULL_FOR
         if now < self._downlink_full_until:
             self.size = min(self.size, sizing.through_a_full_downlink(rate))
 

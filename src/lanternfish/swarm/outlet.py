@@ -99,7 +99,7 @@ class Outlet:
     def only_copying(self) -> bool:
         return self._sender.copies > 1 and not self.busy
 
-    def delivery(self, now: float) -> float:
+    def delivery(self, now: float) -> float | None:
         return self._sender.delivery(now)
 
     def waited_for_uplink(self) -> bool:

@@ -89,7 +89,8 @@ class Roster:
             return 0
         proven = sum(feed.measured_for > PROVEN_AFTER for feed in supplier.feeds)
         step = max(
-            sizing.channels_to_one(0, self._answering, self._rivals, False), proven + max(1, proven // 2)
+            sizing.channels_to_one(0, self._answering, self._rivals, False),
+            proven + max(1, proven // 2),
         )
         return max(0, min(self._allowed(supplier, now), step) - supplier.channels)
 

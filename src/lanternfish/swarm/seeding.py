@@ -28,8 +28,10 @@ MOST_IN_FLIGHT = 80_000
 # Copies of what is in flight come after chunks that have not been sent at all.
 COPY_WEIGHT = 0.3
 
-# A lost cell has used our uplink for nothing, so a downloader's share goes mostly to those of its channels
-# that deliver best: a channel's weight goes with this power of the chance that its cells arrive.
+# A lost cell has used our uplink for nothing, so a downloader's share goes to those of its channels
+# that deliver nearly as well as its best. Not to the best alone: its path may be slow, and what it leaves
+# goes to strangers. Below that, a channel's weight falls with this power of the chance that its cells arrive.
+GOOD_ENOUGH = 0.97
 CHOOSINESS = 16
 LEAST_MERIT = 0.05
 
@@ -90,17 +92,21 @@ class Seeder:
 
     def _weigh(self, now: float) -> None:
         """The uplink is fair between lanes. Weights make it fair between downloaders instead."""
-        by_token: dict[bytes, dict[Outlet, float]] = {}
+        by_token: dict[bytes, list[Outlet]] = {}
         for outlet in self._outlets:
-            by_token.setdefault(outlet.token, {})[outlet] = outlet.delivery(now)
-        for deliveries in by_token.values():
-            best = max(deliveries.values())
-            merits = {o: max(LEAST_MERIT, (each / best) ** CHOOSINESS) for o, each in deliveries.items()}
-            total = sum(merit for outlet, merit in merits.items() if outlet.busy)
-            for outlet, merit in merits.items():
+            by_token.setdefault(outlet.token, []).append(outlet)
+        for outlets in by_token.values():
+            merits = _merits([outlet.delivery(now) for outlet in outlets])
+            total = sum(merit for outlet, merit in zip(outlets, merits, strict=True) if outlet.busy)
+            for outlet, merit in zip(outlets, merits, strict=True):
                 outlet.circuit.weight = (
                     merit / max(merit, total) * (COPY_WEIGHT if outlet.only_copying else 1)
                 )
+
+
+def _merits(deliveries: list[float | None]) -> list[float]:
+    good = GOOD_ENOUGH * max((each for each in deliveries if each), default=1)
+    return [1 if each is None else max(LEAST_MERIT, min(1, each / good) ** CHOOSINESS) for each in deliveries]
 
 
 class Seeding:

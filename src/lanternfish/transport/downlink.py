@@ -40,6 +40,8 @@ CREEP = 0.02
 DOUBLING_LOOPS = 7
 FORGET_LOOPS = 6
 
+NEARLY_FULL = 0.6  # of the budget
+
 # This part of the budget is shared equally, so that new channels grow. The rest goes by what each delivers.
 EQUAL_PART = 0.25
 LEAST_ALLOWANCE = 4.0
@@ -74,6 +76,11 @@ class Downlink:
         self._active = 1
         self._active_rate = 0.0
         self._timer = host.timer(self._tick)
+
+    @property
+    def is_full(self) -> bool:
+        """The line is what holds our channels back."""
+        return self._active_rate > NEARLY_FULL * self.budget
 
     def join(self, member: Member) -> None:
         self._members[member] = None

@@ -59,9 +59,9 @@ FIRST_ACK_INTERVAL = 0.2
 SPRINT_CELLS = 16
 SPRINT_GAP = 0.02
 
-# `delivery` rests on about this many cells, which tell it to one point. At first, on a few that all arrive.
+# `delivery` rests on about this many cells, which tell it to one point.
 DELIVERY_CELLS = 1000
-HOPEFUL_CELLS = 50.0
+TELLING_CELLS = 200
 ACKS_EXCUSED = 2
 
 # One number in about this many is skipped, to catch a receiver that acknowledges what it never got.
@@ -96,7 +96,7 @@ class Sender:
 
         self._controller = controller(share, rtt)
         self._flight = Flight()
-        self._settled = self._arrived = HOPEFUL_CELLS
+        self._settled = self._arrived = 0.0
         self._inbox = Inbox()
         self._pongs: deque[bytes] = deque(maxlen=MOST_PONGS_WAITING)
         self._owes_answer = False
@@ -120,10 +120,11 @@ class Sender:
     def unacknowledged(self) -> int:
         return self._flight.unacknowledged
 
-    def delivery(self, now: float) -> float:
-        """The chance that a cell arrives, lately. Cells of which nothing is heard in time count as lost."""
+    def delivery(self, now: float) -> float | None:
+        """The chance that a cell arrives, once known. Cells not heard of in time count as lost."""
         overdue = max(0, self._flight.sent_before(now - self.rtt) - ACKS_EXCUSED * self._spacing)
-        return self._arrived / (self._settled + overdue)
+        cells = self._settled + overdue
+        return self._arrived / cells if cells > TELLING_CELLS else None
 
     @property
     def _sprinting(self) -> bool:
