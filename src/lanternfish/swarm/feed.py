@@ -41,9 +41,9 @@ IDLE_SILENCE = 45.0
 CHOKED_LOSS = 0.5
 CHOKED_RATE = 0.4
 USUAL_RATE_LIFE = 8.0  # a past rate fades by a factor of e in this time
-SUSPECT_SILENCE = 0.7
+SUSPECT_SILENCE = 0.5  # see `Feed.silence`. A false alarm costs one channel too many for a while
 
-LIVELY = 0.7
+LIVELY = 0.7  # a channel heard this recently may carry an invitation
 STARVED_AFTER = 1.0
 
 # In our own uplink, so that our seeding does not hold up our downloading.

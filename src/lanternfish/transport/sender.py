@@ -63,6 +63,7 @@ SPRINT_GAP = 0.02
 DELIVERY_CELLS = 1000
 TELLING_CELLS = 200
 ACKS_EXCUSED = 2
+MISSED_ACK = 0.75  # what each further one leaves of it
 
 # One number in about this many is skipped, to catch a receiver that acknowledges what it never got.
 SKIP_ONE_IN = 256
@@ -121,10 +122,11 @@ class Sender:
         return self._flight.unacknowledged
 
     def delivery(self, now: float) -> float | None:
-        """The chance that a cell arrives, once known. Cells not heard of in time count as lost."""
-        overdue = max(0, self._flight.sent_before(now - self.rtt) - ACKS_EXCUSED * self._spacing)
-        cells = self._settled + overdue
-        return self._arrived / cells if cells > TELLING_CELLS else None
+        """The chance that a cell arrives, once known. It falls fast when acknowledgements stop."""
+        if self._settled < TELLING_CELLS:
+            return None
+        missed = max(0.0, self._flight.sent_before(now - self.rtt) / self._spacing - ACKS_EXCUSED)
+        return self._arrived / self._settled * math.pow(MISSED_ACK, missed)
 
     @property
     def _sprinting(self) -> bool:
