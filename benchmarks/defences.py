@@ -19,7 +19,7 @@ from tests.attackers.one_relay import without_sides
 @contextmanager
 def without_lasting_middles() -> Iterator[None]:
     def any_middle(self, others, busy, now):
-        return self._draw(self._weights.others[None], others, busy, now)
+        return self._draw(None, others, busy, now)
 
     with patch.object(Paths, "_middle", any_middle):
         yield

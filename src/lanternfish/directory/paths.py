@@ -6,7 +6,7 @@ that we choose share a relay, a family or a subnet.
 """
 
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import lru_cache
 from types import MappingProxyType
@@ -28,6 +28,11 @@ REVIEW_EVERY = 10.0
 SHUN_FOR = 20.0
 MOST_SHUNNED = 1024  # then the oldest is forgiven
 LAST_RESORT = 1e-6  # the appeal of a shunned relay: in a tiny network it may be the only way
+
+# A relay drawn by the list's weights gives way to any of these few that promises clearly more. They are drawn
+# by plain capacity, so that one which has less entry duty than the list suggests is found out.
+CHALLENGERS = 3
+MARGIN = 1.1
 SHUFFLE = 1.25  # within a sample, the best placed relay is taken unless another comes this close
 
 Path = tuple[Relay, Relay, Relay]
@@ -72,8 +77,8 @@ class Paths:
     ) -> Path | None:
         """A path that ends at `last`, or else at any relay of `last_side`. None if the list allows none."""
         self._follower.used(now)
-        for entry in self._ranked(self.entries(now), lambda relay: relay.capacity, busy, now):
-            end = last or self._draw(self._weights.others[last_side], [entry], busy, now)
+        for entry in self._ranked(self.entries(now), busy, now):
+            end = last or self._draw(last_side, [entry], busy, now)
             if end and not self._related(entry, [end]) and (middle := self._middle([entry, end], busy, now)):
                 return entry, middle, end
         return None
@@ -81,7 +86,7 @@ class Paths:
     def towards(self, meeting: Relay, now: float, busy: Mapping[bytes, int] = NOT_BUSY) -> Path | None:
         """A path to a relay that a stranger chose. Avoiding that relay would tell the stranger about ours."""
         self._follower.used(now)
-        for entry in self._ranked(self.entries(now), lambda relay: relay.capacity, busy, now):
+        for entry in self._ranked(self.entries(now), busy, now):
             if middle := self._middle([entry], busy, now):
                 return entry, middle, meeting
         return None
@@ -89,7 +94,7 @@ class Paths:
     def pick(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
         self._follower.used(now)
         self._review(now)
-        return self._draw(self._weights.others[side], list(avoid), NOT_BUSY, now)
+        return self._draw(side, list(avoid), NOT_BUSY, now)
 
     def failed(self, relay: Relay, now: float) -> None:
         self._shunned.pop(relay.id, None)
@@ -149,32 +154,38 @@ class Paths:
 
     def _middle(self, others: list[Relay], busy: Mapping[bytes, int], now: float) -> Relay | None:
         if self._middles is None:
-            return self._draw(self._weights.others[None], others, busy, now)
-        # Capacity had its say when the set was drawn. Counting it in full again would overfill the fastest.
-        ranked = self._ranked(
-            self._middles.members, lambda relay: self._weights.spare(relay) ** 0.5, busy, now
-        )
+            return self._draw(None, others, busy, now)
+        ranked = self._ranked(self._middles.members, busy, now)
         return next((relay for relay in ranked if not self._related(relay, others)), None)
 
-    def _draw(self, pool: Pool, others: list[Relay], busy: Mapping[bytes, int], now: float) -> Relay | None:
+    def _draw(
+        self, side: Side | None, others: list[Relay], busy: Mapping[bytes, int], now: float
+    ) -> Relay | None:
+        """The best of a few. However well a relay speaks of itself, it has to be drawn first."""
+
         def appeal(relay: Relay) -> float:
-            return 0 if self._related(relay, others) else self._appeal(relay, busy, now)
+            return 0 if self._related(relay, others) else self._standing(relay, now)
 
-        return pool.draw(self._random, appeal)
+        best = self._weights.others[side].draw(self._random, appeal)
+        if best is None:
+            return None
+        for _ in range(CHALLENGERS):
+            challenger = self._weights.challengers[side].draw(self._random, appeal) or best
+            if self._promise(challenger, busy, now) > MARGIN * self._promise(best, busy, now):
+                best = challenger
+        return best
 
-    def _ranked(
-        self, relays: Sequence[Relay], weight: Callable[[Relay], float], busy: Mapping[bytes, int], now: float
-    ) -> list[Relay]:
+    def _ranked(self, relays: Sequence[Relay], busy: Mapping[bytes, int], now: float) -> list[Relay]:
         """Best first. A user has few circuits, too few for chance to spread them evenly."""
+        return sorted(
+            relays, key=lambda relay: -self._promise(relay, busy, now) * self._random.uniform(1, SHUFFLE)
+        )
 
-        def score(relay: Relay) -> float:
-            return weight(relay) * self._appeal(relay, busy, now) * self._random.uniform(1, SHUFFLE)
+    def _promise(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
+        return self._standing(relay, now) * self._load.share(relay, busy.get(relay.id, 0), now)
 
-        return sorted(relays, key=score, reverse=True)
-
-    def _appeal(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
-        factor = self._load.factor(relay, busy.get(relay.id, 0), now)
-        return factor * LAST_RESORT if now < self._shunned.get(relay.id, now) else factor
+    def _standing(self, relay: Relay, now: float) -> float:
+        return LAST_RESORT if now < self._shunned.get(relay.id, now) else 1
 
     def _related(self, relay: Relay, others: Iterable[Relay]) -> bool:
         testing = self._follower.network.testing

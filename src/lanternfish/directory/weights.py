@@ -22,8 +22,10 @@ LEAST_SPARE = 0.1  # of its capacity, a relay's weight in other positions howeve
 DRAWS_BEFORE_SCAN = 24
 
 HINT_LIFE = 20.0  # a hint's effect fades by a factor of e in this time
-LOWEST_PART = 0.003
-MOST_GAIN = 4.0  # over a typical relay of its capacity, for one that says it is idle, truly or not
+LEAST_SHARE = 0.5
+MOST_GAIN = 4.0  # over a typical relay, for one that says it is idle, truly or not
+OPTIMISM = 1.5  # the same, for one that we have not heard from: others may have passed it over too
+OWN_WEIGHT = 2  # hints come too late to show our latest circuits, which would all take the same relay
 TYPICAL_WEIGHT = 0.1  # of each hint, in a geometric mean
 DOUBT = 0.35  # what each doubt leaves of a relay's weight. They fade as hints do
 MOST_DOUBTS = 6
@@ -59,18 +61,24 @@ class Weights:
         total = sum(relay.capacity for relay in listed.relays)
         self.entries: dict[Side, Pool] = {}
         self.others: dict[Side | None, Pool] = {}
+        self.challengers: dict[Side | None, Pool] = {None: Pool(listed.relays, _capacity)}
         self._duty: dict[bytes, float] = {}
         for side in Side:
             relays = [relay for relay in listed.relays if relay.side is side]
             candidates = _entry_candidates(relays)
             self._duty |= _entry_duty(candidates, total * ENTRY_DUTY)
-            self.entries[side] = Pool(candidates, lambda relay: relay.capacity)
+            self.entries[side] = Pool(candidates, _capacity)
             self.others[side] = Pool(relays, self.spare)
+            self.challengers[side] = Pool(relays, _capacity)
         self.others[None] = Pool(listed.relays, self.spare)
         self.middles = Pool(_stable(listed.relays, 2 * FEWEST_ENTRY_CANDIDATES), self.spare)
 
     def spare(self, relay: Relay) -> float:
         return max(relay.capacity - self._duty.get(relay.id, 0), relay.capacity * LEAST_SPARE)
+
+
+def _capacity(relay: Relay) -> float:
+    return relay.capacity
 
 
 def _stable(relays: Sequence[Relay], fewest: int) -> Sequence[Relay]:
@@ -100,21 +108,21 @@ def _entry_duty(candidates: list[Relay], duty: float) -> dict[bytes, float]:
 
 
 class Load:
-    """The part that is one user's own: how much of each relay's capacity a new circuit would get.
+    """The part that is one user's own: the cells a second that each relay would give a new circuit.
 
-    What counts is how that compares with other relays. On a full network every hint is low, and a relay
-    that we have not heard from lately is most likely as full as the rest.
+    A channel runs at the pace of its narrowest relay, so capacity is left over unless all give the same.
     """
 
     def __init__(self) -> None:
-        self._hints: dict[bytes, tuple[float, float]] = {}  # the part, and when, by relay id
+        self._hints: dict[bytes, tuple[float, float]] = {}  # the share, and when, by relay id
         self._doubts: dict[bytes, tuple[float, float]] = {}  # how many, and when
-        self._typical = 1.0
+        self._typical = math.inf
 
     def observe(self, relay: Relay, share: float, now: float) -> None:
-        part = min(1, max(LOWEST_PART, share * sizes.CELL / relay.capacity))
-        self._typical *= math.pow(part / self._typical, TYPICAL_WEIGHT)
-        _note(self._hints, relay, part, now)
+        share = max(LEAST_SHARE, min(share, relay.capacity / sizes.CELL))
+        typical = self._typical if self._hints else share
+        self._typical = typical * math.pow(share / typical, TYPICAL_WEIGHT)
+        _note(self._hints, relay, share, now)
 
     def doubt(self, relay: Relay, now: float) -> None:
         """A circuit through it did badly, and it may have been the cause.
@@ -123,18 +131,22 @@ class Load:
         """
         _note(self._doubts, relay, min(MOST_DOUBTS, self._doubted(relay, now) + 1), now)
 
-    def factor(self, relay: Relay, circuits: int, now: float) -> float:
-        """Between 0 and 1, for a relay that already carries `circuits` of ours."""
-        free = min(1, self._part(relay, now) / min(1, MOST_GAIN * self._typical))
-        return free * math.pow(DOUBT, self._doubted(relay, now)) / (1 + circuits)
+    def share(self, relay: Relay, circuits: int, now: float) -> float:
+        """For a relay that already carries `circuits` of ours."""
+        capacity = relay.capacity / sizes.CELL
+        unknown = min(OPTIMISM * self._typical, capacity)
+        hinted, then = self._hints.get(relay.id, (unknown, now))
+        share = min(unknown * math.pow(hinted / unknown, _faded(then, now)), MOST_GAIN * self._typical)
+        rivals = capacity / share + OWN_WEIGHT * circuits
+        return capacity / rivals * math.pow(DOUBT, self._doubted(relay, now))
 
     def _doubted(self, relay: Relay, now: float) -> float:
         doubts, then = self._doubts.get(relay.id, (0, now))
-        return doubts * math.exp((then - now) / HINT_LIFE)
+        return doubts * _faded(then, now)
 
-    def _part(self, relay: Relay, now: float) -> float:
-        hinted, then = self._hints.get(relay.id, (self._typical, now))
-        return self._typical * math.pow(hinted / self._typical, math.exp((then - now) / HINT_LIFE))
+
+def _faded(then: float, now: float) -> float:
+    return math.exp((then - now) / HINT_LIFE)
 
 
 def _note(notes: dict[bytes, tuple[float, float]], relay: Relay, value: float, now: float) -> None:
