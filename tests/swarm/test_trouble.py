@@ -11,6 +11,9 @@ LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 ATLAS = Original.make("atlas", [12_000_000])
 FULL_SPEED = 310  # chunks a second from a seeder with 4 Mbit/s
 
+# Much depends on how many channels a fault happens to hit, so one seed shows little.
+SEEDS = [0, 1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 20))]
+
 
 def flowing(seed: int, seeds: bool = False) -> tuple[World, User, User]:
     world = World(seed, LOSSY)
@@ -36,7 +39,7 @@ def entries(world: World, reader: User) -> list:
     return sorted(relays, key=lambda relay: -addresses.count(relay.address))
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize(("harm", "undo"), [("pause", "resume"), ("cut", "heal")])
 def test_a_seeder_that_was_away_is_soon_used_in_full(harm, undo, seed):
     world, seeder, reader = flowing(seed)
@@ -48,7 +51,7 @@ def test_a_seeder_that_was_away_is_soon_used_in_full(harm, undo, seed):
     assert speed(world, reader, 2) > 0.7
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", SEEDS)
 def test_entries_that_let_only_a_trickle_through_are_gone_round(seed):
     world, _, reader = flowing(seed)
     for relay in entries(world, reader)[:2]:
@@ -60,11 +63,23 @@ def test_entries_that_let_only_a_trickle_through_are_gone_round(seed):
     assert reader.machine.node._downlink.budget == math.inf
 
 
-def test_a_seeders_uplink_goes_to_the_channels_that_deliver():
-    world, _, reader = flowing(1)
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_death_of_the_busiest_entry_costs_less_than_three_seconds(seed):
+    world, _, reader = flowing(seed)
     entries(world, reader)[0].kill()
-    world.sim.run(2.5)
+    assert 6 * (1 - speed(world, reader, 6)) < 3
     assert speed(world, reader, 1) > 0.8
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_seeders_uplink_goes_to_the_channels_that_deliver(seed):
+    world, seeder, reader = flowing(seed)
+    outlets = list(seeder.machine.node._seeder._outlets)
+    feed = min(reader.download.fetch.fleet.feeds, key=lambda feed: feed.opened_at)
+    feed.circuit.source = None  # no acknowledgement leaves, though cells still arrive
+    world.sim.run(2.5)
+    least, *others = sorted(outlet.circuit.weight for outlet in outlets)
+    assert least < 0.1 * others[-1]
 
 
 def test_a_download_that_seeds_does_not_invite_itself():

@@ -91,6 +91,16 @@ def test_a_line_is_followed_down_and_up():
     assert home.run(5)[0] > 0.8 * LINE
 
 
+def test_a_short_dip_is_soon_over():
+    home = Household()
+    home.run(15)
+    home.line.rate = LINE / 8
+    home.run(12)
+    home.line.rate = LINE
+    home.run(9)
+    assert home.run(3)[0] > 0.8 * LINE
+
+
 def test_many_channels_are_held_to_a_thin_line():
     class Crawling:
         rtt, rate, heard_at = 1.0, 0.4, math.inf

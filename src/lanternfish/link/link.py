@@ -1,5 +1,6 @@
 """A link as the layers above see it: circuits, lanes and messages, whatever carries its cells."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from typing import Protocol
@@ -40,6 +41,7 @@ class Link(ABC):
         "is_open",
         "outgoing",
         "rtt",
+        "sound_at",
     )
 
     def __init__(
@@ -51,6 +53,7 @@ class Link(ABC):
         self.closed = False
         self.rtt = 0.0
         self.heard_at = now
+        self.sound_at = -math.inf  # when the neighbour last said that our cells arrive, and promptly
         self.circuits: dict[int, Carried] = {}
         self._switchboard = switchboard
         self._host = switchboard.host

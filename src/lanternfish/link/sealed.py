@@ -22,7 +22,7 @@ from lanternfish.link.cell import (
 )
 from lanternfish.link.gate import party_of
 from lanternfish.link.gauge import LAGS_IN_A_DELAY, DelayGauge, LossGauge
-from lanternfish.link.governor import Reading
+from lanternfish.link.governor import DEEP_QUEUE, HEAVY_LOSS, Reading
 from lanternfish.link.link import Link, Switchboard
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import CREDIT, Uplink
@@ -224,6 +224,8 @@ class SealedLink(Link):
                 queued_s = max(0.0, queued_s - LAGS_IN_A_DELAY * self._host.lag)
                 reading = Reading(sent_at, sent_cells, queued_s, self.party, self._losses.arriving)
                 self._uplink.governor.observe(reading, now)
+                if queued_s < DEEP_QUEUE and reading.arriving > HEAVY_LOSS:
+                    self.sound_at = now
 
     def _check(self, now: float) -> None:
         if self._round and self.heard_at >= self._doubted_at:

@@ -23,6 +23,8 @@ BUILD_PATIENCE = 8.0  # hops give up on each other sooner, so only a faulty entr
 PINGS = 8
 SHORTEST_PING_GAP = 0.4
 
+VOUCHES_FOR = 0.6  # a good report from the first hop
+
 
 class Closed(Enum):
     """Why a circuit ended. The values are for people."""
@@ -104,6 +106,10 @@ class Circuit:
     @weight.setter
     def weight(self, weight: float) -> None:
         self._lane.weight = weight
+
+    def suspects(self, now: float) -> tuple[Relay, ...]:
+        """The hops that may be spoiling it. Of the first, our own link can tell."""
+        return self.path[1:] if now < self._link.sound_at + VOUCHES_FOR else self.path
 
     def send(self, command: int, payload: bytes, now: float) -> None:
         """Unreliable, and does nothing unless the circuit is open."""

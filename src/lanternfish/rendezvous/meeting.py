@@ -116,6 +116,11 @@ class Meeting:
             self._retry.set(now + 2 * RETRY_AFTER)  # a channel repairs its own losses, unless it is dead
             via(introduction, now)
 
+    def post(self, now: float) -> None:
+        """Sends the invitation through the mailboxes as well, for the channel that took it may be failing."""
+        if self.is_pending:
+            self._retry.set(now)
+
     def follow(self, peer: Peer, now: float) -> None:
         """The invited peer has a newer record. It may have restarted, and have other mailboxes."""
         if self._invited is not None and self.is_pending:

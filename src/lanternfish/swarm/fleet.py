@@ -201,7 +201,7 @@ class Fleet:
     def _doubt_path(self, bad: Feed, now: float) -> None:
         """The fault may be in the seeder's half. It is not at a relay that carries a sound channel."""
         sound = [feed for feed in self.feeds if feed.rate > 2 * bad.rate and feed.silence(now) < 0.5]
-        for relay in bad.circuit.path:
+        for relay in bad.circuit.suspects(now):
             if not any(relay in feed.circuit.path for feed in sound):
                 self._paths.doubt(relay, now)
                 self._spares.avoid(relay, now)
@@ -273,6 +273,8 @@ class Fleet:
         self._invited[meeting] = supplier
         on_open = partial(self._on_open, meeting)
         meeting.invite(supplier.peer, self._link, hello.encode(), now, via=via, on_open=on_open)
+        if via and any(feed.doubted for feed in supplier.feeds):
+            meeting.post(now)
 
     def _introduce(self, feed: Feed, introduction: bytes, now: float) -> None:
         if feed in self.feeds:

@@ -29,9 +29,11 @@ DRAIN_LOOPS = 2.5
 GIVE_WAY = 0.15
 DEEPEST_CUT = 0.5
 
-# When a queue that lasted this long ends, its owner has finished, and we come back this much sooner.
+# When a queue that lasted this long ends, its owner has finished, and we come back this much sooner. So we do
+# while the line gives less than half its usual rate, for that seldom lasts.
 FOREIGN_LOOPS = 5
 COMEBACK = 3
+USUAL_RATE_LIFE = 20.0  # a past rate fades by a factor of e in this time
 
 # Afterwards the budget starts just under the line's rate, creeps past it, and then speeds up until it is
 # gone.
@@ -69,8 +71,9 @@ class Downlink:
         self._members: dict[Member, None] = {}
         self._delays: deque[float] = deque(maxlen=STANDING_TICKS)
         self._counts: deque[tuple[float, int]] = deque(maxlen=RATE_TICKS + 1)
-        self._line_rate = 0.0
+        self._line_rate = self._usual_rate = 0.0
         self._haste = 1
+        self._measured_at = -math.inf
         self._standing_since = math.inf
         self._stood_at = -math.inf
         self._active = 1
@@ -121,12 +124,15 @@ class Downlink:
 
     def _drain(self, now: float, loop: float) -> None:
         self._standing_since = min(self._standing_since, now)
+        last, self._measured_at = self._measured_at, now
         self._stood_at = now
         stood = now - self._standing_since
         # Only the time in which the queue stood shows the line's rate.
         since, count = self._counts[-min(len(self._counts), STANDING_TICKS + int(stood / TICK))]
         self._line_rate = (self.arrived - count) / (now - since)
-        self._haste = COMEBACK if stood > FOREIGN_LOOPS * loop else 1
+        self._usual_rate = max(self._line_rate, self._usual_rate * math.exp((last - now) / USUAL_RATE_LIFE))
+        passing = stood > FOREIGN_LOOPS * loop or self._line_rate < self._usual_rate / 2
+        self._haste = COMEBACK if passing else 1
         cut = self._delays[-1] / (DRAIN_LOOPS * loop) + GIVE_WAY * max(0.0, stood / loop - DRAIN_LOOPS)
         self.budget = self._line_rate * max(DEEPEST_CUT, MARGIN - cut)
 
