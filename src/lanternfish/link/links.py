@@ -29,6 +29,7 @@ EVICTION_SEARCH = 128
 WITNESSES_ASKED = 3
 FRESH_FOR = 0.5
 SECOND_OPINION_EVERY = 0.4
+OPINION_LASTS = 1.5  # until the next can have come
 LOOP_RATE = 1e9
 
 
@@ -108,13 +109,16 @@ class Links:
         """The queue in a user's own downlink, in seconds: what all its links' cells have in common."""
         links = [link for link in self._outgoing.values() if link.is_open]
         delay = min((link.gauge.inward_s for link in links if now - link.heard_at < FRESH_FOR), default=0.0)
-        delay = max(0.0, delay - LAGS_IN_A_DELAY * self.host.lag)
         # The queue may be at the one or two relays that we hear from. Then another link will show none.
-        if delay > LEAST_QUEUE and now >= self._second_opinion_at:
-            self._second_opinion_at = now + SECOND_OPINION_EVERY
-            if quiet := [link for link in links if link.circuits and now - link.heard_at >= FRESH_FOR]:
-                max(quiet, key=lambda link: link.heard_at).ping(now)
-        return delay
+        quiet = [link for link in links if link.circuits and now - link.heard_at >= FRESH_FOR]
+        if quiet and delay > LEAST_QUEUE:
+            other = max(quiet, key=lambda link: link.heard_at)
+            if now >= self._second_opinion_at:
+                self._second_opinion_at = now + SECOND_OPINION_EVERY
+                other.ping(now)
+            if now - other.heard_at < OPINION_LASTS:
+                delay = min(delay, other.gauge.inward_s)
+        return max(0.0, delay - LAGS_IN_A_DELAY * self.host.lag)
 
     def status(self, now: float) -> dict[str, Any]:
         uplink = self.uplink

@@ -59,7 +59,8 @@ class Circuits:
     def doubt(self, circuit: Circuit, now: float) -> None:
         """It is slow to open, and nothing says at which hop."""
         for relay in self._counted(circuit.path):
-            self.paths.doubt(relay, now)
+            if relay in circuit.suspects(now):
+                self.paths.doubt(relay, now)
 
     def _counted(self, path: Sequence[Relay]) -> Sequence[Relay]:
         """Strangers choose a seeder's third hops. If those counted, they could steer it off its entries."""

@@ -73,7 +73,6 @@ class Downlink:
         self._counts: deque[tuple[float, int]] = deque(maxlen=RATE_TICKS + 1)
         self._line_rate = self._usual_rate = 0.0
         self._haste = 1
-        self._measured_at = -math.inf
         self._standing_since = math.inf
         self._stood_at = -math.inf
         self._active = 1
@@ -109,6 +108,9 @@ class Downlink:
         self._timer.set(now + TICK)
         self._delays.append(self._delay(now))
         self._counts.append((now, self.arrived))
+        since, count = self._counts[0]
+        lately = (self.arrived - count) / max(now - since, RATE_TICKS * TICK)
+        self._usual_rate = max(lately, self._usual_rate * (1 - TICK / USUAL_RATE_LIFE))
         standing = len(self._delays) == STANDING_TICKS and min(self._delays) > STANDING
         # A queue with nothing of ours coming out of it says nothing of the line.
         standing = standing and self.arrived > self._counts[-STANDING_TICKS][1]
@@ -124,13 +126,11 @@ class Downlink:
 
     def _drain(self, now: float, loop: float) -> None:
         self._standing_since = min(self._standing_since, now)
-        last, self._measured_at = self._measured_at, now
         self._stood_at = now
         stood = now - self._standing_since
         # Only the time in which the queue stood shows the line's rate.
         since, count = self._counts[-min(len(self._counts), STANDING_TICKS + int(stood / TICK))]
         self._line_rate = (self.arrived - count) / (now - since)
-        self._usual_rate = max(self._line_rate, self._usual_rate * math.exp((last - now) / USUAL_RATE_LIFE))
         passing = stood > FOREIGN_LOOPS * loop or self._line_rate < self._usual_rate / 2
         self._haste = COMEBACK if passing else 1
         cut = self._delays[-1] / (DRAIN_LOOPS * loop) + GIVE_WAY * max(0.0, stood / loop - DRAIN_LOOPS)
