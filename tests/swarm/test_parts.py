@@ -92,6 +92,14 @@ def test_a_crowd_takes_fewer_circuits_each_but_only_on_busy_relays():
     assert size(200, rivals=1) == size(0, rivals=1)
 
 
+def test_on_busy_relays_the_smaller_download_goes_first_and_of_equals_the_earlier():
+    def size(pieces: int, left: int) -> int:
+        return sizing.fleet_size(pieces, left, others_downloading=0, rivals=50)
+
+    assert size(80_000, 80_000) < size(800, 800) < size(100, 100)
+    assert size(800, 800) < size(1600, 800)
+
+
 def test_a_greetings_length_tells_the_meeting_relay_nothing():
     holdings = [messages.EVERYTHING, 0, 1, bits.first(3200)]
     greetings = list(map(messages.write_greeting, holdings))

@@ -8,21 +8,24 @@ are nearly done go first. On quiet relays nobody is robbed, and a download takes
 
 import math
 
-MOST_CIRCUITS = 24
+MOST_CIRCUITS = 32
 FEWEST_CIRCUITS = 4
 FIRST_CIRCUITS = 6  # until there is something to go by
 FIRST_CIRCUITS_WHEN_BUSY = 15
 PIECES_PER_CIRCUIT = 1
 
-SWARM_CIRCUITS = 96
+# A new download of this many pieces claims this many circuits, and one four times as large claims half.
+USUAL_PIECES, USUAL_CLAIM = 400, 10
+SENIORITY = 2.0  # by half way its claim has grown this much more, so that of equals the first leaves first
 
-# With this many pieces to go, a download takes the most circuits; with four times as many, half of that.
-HOME_STRETCH = 100
-PATIENT_CIRCUITS = 16
+# The downloaders of one collection divide this many claims among them, and this many circuits at most.
+SWARM_CLAIMS = 5
+SWARM_CIRCUITS = 96
 
 # Relays are quiet while a new circuit would have to share the narrowest with no more than this many.
 QUIET_RIVALS = 4.0
 QUIET_CIRCUITS = 36  # divided among those rivals
+MOST_CIRCUITS_WHEN_QUIET = 24
 
 # Chunks a second. Thin channels need more acknowledgements, and finish pieces later. That is worth paying
 # to get round a slow relay, but not where the limit is a line that all the channels share.
@@ -37,12 +40,14 @@ def first_circuits(rivals: float) -> int:
 
 def fleet_size(pieces: int | None, pieces_left: int, others_downloading: int, rivals: float) -> int:
     """`pieces` is None until the manifest has come."""
-    useful = first_circuits(rivals) if pieces is None else pieces / PIECES_PER_CIRCUIT
-    urgency = max(PATIENT_CIRCUITS, MOST_CIRCUITS * math.sqrt(HOME_STRETCH / max(1, pieces_left)))
-    when_busy = min(urgency, SWARM_CIRCUITS / (1 + others_downloading))
-    when_quiet = QUIET_CIRCUITS / max(1, rivals)
-    size = min(max(when_busy, when_quiet), MOST_CIRCUITS, useful)
-    return max(FEWEST_CIRCUITS, round(size))
+    if pieces is None:
+        return first_circuits(rivals)
+    nearness = math.sqrt(USUAL_PIECES / max(1, pieces_left))
+    seniority = math.pow(SENIORITY, min(1, 2 * (1 - pieces_left / pieces)))
+    claim = min(USUAL_CLAIM * nearness * seniority, MOST_CIRCUITS)
+    when_busy = min(claim, min(SWARM_CLAIMS * claim, SWARM_CIRCUITS) / (1 + others_downloading))
+    when_quiet = min(QUIET_CIRCUITS / max(1, rivals), MOST_CIRCUITS_WHEN_QUIET)
+    return max(FEWEST_CIRCUITS, round(min(max(when_busy, when_quiet), pieces / PIECES_PER_CIRCUIT)))
 
 
 def through_a_full_downlink(rate: float) -> int:
