@@ -80,8 +80,43 @@ an early one, which fails to finish before the others arrive and is then dragged
 | and channels double at each step, up to 32, with a steeper preference for the nearly done | 3.87 | 3.35 | 4.17 |
 | an early version, which opened 24 channels at once | 3.29 | 3.21 | 3.55 |
 
-So cautious growth, which saves waste everywhere else, costs the first arrivals here. The third row is `experiments/keep_the_lead.patch`.
-It was a little better on `small-beside-large.json` (1.32-1.53 against 1.36-1.57), a little worse on `worst-links.json` (1.18-1.20
-against 1.15-1.17) and `smoke.json` (1.34-1.36 against 1.20-1.23), and alike on the others that we ran. We have no run of it on
-`swarm.json` on a quiet machine, so it is not shipped. That run is the next thing to do. An earlier round of this comparison put
+So cautious growth, which saves waste everywhere else, costs the first arrivals here. The third row
+was a little better on `small-beside-large.json` (1.32-1.53 against 1.36-1.57), a little worse on `worst-links.json` (1.18-1.20
+against 1.15-1.17) and `smoke.json` (1.34-1.36 against 1.20-1.23), and alike on the others that we ran. It was not shipped, and the next
+section took its place. An earlier round of this comparison put
 three runs on each machine, which overloaded them, and told us nothing.
+
+## Small and early downloads first, at every size
+
+The preference for the nearly done covered only the last 60 MB. Real collections have 200 MB to 20 GB, so nearly all downloads
+took the same 16 channels, and on full relays a small one finished hardly sooner than a large one.
+
+We tried rules first in a fluid model, with a channel as a unit of weight and the relays as one pool. It corrected two beliefs.
+The floor for `scarce-relays.json` is not 1.8 but about 2.6, even without its fault: twelve downloads arrive in 40 s and need 100 s of
+the relays, so whoever is served last waits for all. And no rule gains much where sizes are equal, while with mixed sizes the model promised 40%.
+
+Then the simulator, where `ratio_p95` on two seeds is given. "Scarce" is `scarce-relays.json` without its fault, because which relay is
+the busiest, and so dies, changes with every version and swamped the differences. "Half swarm" is `swarm.json` with half of everything and
+random faults. It and `mixed-sizes.json` ran at scale 0.25, with the rules' piece counts scaled too.
+
+| rule | scarce | three-swarms | mixed-sizes | half swarm |
+|---|---|---|---|---|
+| 16 for nearly all (`flat`) | 3.08, 3.62 | 2.55, 0.86 | 5.26, 3.12 | 1.13, 1.36 |
+| 8 for 400 pieces, by the root of what is left, times 4 by half way | 2.76, 3.40 | 2.77, 0.89 | | |
+| 6, times 2.5 | 2.73, 3.37 | 2.81, 0.92 | | |
+| 14, and no seniority | | | 4.41, 2.74 | 1.18, 1.28 |
+| 10, times 2 | | | 4.04, 2.76 | 1.14, 1.25 |
+| **10, times 2, a swarm still held to 96**, with the new [choice of relays](path-weights.md) | 2.63, 2.97 | 2.28, 0.85 | seed 2: 2.57 | 1.06, 1.35 |
+| that choice of relays alone | 2.76, 3.43 | 2.41, 0.87 | 4.87, 2.93 | 1.15, 1.33 |
+
+The row in bold also had a few later changes to how channels are replaced. The gain is 10-25% where sizes differ, and nothing in a plain swarm. It is less than the model's, because a fleet takes ten or twenty
+seconds to grow or shrink, and because much of the queueing is at a seeder's three entry relays, among downloads of the same size.
+The second and third rows lost on `three-swarms.json` because its crowd, once half done, took more than its 96 channels.
+
+**A price did not work.** Dividing every claim by the measured crowding (`priced`) needs no reference size, and we expected most from it.
+On `scarce-relays.json` with its fault it gave 3.43, 2.72, 3.80, against 3.79, 2.90, 4.14 for `flat` with the same choice of relays. But
+on `three-swarms.json` with two relays killed it gave 4.21 and 1.08 against 3.65 and 1.06. The measure is noisy, so fleets grew and
+shrank, and each new channel overshoots and each closed one loses what it had in flight. `python -m experiments.fleet_options` runs both.
+
+**Weights at the relays** would act at once and need no extra channels. We did not build them. A weight that every hop can see marks
+a circuit, and one that can change on the way is a signal between two relays that collude.

@@ -19,6 +19,27 @@ The second row is roughly Tor's rule. It falls short because a fast relay is bot
 more of each user's circuits. A path costs 15 us to choose among 3,000 relays, after 5 ms to weigh a new list
 (`python -m benchmarks.directory choosing`).
 
+## Equal shares, not equal parts
+
+On full relays (`scarce-relays.json`, in the simulator) the two largest ran at 70-90% while all the small ones were at 98%. They had 9 circuits
+for each Mbit/s, and the small ones 18. A relay's weight was multiplied by the *part* of its capacity that it offered a new circuit, and divided
+by our own circuits there. Each of those makes the number of circuits grow with the square root of capacity. A channel runs at the pace of its
+narrowest relay, so what must be equal is the *share*, in cells a second.
+
+Now a relay is drawn by the list's weights, and gives way to any of three more that promises a clearly larger share. The limit on a liar is
+as before, about four times its part of all capacity, because it has to be among the four. [fleet-size.md](fleet-size.md) has the ratios: 0-10% better, with
+1% fewer relayed bytes. On thirty random workloads (`python -m benchmarks.assorted 101 130`) the geometric mean went from 1.103 to 1.089, and the
+worst from 1.81 to 1.64.
+
+Our first version took an unknown relay to be just typical. Small relays then lost nearly every comparison and idled at 60-70%, so an unknown one now
+counts as half as good again.
+
+**Moving channels to an idle relay failed.** A large relay that returns to a full network is hardly used for half a minute, because no
+channel gains by moving alone: it would still cross four full relays. We had a download retire its slowest channel whenever a spare circuit
+showed a hop with eight times its rate. The relay filled sooner, but some hop nearly always looks idle, so channels never rested. Together with the
+priced fleets, which have the same weakness, `three-swarms.json` went from 2.55 and 0.86 to 3.16 and 1.14, and duplicates doubled. A returning relay
+therefore fills only as channels are opened for other reasons. Among thousands of relays that costs little; among sixteen it costs up to a fifth.
+
 ## Standing in without being herded
 
 A dead entry must be replaced within seconds, yet whoever can break a user's links must not be able to walk it through
