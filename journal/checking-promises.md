@@ -54,6 +54,7 @@ We read the history of every assertion, limit and seed under `tests/`, and ran t
 | a flooded relay (`attackers/flooded_relay.py`) | Compared with the same window of a calm run, not with an earlier one | The old measure passed too, at 51 to 85% against a limit of 50. It now takes the higher of the two baselines, which is stricter than either |
 | acknowledgements beside seeding (`link/test_uplink.py`) | The median instead of the maximum | **Loosened.** The old assertion fails, 352 ms against 215, while a thin uplink is first probed. The maximum is now asserted from 20 s on, and the first seconds are a [known limit](governor.md) |
 | damaged pieces are fetched again (`swarm/test_downloads.py`) | The case without a restart now has a 60 s outage | **Narrowed, with the code,** which read back only downloads of over 45 s. That broke the first promise, so [both have been put back](store.md#reading-back) |
+| the planted wrong bytes (`promises/bugs.py`) | The plant also blinds reading back | Otherwise nothing wrong is ever shown, and the check has nothing to catch |
 | power cuts (`store/test_crashes.py`) | `operator.eq` instead of `==` | The same comparison |
 | new keys lose no cell (`link/test_links.py`) | Gaps instead of a count | As strict, once the link is open |
 
@@ -67,7 +68,8 @@ Each was run with its fix taken out, and with other seeds.
 | cut off after 15 s, when it knows the whole swarm (added) | 246, 200, 141 | 10,468 and never finishes, 718, 550 |
 
 The test uses seed 1. It did fail without its fix when it was written (585), but a few commits later it passed, and it never
-showed the livelock itself. The second case does, and the first stays beside it.
+showed the livelock itself. The second case does, and the first stays beside it. After the later changes to
+bidding and to replacing channels, the second case livelocks without the fix on all three seeds, and the first on seed 1 too.
 
 | `directory/test_rush.py`, seed 1 | slowness (limit 6) | waste (2) | queue (1.5 s) |
 |---|---|---|---|

@@ -76,5 +76,31 @@ fails each time, as it should.
   A changed size looks like an edit, and is refused. `verify` mends both, and keeps what it replaces.
 - A shared file with a new time of modification is hashed again and gives a new link. With the old time it keeps the
   link, and its changed pieces count as damaged.
-- Bytes that rot on disk between being written and being published, within one run, are not looked for. Reading them
-  back would only read the page cache. They are caught when served, at the next start, or by `verify`.
+
+## Reading back
+
+At first, what a run had written was never read again; then only if the download had taken over 45 s. So a shorter one
+**saved wrong bytes** if its draft rotted, or if another program wrote over a small file. Now `publish` takes no piece
+that has not been read back, which is the store's rule and needs no timing to hold.
+
+Large files are read while the download ends, from the moment when a disk of 100 MB/s would just finish with it. Small files
+are read by `publish` itself. `yardstick/judge.py run yardstick/workloads/sprint.json --seed N`, in seconds, on a busy machine:
+
+| how | with | without | load, of 32 cores |
+|---|---|---|---|
+| hash every piece again | 23.2, 22.7, 24.4 | 19.3, 20.0, 19.8 | about 25 |
+| a CRC for each piece | 21.3, 20.1, 27.1, 19.9, 22.6 | 19.9, 21.7, 21.4, 18.6, 21.3 | 23-73 |
+| a CRC for neighbouring pieces | 22.3, 24.1, 24.7, 22.4, 26.3, 27.8, 19.2 | 21.3, 22.6, 21.0, 22.2, 22.5, 21.8, 24.2 | 33-140 |
+| **the same, and one read for several** (kept) | 19.7, 19.6, 24.2, 22.9, 19.5, 21.6, 19.6 | 18.8, 19.8, 18.9 | 17-52 |
+
+Hashing is cheap, so our guess is that the first lost its time in handing the interpreter between threads, some twenty times for
+each piece. The later rows are too noisy to rank, though reading back is the slower in 12 of their 15 pairs. So the last four runs were also timed
+from inside: the slow ones were slow before reading began, and the last third of each went between 12% slower and 10% faster than the
+rest. We put the cost at 2 to 5%, where the processor is the limit. One run of the third row spent 1.1 s of it on a gigabyte.
+A CRC finds accidents; it is no defence against another program that means harm, which
+could as well write a moment after `saved`.
+
+Reading small files early, and noting each one's time to see later writers, made many-files 37.4 s against 33.7. Reading them last
+makes `publish` take 0.10 s instead of 0.01 for 520 files, and 2.7 s instead of 1.2 for 100,000 (`python -m benchmarks.store`, under load).
+
+All of this may be answered from the page cache. Rot beneath it is caught when served, at the next start, or by `verify`.

@@ -353,7 +353,7 @@ def test_what_cannot_be_shared_is_explained(fetch, spoil, reason):
         Shelf.open(fetch.shelf.path)
 
 
-@pytest.mark.parametrize("at", [0, 17, 39, 40])
+@pytest.mark.parametrize("at", [0, 3, 17, 21, 39, 40])
 def test_rot_in_any_piece_of_this_run_is_found_before_it_is_published(tmp_path, at):
     fetch = Fetch(tmp_path, files := {"": Random(0).randbytes(40 * PIECE + 1)})
     store = fetch.fill(fetch.fill(fetch.start(), [3, 20, 21]))

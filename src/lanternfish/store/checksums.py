@@ -1,7 +1,8 @@
 """Checksums of the verified pieces that this run has written to large files, for reading them back quickly.
 
 Each call to hash or to read makes the network loop hand over the interpreter, and for a fast download those
-handovers cost more than the work. So one checksum covers all the neighbouring pieces of one commit.
+handovers cost more than the work. So one checksum covers the neighbouring pieces of a commit, and one read
+covers several such stretches.
 """
 
 import zlib
@@ -39,11 +40,21 @@ class Checksums:
             self._lengths[first], self._sums[first] = len(stretch), zlib.crc32(b"".join(stretch))
 
     def confirm(self, first: int) -> range:
-        """The pieces from this one on that are still as they were written. It is empty if we cannot tell."""
-        if not (pieces := range(first, first + self._lengths[first])):
-            return pieces
+        """Some pieces from this one on that are still as they were written. It is empty if we cannot tell."""
+        if not self._lengths[first]:
+            return range(0)
         [(file, offset, _)] = self._manifest.spans(first)
-        size = sum(map(self._manifest.piece_bytes, pieces))
+        starts, end = [], first
+        while end - first < LONGEST_STRETCH and end in self._manifest.pieces_of(file) and self._lengths[end]:
+            starts.append(end)
+            end += self._lengths[end]
+        size = sum(map(self._manifest.piece_bytes, range(first, end)))
         past_end = offset + size == self._manifest.files[file].size  # to show up a file that has grown
-        content = read_or_nothing(self._disk, self._path_of(file), offset, size + past_end)
-        return pieces if len(content) == size and zlib.crc32(content) == self._sums[first] else range(0)
+        content = memoryview(read_or_nothing(self._disk, self._path_of(file), offset, size + past_end))
+        if len(content) != size:
+            return range(0)
+        for start in starts:
+            stretch = content[(start - first) * PIECE :][: self._lengths[start] * PIECE]
+            if zlib.crc32(stretch) != self._sums[start]:
+                return range(first, start)
+        return range(first, end)
