@@ -42,3 +42,4 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [web-page](web-page.md) | How is the page built, and a recording played while it downloads? |
 | **At scale** | |
 | [many-machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |
+| [honest-crowds](honest-crowds.md) | How do hundreds of seeders share a topic, and thousands of newcomers a directory? |

@@ -15,6 +15,7 @@ until somebody attacks:
 
 - A topic has 64 slots, and the lowest bid gives way. Ten cores have to defend 256 slots at four relays, and the seeder needs four.
 - Bids include a salt that lapses within two minutes, so nothing can be saved up.
+- A seeder bids only when a downloader raises the alarm ([why](honest-crowds.md)).
 - The hash is scrypt (87 us a try here), so that an attacker gains little by writing C.
 
 Slots that nobody bids for take turns. Our first rule kept the oldest, which would have hidden every seeder of a large swarm after the

@@ -51,7 +51,9 @@ had verified nothing and had 10,926 cells queued. Now no scout or spare circuit 
 0.25 s behind, and a CREATE is not repeated while its last copy is still waiting. The same seed had verified
 24 MiB by then. `tests/swarm/test_thin_uplink.py` fails without the change.
 
-## Still wrong
+## Still wrong then
+
+The first two, and the rush, were taken up in [honest-crowds.md](honest-crowds.md).
 
 - **Honest seeders outbid each other.** A ring relay has 64 places for a collection, and a seeder started with
   `share` stays above the median bid. When such seeders hold most of the places, each raises the others' price

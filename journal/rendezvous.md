@@ -96,3 +96,14 @@ Both include asking for the relay list every 3 s, as a testing network does.
 A large seeder spaces its repeats out. At one a second it cost 165 kbit/s on a steady network, but 203 over six hours of churn in
 `benchmarks.population steady`, which is over the budget of 200. Hence 0.75. The price is that a restarted ring relay may wait
 nearly two hours for such a seeder, and the other three replicas have to carry it meanwhile.
+
+## Where a cold start's nine seconds go
+
+    python -m benchmarks.cold_start yardstick/workloads/single-hidden.json --seeds 12
+
+With 190 ms and 3% loss on every link, the means were: the list at 0.4 s, a peer and an invitation at 1.4, a channel at 2.9, the
+manifest at 3.4, a hundred chunks at 4.9, and a verified piece at 8.9. So finding the seeder is a third of it. The last four seconds are
+not idle. The path loses one chunk in six, so a piece of 210 needs three or four rounds of repair, and by then some 5,000 chunks have
+come. Asking several channels for the first piece would show progress sooner, and finish no sooner.
+
+Reviewing the fleet every 0.1 s until its first invitation gained 0.04 s at most, and was dropped.

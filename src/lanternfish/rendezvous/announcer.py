@@ -46,8 +46,8 @@ FIRST_RETRY = 0.25  # doubles with each failure
 TOKEN_BID = 4 * ADMISSION_SCORE
 LOWEST_BID = 2 * TOKEN_BID
 HIGHEST_BID = 2**17  # some twelve seconds of one core
-# An origin that is shut out bids its way in once without an alarm. This is too seldom for even hundreds of
-# them to keep a topic's slots bid for, and so to shut each other out again.
+# An origin that is shut out from the start, or for this long, bids its way in without an alarm. That is too
+# seldom for even hundreds of them to keep a topic's slots bid for, and so to shut each other out again.
 PATIENCE = 1200.0
 
 
@@ -103,7 +103,7 @@ class Notice:
         self.announcer = announcer
         self.secret = secret
         self.origin = origin
-        self.on_stored = on_stored
+        self._on_stored = on_stored
         self._link = link
         self._vigilant = vigilant
         self._patient_until = -math.inf
@@ -137,10 +137,12 @@ class Notice:
             if each.topic == topic and each.contested and not each.bidding:
                 each.renew(now)
 
-    def note_success(self, now: float) -> None:
-        """A bid has won a place."""
+    def take_stock(self, now: float) -> None:
+        """A relay has answered, or failed to."""
+        self.review(now)
         if self.is_stored:
             self._patient_until = now + PATIENCE
+        self._on_stored(now)
 
     def publish(self, record: Record, now: float) -> None:
         self._record = record
@@ -279,8 +281,6 @@ class _Placement:
         pause = self._announcer.interval * self._announcer.host.random.uniform(0.75, 1.25)
         self.contested, self.refused = bool(receipt.price.score or not receipt.stored), not receipt.stored
         self.alarm_until = now + ALARM_LASTS * receipt.alarm
-        if self.stored and self.bidding:
-            self._notice.note_success(now)
         if not (self._notice.origin and self.contested):
             self._target = ADMISSION_SCORE
         elif self._notice.must_bid(self.topic, now):
@@ -290,7 +290,7 @@ class _Placement:
         else:
             pause = self._take_turns(receipt.price, now)
         self._rest.set(now + pause if self._sent == self._notice.sealed(self.topic) else now)
-        self._tell_notice(now)
+        self._notice.take_stock(now)
 
     def _take_turns(self, price: Price, now: float) -> float:
         """A token bid spares origins their turns while they are few. Returns the pause to take."""
@@ -327,14 +327,10 @@ class _Placement:
         self.failing |= its_fault
         patience = self._announcer.interval / SHORTEST_INTERVAL if self.failing else 1.0
         self._rest.set(now + patience * min(SHORTEST_INTERVAL / 2, FIRST_RETRY * 2 ** min(self._failures, 8)))
-        self._tell_notice(now)
+        self._notice.take_stock(now)
 
     def _land(self, now: float) -> None:
         if self._circuit is not None:
             self._circuit.close(now)
             self._circuit = None
             self._announcer.landed(now)
-
-    def _tell_notice(self, now: float) -> None:
-        self._notice.review(now)
-        self._notice.on_stored(now)
