@@ -12,6 +12,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [queue](queue.md) | In which order do cells leave, so that a crowd delays nobody? |
 | [governor](governor.md) | How does a node learn its uplink's real rate? |
 | [cell-cost](cell-cost.md) | Where does a cell's processor time go? |
+| [thin-flows](thin-flows.md) | And with many links, or too few cores? |
 | [circuit-building](circuit-building.md) | Build a circuit in one pass, or hop by hop? |
 | [crowd](crowd.md) | What goes wrong with 2,000 circuits on one relay? |
 | **Channels** | |

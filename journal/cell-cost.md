@@ -39,6 +39,6 @@ The download took 40.3-41.0 s before and 41.0-41.8 s after; other changes lie be
 
 - Checking pieces on the loop, to avoid handing the interpreter lock about: 275 against 263 Mbit/s, within the noise. Not kept.
 - Receive offload: the emulator's devices never coalesce, so we could not measure it, and did not add it.
-- A native module: nothing in the profiles calls for one.
+- A native module: nothing in these profiles called for one. [Thinner flows](thin-flows.md) later did.
 - `sprint.json` once fell to 121 Mbit/s with every processor idle. A feed that finished its work between two reviews was never measured,
   so it got one piece a tenth of a second for ever. The slower workloads could not show that; now a test does.

@@ -83,7 +83,7 @@ feedback, and offer each meeting relay twice its uplink.
 - Quiet circuits: p99 of 826 ms, against 814 idle. Probe loss 0.22.
 - Honest users: 0.88 Mbit/s each, against 0.92 in a crowd without floods. Gap p99 1,477 ms.
 - The largest relay, each minute: 80.3, 80.5, 81.1, 81.8, 81.9, 82.1, 82.4, 82.5, 82.7, 83.0, 83.3 MiB. That is nearly flat.
-  We did not find out what the 0.3 MiB a minute is, nor run for long enough to see it end.
+  [Later](thin-flows.md#a-relays-creeping-memory) we found out what the 0.3 MiB a minute was.
 
 `python -m benchmarks.circuit_flood`: ten hosts ask for three-hop circuits and keep them. Every relay's table fills
 (6,000 hops). The entry relay's downlink is 100 Mbit/s.
