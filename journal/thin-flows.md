@@ -90,5 +90,7 @@ modem, where an idle one overlooks 35. A system whose timers are always a millis
 ## A relay's creeping memory
 
 Under `python -m benchmarks.crowd --flood` a relay grew by 0.3 MiB a minute. A census of its objects showed two causes, both bounded.
-The table of past CREATEs fills slowly, to 6 MiB. And a closed meeting was a reference cycle, which held its hop and lane until a full
-collection: none came in six minutes, as one needs some 125,000 more objects than the last left. That cycle is now broken on closing.
+The table of past CREATEs fills slowly, to 6 MiB. And each closed meeting or lookup was a reference cycle, which held its hop and lane
+until a full collection: none came in six minutes, as one needs some 125,000 more objects than the last left. Those cycles are now broken
+on closing. With only the meetings' broken, the two flooded relays grew by 0.7 and 1.0 MiB in three and a half minutes, against 1.2 and 1.1
+before (`--seconds 240`). The lookups' was found in that run, and its effect was not measured.

@@ -6,7 +6,7 @@ from random import Random
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfish.host import Host
+from lanternfish.host import Host, Timer, Timers
 from lanternfish.host.timers import STALE_ENTRIES_ALLOWED
 
 STEPS = st.tuples(st.sampled_from(["set", "set_by", "cancel", "wait"]), st.integers(0, 4), st.integers(0, 20))
@@ -59,3 +59,17 @@ def test_cancelled_timers_do_not_keep_their_owners_alive():
     assert len(owners) < 2 * STALE_ENTRIES_ALLOWED
     host.timers.expire(2000)
     assert fired == [2000]
+
+
+def test_a_closed_timer_lets_go_of_its_owner_though_it_is_still_in_the_heap():
+    class Owner:
+        def ring(self, now):
+            raise AssertionError("closed, and yet it fired")
+
+    timers, owner = Timers(), Owner()
+    timer, alive = Timer(timers, owner.ring), weakref.ref(owner)
+    timer.set(1)
+    timer.close()
+    del owner
+    assert alive() is None
+    timers.expire(2)

@@ -37,6 +37,15 @@ class Timer:
     def cancel(self) -> None:
         self.due = math.inf
 
+    def close(self) -> None:
+        """Cancels for good, and lets go of the owner, which can then be freed without the collector."""
+        self.due = math.inf
+        self._callback = _nothing
+
+
+def _nothing(now: float) -> None:
+    pass
+
 
 class Timers:
     def __init__(self) -> None:

@@ -234,7 +234,7 @@ class _Reading:
             self._post.host.drops["unwanted cell at a ring relay"] += 1
 
     def close(self) -> None:
-        self._timer.cancel()
+        self._timer.close()
         self._post.waiting.pop(self, None)
 
     def send_page(self, now: float) -> bool:
