@@ -47,7 +47,7 @@ $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Lanternfish needs Python 3.11 or later: try make PYTHON=python3.11")'
 	$(PYTHON) -m venv .venv
 
-# This also builds the C modules in place, where there is a compiler.
+# This also builds the C module in place, where there is a compiler.
 .venv/installed: pyproject.toml requirements.txt $(wildcard src/lanternfish/*/*.c) | $(BIN)/pip
 	$(BIN)/pip install -q --disable-pip-version-check -r requirements.txt -e .
 	@touch $@

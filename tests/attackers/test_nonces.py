@@ -11,7 +11,6 @@ from lanternfish.lab import MBIT, Weather
 from lanternfish.lab.world import Original, World
 from lanternfish.link import incoming, outgoing
 from lanternfish.rendezvous import topic
-from lanternfish.wire import sizes
 
 MANGLED = Weather(rtt=(0.05, 0.15), loss=0.03, garble=0.02, duplicate=0.05)
 TALK = Original.make("talk", [2_000_000])
@@ -32,24 +31,8 @@ def encryptions(monkeypatch):
             assert seen.setdefault((self._key, nonce), hash(sealed)) == hash(sealed), "a nonce was used twice"
             return sealed
 
-    witnesses: dict[sealing.Sealer, Witness] = {}
-    set_key, seal = sealing.Sealer.__init__, sealing.Sealer.seal
-
-    def set_key_before_a_witness(sealer: sealing.Sealer, key: bytes) -> None:
-        set_key(sealer, key)
-        witnesses[sealer] = Witness(key)
-
-    def seal_before_a_witness(sealer: sealing.Sealer, plaintext: bytes) -> bytes:
-        """A sealer may be in C, so its nonce is known only by getting the same result."""
-        expected = witnesses[sealer].encrypt(sealer.count.to_bytes(12), plaintext, None)
-        sealed = seal(sealer, plaintext)
-        assert sealed[sizes.COUNTER :] == expected
-        return sealed
-
-    for module in noise, topic:
+    for module in noise, sealing, topic:
         monkeypatch.setattr(module, "AESGCM", Witness)
-    monkeypatch.setattr(sealing.Sealer, "__init__", set_key_before_a_witness)
-    monkeypatch.setattr(sealing.Sealer, "seal", seal_before_a_witness)
     return seen
 
 

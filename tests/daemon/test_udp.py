@@ -19,7 +19,7 @@ def new_socket(request, monkeypatch):
     if request.param == "in Python":
         monkeypatch.setattr(udp, "_batches", None)
     elif not udp._batches:
-        pytest.skip("the C modules are not built")
+        pytest.skip("the C module is not built")
     with contextlib.ExitStack() as stack:
         yield lambda: stack.enter_context(contextlib.closing(udp.Udp(("127.0.0.1", 0))))
 

@@ -8,7 +8,7 @@ from random import Random
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.pointer import CatalogueLink, Pointer
 from lanternfish.crypto import Initiator, Opener, PrivateKey, Responder, Sealer
-from lanternfish.crypto.cipher import REPLAY_WINDOW, Decrypter
+from lanternfish.crypto.sealing import REPLAY_WINDOW
 from lanternfish.directory import Network, Relay, Side
 from lanternfish.directory.addresses import parse_address, show_address
 from lanternfish.directory.editions import Edition, Signed, decode_records
@@ -181,12 +181,8 @@ def link_formats(script: Script) -> None:
 
 
 def replay_window(script: Script) -> None:
-    """Against a model: a genuine cell opens once, if it is not too late, and no other cell opens.
-
-    Where the cipher is in C, its twin in Python must agree.
-    """
+    """Against a model: a genuine cell opens once, if it is not too late, and no other cell opens."""
     sealer, opener, opened = Sealer(KEY.secret), Opener(KEY.secret), {-1}
-    twin = Decrypter(KEY.secret, int.from_bytes(sealer.seal(b"")[: sizes.COUNTER]))
 
     def send() -> None:
         step = script.pick((1, 1, 31, -31, REPLAY_WINDOW, -REPLAY_WINDOW, 2**31 - 200))
@@ -194,8 +190,7 @@ def replay_window(script: Script) -> None:
         cell = sealer.seal(b"cell")
         sent = script.spoil(cell)
         fresh = sent == cell and number not in opened and number > max(opened) - REPLAY_WINDOW
-        assert opener.open(sent) == twin.open(sent) == (b"cell" if fresh else None)
-        assert opener.number == twin.number
+        assert (opener.open(sent) == b"cell") == fresh
         if fresh:
             opened.add(number)
 

@@ -3,10 +3,9 @@
 No primitive is our own.
 """
 
-from lanternfish.crypto.cipher import REPLAY_WINDOW
 from lanternfish.crypto.keys import KEY_SIZE, Keys, PrivateKey, derive
 from lanternfish.crypto.noise import HANDSHAKE_OVERHEAD, Initiator, Responder
-from lanternfish.crypto.sealing import Opener, Sealer
+from lanternfish.crypto.sealing import REPLAY_WINDOW, Opener, Sealer
 from lanternfish.crypto.signing import SIGNATURE_SIZE, SigningKey, verify
 
 __all__ = [

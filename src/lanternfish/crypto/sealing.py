@@ -5,45 +5,93 @@ counters of different layers and links have nothing in common. The opener restor
 so a nonce cannot repeat however long a key lives.
 """
 
-from typing import TYPE_CHECKING
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from lanternfish.crypto.keys import derive
 from lanternfish.wire.sizes import COUNTER
 
-if TYPE_CHECKING:
-    from lanternfish.crypto.cipher import Decrypter, Encrypter
-else:
-    try:
-        from lanternfish.crypto._cipher import Decrypter, Encrypter
-    except ImportError:  # installed without a compiler, or without OpenSSL's headers
-        from lanternfish.crypto.cipher import Decrypter, Encrypter
+# How late a cell may be, in cells: 40 ms of reordering at 250 Mbit/s, for 128 bytes of state.
+REPLAY_WINDOW = 1024
 
 # With cells of our size, AES-GCM's distinguishing advantage is about 2**-51 here (RFC 9001, appendix B).
 CELLS_PER_KEY = 2**32
+
+_read_integer = int.from_bytes  # looked up once, not for every cell
+_WINDOW_MASK = (1 << REPLAY_WINDOW) - 1
+_COUNTER_MASK = (1 << 8 * COUNTER) - 1
+_HALF_RANGE = 1 << 8 * COUNTER - 1
 
 
 def _offset(key: bytes) -> int:
     return int.from_bytes(derive(key, b"lanternfish counter", COUNTER))
 
 
-class Sealer(Encrypter):
-    __slots__ = ()
+class Sealer:
+    __slots__ = ("_encrypt", "_offset", "count")
 
     def __init__(self, key: bytes) -> None:
-        super().__init__(key, _offset(key))
+        self._encrypt = AESGCM(key).encrypt
+        self._offset = _offset(key)
+        self.count = 0  # the next cell's number
 
     @property
     def exhausted(self) -> bool:
         """The key is due for retirement. Sealing still works, and still repeats no nonce."""
         return self.count >= CELLS_PER_KEY
 
+    def seal(self, plaintext: bytes) -> bytes:
+        number = self.count
+        self.count = number + 1
+        counter = (number + self._offset & _COUNTER_MASK).to_bytes(COUNTER)
+        return counter + self._encrypt(number.to_bytes(12), plaintext, None)
+
     def skip(self) -> None:
         """Leaves a number unused, which to the other side looks like a lost cell."""
         self.count += 1
 
 
-class Opener(Decrypter):
-    __slots__ = ()
+class Opener:
+    __slots__ = ("_counter", "_decrypt", "_missing", "_missing_from", "_next", "number")
 
     def __init__(self, key: bytes) -> None:
-        super().__init__(key, _offset(key))
+        self._decrypt = AESGCM(key).decrypt
+        self._next = 0  # one above the highest number opened
+        self._counter = _offset(key)  # that cell's, but for wrapping
+        # Bit i: cell `_missing_from - i` has yet to come. Cells that come in order leave both alone.
+        self._missing = self._missing_from = 0
+        self.number = -1  # of the cell last opened
+
+    def open(self, sealed: bytes) -> bytes | None:
+        """The plaintext, or None if the cell is forged, repeated or older than the window."""
+        if _read_integer(sealed[:COUNTER]) != self._counter:
+            return self._open_out_of_order(sealed)
+        try:
+            plaintext = self._decrypt(self._next.to_bytes(12), sealed[COUNTER:], None)
+        except InvalidTag:
+            return None
+        self.number = self._next
+        self._next += 1
+        self._counter += 1
+        return plaintext
+
+    def _open_out_of_order(self, sealed: bytes) -> bytes | None:
+        counter = _read_integer(sealed[:COUNTER])
+        ahead = (counter - self._counter + _HALF_RANGE & _COUNTER_MASK) - _HALF_RANGE
+        number = self._next + ahead
+        bit = self._missing_from - number
+        if ahead < 0 and not (ahead >= -REPLAY_WINDOW and bit >= 0 and self._missing >> bit & 1):
+            return None
+        try:
+            plaintext = self._decrypt(number.to_bytes(12), sealed[COUNTER:], None)
+        except InvalidTag:
+            return None
+        if ahead < 0:
+            self._missing ^= 1 << bit
+        else:
+            skipped = (1 << min(ahead, REPLAY_WINDOW)) - 1 << 1
+            self._missing = (self._missing << min(-bit, REPLAY_WINDOW) | skipped) & _WINDOW_MASK
+            self._missing_from = number
+            self._next, self._counter = number + 1, counter + 1
+        self.number = number
+        return plaintext
