@@ -175,6 +175,9 @@ class Puppet(Circuit):
 
     def watch(self, interval: float, now: float) -> None: ...
 
+    def suspects(self, now: float) -> tuple:
+        return self.path
+
     def _end(self, why: Closed | None, now: float) -> None:
         if not self.closed:
             self.closed, self.is_open = True, False
