@@ -4,7 +4,8 @@ import pytest
 
 from lanternfish.lab import MBIT
 from lanternfish.link import Kind
-from lanternfish.link.gauge import WRAP, Baseline
+from lanternfish.link.cell import LOSS_MASK
+from lanternfish.link.gauge import WRAP, Baseline, LossGauge
 from tests.link.rig import Rig, cells_per_second, delays
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
@@ -160,6 +161,21 @@ def test_one_liar_among_several_cannot_hide_a_queue():
     ends[0].link.gauge._outward = type("Liar", (), {"queued_s": lambda *_: 0.0})()
     rig.run(10)
     assert relay.node.links.uplink.rate < 1.1 * 4 * MBIT
+
+
+@pytest.mark.parametrize(("count", "its_circuits"), [(2, 1), (5, 8)])
+def test_one_neighbour_that_reports_heavy_loss_cannot_deepen_a_cut(count, its_circuits):
+    rig = Rig(**LOSSY)
+    relay = rig.relay(8, up=4 * MBIT)
+    liar, *others = neighbours(rig, relay, count)
+    rig.route(relay, liar).delay = rig.route(liar, relay).delay = 0.02  # so the latest reports are its own
+    ends = [rig.bulk(relay, other) for other in [liar] * its_circuits + others]
+    rig.run(1)
+    losses = type("Liar", (LossGauge,), {"count": lambda *_: None})()
+    losses.inward = LOSS_MASK
+    liar.node.sinks[ends[0].id].link._losses = losses
+    rig.run(8)
+    assert rig.mbit_sent(relay, 20) > 0.96 * 4
 
 
 def test_a_user_tells_its_own_downlink_from_a_neighbours_uplink():

@@ -12,7 +12,7 @@ journal/governor.md has the measurements behind the numbers.
 import math
 from collections import deque
 from collections.abc import Callable, Container
-from statistics import median
+from statistics import median, median_high
 from typing import NamedTuple
 
 from lanternfish.host import Allowance
@@ -174,7 +174,7 @@ class Governor:
             if now - self._asking_since < FEW_CONFIRM_AFTER:
                 return []
         # An overflowing modem lets too few reports through for a queue to be seen to last.
-        if recent[-1].sent_at - onset < CONFIRM_AFTER and recent[-1].arriving > HEAVY_LOSS:
+        if recent[-1].sent_at - onset < CONFIRM_AFTER and _arriving(recent) > HEAVY_LOSS:
             return []
         return [
             reading for reading in recent if reading.witness in onsets and reading.queued_s > LEAST_QUEUE / 2
@@ -182,8 +182,7 @@ class Governor:
 
     def _cut(self, evidence: list[Reading], now: float) -> None:
         # A full modem drops what it cannot hold, and by its delay alone seems to carry all that it is sent.
-        arriving = median(reading.arriving for reading in evidence[-3:])
-        capacity = min(self.rate * arriving, _delivery_rate(evidence))
+        capacity = min(self.rate * _arriving(evidence), _delivery_rate(evidence))
         queued_s = median(reading.queued_s for reading in evidence[-3:])
         # If the queue outlived the last drain, the rate at which it was served then is nearer the truth.
         outlived = self._capacity and evidence[0].sent_at < self._drained_at + EVIDENCE_SPAN / 2
@@ -210,6 +209,11 @@ class Governor:
         self._drain_readings.clear()
         self.cuts += 1
         self._set(capacity / 2)
+
+
+def _arriving(readings: list[Reading]) -> float:
+    """Each witness has one voice, however often it reports: its loss may be its own, or a lie."""
+    return median_high({reading.witness: reading.arriving for reading in readings}.values())
 
 
 def _delivery_rate(readings: list[Reading]) -> float:
