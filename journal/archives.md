@@ -15,7 +15,8 @@ so only a signed pointer of 108 bytes is new.
 
 The price is that old pointers can sit beside the new. A reader asks three ring relays, waits four seconds after the
 first answer, and takes the highest. Versions are times and not a count, so a publisher who restores an old backup
-still outranks itself. One who once signed with a clock far in the future and then loses its record does not.
+still outranks itself. Where that is not enough (a replaced key, unchanged holdings, a clock that was once far ahead),
+the publisher finds out by reading the ring before it announces, provided that the newer pointer is still there.
 
 The highest version seen is synced before its edition is fetched. Otherwise withholding the new edition would be
 enough to keep a reader on an old one unawares. Someone who has seen nothing can still be given an old edition while

@@ -20,7 +20,7 @@ from lanternfish.host import Event, ignore
 
 if TYPE_CHECKING:
     from lanternfish.archive.catalogue import Item
-    from lanternfish.archive.pointer import CatalogueLink
+    from lanternfish.archive.pointer import CatalogueLink, Pointer
     from lanternfish.archive.subscriptions import Subscription, Subscriptions
     from lanternfish.daemon.library import Limits
 
@@ -62,14 +62,19 @@ def publish(
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
     from lanternfish.archive import bags
     from lanternfish.archive.catalogue import Catalogue, Item
-    from lanternfish.archive.herald import Herald, issue
+    from lanternfish.archive.debut import Debut
+    from lanternfish.archive.herald import issue
     from lanternfish.daemon.catalogue_keys import signer_of
     from lanternfish.store import StoreError
     from lanternfish.swarm import Seeding
 
     def begin(now: float) -> list[Part]:
         seedings = [work.user.share(shelf, now, public=public) for shelf in (edition, *shelves.values())]
-        return [Herald(work.user, pointer, now, partial(findable, seedings)), *seedings]
+        return [Debut(work.user, pointer, now, partial(findable, seedings), outranked), *seedings]
+
+    def outranked(newer: "Pointer", now: float) -> None:
+        rivals.append(newer)
+        work.finish(now)
 
     def findable(seedings: list[Seeding], now: float) -> None:
         if all(seeding.findable for seeding in seedings):
@@ -90,6 +95,7 @@ def publish(
     for path in paths:
         common.home.refuse_to_share(path)
     home, subscriptions = common.home, _subscriptions(common)
+    rivals: list[Pointer] = []
     with Process(common, "publish") as process, home.exclusive("catalogue"):
         signer = signer_of(home)
         link = signer.link
@@ -121,6 +127,12 @@ def publish(
             show, process.show = process.show, narrate
         work = Work(common, process, limits)
         work.run(begin, lasting=True)
+    for newer in rivals:
+        subscriptions.see(newer)  # so that the next edition, or the next key, outranks it
+        raise Refused(
+            f"Readers are offered a newer edition, of {_date(newer.version)}, that this home did not know."
+            " If you made it, publish again. If not, first run `lanternfish catalogue rekey`."
+        )
 
 
 @catalogue.command()

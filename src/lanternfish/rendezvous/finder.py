@@ -53,6 +53,7 @@ class Lookup(Generic[R]):
         decode: Callable[[bytes], R],
         on_record: Callable[[R, float], object],
     ) -> None:
+        self.answered = False  # by any ring relay
         self._host = host
         self._circuits = circuits
         self._follower = follower
@@ -62,7 +63,6 @@ class Lookup(Generic[R]):
         self._eager = True
         self._alarmed = False
         self._closed = False
-        self._answered = False
         self._versions: dict[bytes, int] = {}
         self._records: dict[bytes, bytes] = {}  # the signers of those that need no second look
         self._shunned_until: dict[bytes, float] = {}
@@ -104,7 +104,7 @@ class Lookup(Generic[R]):
         """Why there may be no seeder to download from, for people."""
         if self._follower.current is None:
             return self._follower.waiting or "there is no list of relays yet"
-        if not self._answered:
+        if not self.answered:
             return "no relay that would know of seeders has answered yet"
         return "the seeders that were announced do not answer" if self._versions else "nobody is seeding this"
 
@@ -263,7 +263,7 @@ class _Reader:
             lookup._shunned_until[self.relay_id] = now + SHUN_FOR
             self._leave(RETRY_PAUSE, now)
             return
-        lookup._answered, self._unanswered, self._polled_at = True, 0, now
+        lookup.answered, self._unanswered, self._polled_at = True, 0, now
         # A short allowance goes to the oldest records, or a stream of new ones would hide those for good.
         in_turn = page.after <= self._cursor
         whole = (in_turn or not self._rationed) and self._take(page, now)
