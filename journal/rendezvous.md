@@ -107,3 +107,7 @@ not idle. The path loses one chunk in six, so a piece of 210 needs three or four
 come. Asking several channels for the first piece would show progress sooner, and finish no sooner.
 
 Reviewing the fleet every 0.1 s until its first invitation gained 0.04 s at most, and was dropped.
+
+A manifest of up to 501 bytes, which is about five files, now rides in the greeting in place of its padding. That brought the
+hundredth chunk from 4.9 to 4.4 s and the first piece from 8.9 to 8.1 (3.7 to 3.5 s and 6.4 to 6.1 from a public seeder; 7.9 to 7.2 and 14.4
+to 13.5 on `worst-links.json`). Those runs included the quicker review. A larger manifest still costs a round trip.

@@ -157,3 +157,12 @@ def test_a_feed_that_finishes_its_work_at_once_is_given_more():
     world.settle()
     reader = world.downloader(film, circuits=1, **line)
     assert world.sim.run_until(lambda: reader.saved_at) < 3.5  # a piece for each assignment would take 6 s
+
+
+def test_a_tiny_manifest_is_known_as_soon_as_a_channel_opens():
+    world = World(1, LOSSY)
+    world.seeder(ATLAS)
+    world.settle()
+    reader = world.downloader(ATLAS)
+    world.sim.run_until(lambda: reader.download.fetch.fleet.feeds)
+    assert world.sim.run_until(lambda: reader.download.manifest) < 0.05

@@ -86,6 +86,12 @@ class Fetch:
     def wants_manifest(self) -> bool:
         return self._manifest_parts is not None and self._link.manifest_size <= SMALL_MANIFEST
 
+    def on_enclosure(self, encoded: bytes, now: float) -> None:
+        if self._manifest_parts is not None and hashlib.sha256(encoded).digest() == self._link.info_hash:
+            self._manifest_parts = self.table.only = None
+            self.table.start_over(0)
+            self._on_manifest(encoded, now)
+
     def on_chunk(self, feed: Feed, number: int, index: int, chunk: bytes, now: float) -> None:
         if whole := self.table.receive(feed, number, index, chunk):
             self._on_whole(whole)

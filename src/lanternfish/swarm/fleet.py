@@ -54,6 +54,9 @@ class Customer(Protocol):
 
     def wants_manifest(self) -> bool: ...
 
+    def on_enclosure(self, encoded: bytes, now: float) -> None:
+        """What may be the whole manifest came with a greeting."""
+
     def on_chunk(self, feed: Feed, number: int, index: int, chunk: bytes, now: float) -> None: ...
 
     def on_holdings(self, feed: Feed, now: float) -> None:
@@ -315,6 +318,7 @@ class Fleet:
         supplier.has = has | (supplier.has if supplier.feeds else 0)
         supplier.feeds.append(feed)
         self.feeds.append(feed)
+        self._customer.on_enclosure(messages.read_enclosure(channel.greeting, self._link), now)
         self._customer.on_holdings(feed, now)
 
     def _on_message(self, feed: Feed, message: bytes, now: float) -> None:

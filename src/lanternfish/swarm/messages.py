@@ -127,10 +127,16 @@ class Hello:
 EVERYTHING = -1  # the set of all numbers
 
 
-def write_greeting(held: int) -> bytes:
-    """Always of one length, since the meeting relay sees that."""
-    greeting = b"\1" if held == EVERYTHING else b"\0" + write_set(held, WORDS_IN_GREETING)[0]
+def write_greeting(held: int, manifest: bytes = b"") -> bytes:
+    """Always of one length, since the meeting relay sees that. A tiny manifest replaces the padding."""
+    enclosure = manifest if len(manifest) < GREETING_SIZE else b""
+    greeting = b"\1" + enclosure if held == EVERYTHING else b"\0" + write_set(held, WORDS_IN_GREETING)[0]
     return greeting.ljust(GREETING_SIZE, b"\0")
+
+
+def read_enclosure(greeting: bytes, link: ShareLink) -> bytes:
+    """Only the link's hash can tell whether this is the manifest."""
+    return greeting[1 : 1 + link.manifest_size]
 
 
 def read_greeting(greeting: bytes) -> int:

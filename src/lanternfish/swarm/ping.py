@@ -42,6 +42,9 @@ class Pinger:
     def wants_manifest(self) -> bool:
         return False
 
+    def on_enclosure(self, encoded: bytes, now: float) -> None:
+        pass
+
     def on_chunk(self, feed: Feed, number: int, index: int, chunk: bytes, now: float) -> None:
         pass
 

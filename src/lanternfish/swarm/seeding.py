@@ -208,7 +208,8 @@ class Seeding:
         if not self._seeder.has_room(token, now):
             self._host.drops["no room for a downloader"] += 1
             return None
-        return messages.write_greeting(messages.EVERYTHING if self._complete else self._stock.held)
+        held = messages.EVERYTHING if self._complete else self._stock.held
+        return messages.write_greeting(held, self.manifest.encoded)
 
     def _on_open(self, channel: Channel, now: float) -> None:
         outlet = Outlet(
