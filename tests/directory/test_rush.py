@@ -7,8 +7,9 @@ import pytest
 
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import DirectorySecret, Follower, Mirror, periods
+from lanternfish.directory.editions import Edition
 from lanternfish.directory.follower import MEMORY
-from lanternfish.directory.messages import Heading
+from lanternfish.directory.messages import MOST_PARTS_ASKED, NO_NAME, Ask, Heading
 from lanternfish.lab import MBIT
 from lanternfish.link import Links
 from tests.directory.rig import Federation, edition_of, follower, listing, made_up, secret
@@ -31,6 +32,37 @@ class Newcomer:
         self.receive = links.receive
         self.follower = Follower(host, links, network, now, mirrors=lambda now: [])
         self.follower.listeners.append(lambda now: host.report("listed"))
+
+
+class Glutton:
+    """Asks every directory for as much as it may, over eight links, without waiting to be served."""
+
+    def __init__(self, network, host, now):
+        self.host, self._network, self._tables = host, network, [Links(host) for _ in range(8)]
+        self._ask = Ask(0, Edition.blank(network).header.digest, NO_NAME, (0,) * MOST_PARTS_ASKED).encode()
+        self._timer = host.timer(self._ask_all, now)
+
+    def receive(self, datagram, source, now):
+        for links in self._tables:
+            links.receive(datagram, source, now)
+
+    def _ask_all(self, now):
+        for links in self._tables:
+            for member in self._network.directories:
+                links.connect(member.address, member.key.link, now).send_message(Heading.ASK, self._ask, now)
+        self._timer.set(now + 0.1)
+
+
+def test_one_stranger_who_asks_without_end_shuts_no_newcomer_out():
+    federation = Federation()
+    for name in "abc":
+        federation.start(name, federation.network, bandwidth=10 * MBIT)
+    sim = federation.settled().sim
+    sim.machine("glutton", up=5 * MBIT, down=50 * MBIT).start(partial(Glutton, federation.network))
+    sim.run(4)
+    user, relay = federation.user(), federation.relay()
+    sim.run_until(lambda: follower(user).current, 3)
+    sim.run_until(lambda: listing(relay, federation.a), 15)
 
 
 def rush(users, mbit, over_s, seed=1):

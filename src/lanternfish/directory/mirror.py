@@ -7,6 +7,7 @@ from lanternfish.directory.editions import Edition
 from lanternfish.directory.follower import LONGEST_WAIT_FOR_A_TURN, Follower
 from lanternfish.directory.messages import (
     FIRST_PARTS,
+    MOST_PARTS_ASKED,
     NAME_SIZE,
     NO_NAME,
     PART_SIZE,
@@ -47,6 +48,10 @@ class Mirror:
         trim(self._history, KEPT_EDITIONS)
 
     def _on_ask(self, link: Link, reader: Reader, now: float) -> None:
+        if self._rationed and self._links.messages_waiting(link.address) >= MOST_PARTS_ASKED:
+            # Or one stranger could keep the queue so long that all newcomers were turned away.
+            self._host.drops["asked again before being served"] += 1
+            return
         ask, edition = Ask.read(reader), self._follower.edition
         echo = ask.digest[:NAME_SIZE]
         if (ask.serial, ask.digest) >= edition.rank or not edition.serial:

@@ -65,6 +65,10 @@ class Link(ABC):
         """The neighbour is there, for it asked for a cookie, but it has had no time for our handshake."""
         return False
 
+    @property
+    def messages_waiting(self) -> int:
+        return self._common_lane.waiting if self._common_lane else 0
+
     def lane(self, circuit_id: int) -> Lane:
         return Lane(self._uplink, self, circuit_id)
 

@@ -120,6 +120,10 @@ class Links:
                 delay = min(delay, other.gauge.inward_s)
         return max(0.0, delay - LAGS_IN_A_DELAY * self.host.lag)
 
+    def messages_waiting(self, address: Address) -> int:
+        """In the uplink, for all the links that the party at that address has opened to us."""
+        return sum(link.messages_waiting for link in self._by_party.get(party_of(address, self.testing), ()))
+
     def status(self, now: float) -> dict[str, Any]:
         uplink = self.uplink
         return {
