@@ -40,6 +40,15 @@ without a queue. A queue that outlasts our draining is someone else's, and we gi
 With those mended, `yardstick/judge.py run yardstick/workloads/mobile.json` gives a p95 ratio of 1.20, 1.25 and
 1.19 on seeds 1-3 (6848a6a).
 
+Two more were found later, in [going-round-trouble.md](going-round-trouble.md):
+
+- **A throttled entry relay is a phantom queue too,** when it is the only one that we hear from. It held one download to 1 Mbit/s
+  for 15 s. Now a queue makes us ping an entry that has been quiet, and a budget ends when the traffic does.
+- **After a dip in the line, six loops are 12 s,** since the dip has stretched the loop. While the line gives under half of what
+  lately arrived, we now come back three times as fast. The price is more probing: in the 25 s after a fall to an eighth, the
+  model's median queue is 140 ms instead of 70. The gain is small and noisy: see the `dip` row there. Remembering the old rate for
+  30 s instead of 20 kept the queue above 100 ms for too long.
+
 ## Costs
 
 - Beside a TCP download that keeps the buffer full, we fall to a few percent of the line, and need 10-15 s to

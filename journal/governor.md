@@ -65,21 +65,51 @@ The downloader's row is the work of `transport/downlink.py`, which reads the sam
 - **Making up for a late loop queues in the modem,** at every hop. With 10 ms of catch-up and 1 ms turns, on a very busy machine,
   loaded echoes were 41 ms over idle at the median. With 5 ms they were 19-27, though the machine was also quieter.
 
+## A modem that overflows
+
+Random workloads ([going-round-trouble.md](going-round-trouble.md)) turned up a seeder with 2.4 Mbit/s that sent 10-19 for 40 s. Behind it
+were four faults, each of which could leave a thin modem full for good.
+
+1. **Delay alone cannot tell a modem that drops from one that keeps up.** So a stamped cell now says, in three spare bits, what share
+   of the other side's cells arrive. A cut takes that share of the rate, and a witness that misses half our cells vouches for nothing.
+2. **A link opened in the burst at start-up took that queue for none,** and then outvoted the other two. A quiet new link now measures again.
+3. **Behind a second of queue every stamp was forgotten before its echo came,** so the governor heard nothing. Stamps now thin out.
+4. **The search went on doubling while every report showed a deep queue,** once up to 73 times the line.
+
+There was also the opposite fault: two throttled entry relays passed for our own modem, and a 21 Mbit/s seeder crept along at 5 for 10 s.
+Two witnesses, like one, now make us ask others.
+
+    python -m benchmarks.thin_modem
+
+| Mbit/s, and buffer | seconds of long queue, of 25 | cells dropped | used after 10 s |
+|---|---|---|---|
+| 0.5, 250 ms | 22.8 → 6.7 | 35,166 → 1,856 | 99% → 91% |
+| 1, 250 ms | 11.9 → 2.8 | 2,217 → 1,041 | 98% → 99% |
+| 1, 1 s | 14.8 → 11.6 | 1,955 → 1,557 | 98% → **87%** |
+| 2, 250 ms | 2.8 → 2.5 | 299 → **566** | 100% → 99% |
+| 2, 100 ms, with jitter | 4.1 → 2.9 | 526 → **668** | 97% → 99% |
+| 2, 1 s, with jitter | 4.3 → 4.6 | 77 → **377** | 99% → 99% |
+| 5, 50 ms | 3.4 → 3.2 | 520 → 454 | 99% → 99% |
+
+The drops on 2 Mbit/s rose with the second cure. We think that its fresh reports let the search start sooner, in a benchmark that
+floods a link three seconds old. The test of a user's acknowledgements on 2 Mbit/s had been loosened for this start, and has its first bound
+again: 215 ms, from the 10th second.
+
+Before the loss report we tried to do with delay alone, and kept none of this:
+
+| change | gain | cost |
+|---|---|---|
+| ping for reports while climbing | peak queue 147 to 110 ms on 1 Mbit/s | 3% of that line |
+| cut to 60% on a deep, flat queue | 5.2 to 2.2 s of long queue on 2 Mbit/s | 1 Mbit/s used 87% in the first 10 s |
+| halve when a drain goes unreported | 15.8 to 10.2 s on 1 Mbit/s | 5 Mbit/s with a short buffer used 88% |
+| take the rate from the queue's growth only | next to none | |
+| ignore a link until it has seen the others calm | none in its own test | |
+
 ## Known limits
 
-- **An uplink under 4 Mbit/s that is asked for everything at once** starts with a full modem. In the simulator (18 seeds) its queue was
-  over 150 ms for 5 s on 2 Mbit/s and 6-10 s on 1 Mbit/s. The first estimate may then be low, and the climb overshoots once more:
-  on 2 Mbit/s a cell took up to 350 ms, 95 of them the path's, between 10 and 20 s from the start. The user's own acknowledgements wait
-  in that modem too. Our test first bounded the slowest acknowledgement from the 10th second, and failed; it now bounds the median from
-  then, and the slowest from the 20th. We tried three cures and kept none:
-
-  | change | gain | cost |
-  |---|---|---|
-  | ping for reports while climbing | peak queue 147 to 110 ms on 1 Mbit/s | 3% of that line |
-  | stop climbing while a verdict is near | drops 384 to 238 on 20 Mbit/s | drops 780 to 2,022 on 2 Mbit/s |
-  | that, and cut to 60% on a deep, flat queue | 5.2 to 2.2 s of long queue on 2 Mbit/s | 1 Mbit/s used 87% in the first 10 s |
-
-  A loss count in the report would be the real cure. The cell's kind byte has three bits to spare.
+- **An uplink under 4 Mbit/s that is asked for everything at once** still starts with a full modem, as the table shows. At 0.5 Mbit/s,
+  or with a second of buffer, the first estimate is often too low, and the climb then overshoots once more.
+- A link that is first opened while the modem is full can hide a queue until half of its cells are dropped.
 - A line that falls below a quarter of its ceiling is followed all the way down only while circuits press on it, and never below 1/32.
 - A modem with less than 35 ms of buffer never shows a queue. Only the transport's watch on loss protects it.
 - A quarter of the neighbours can hide a queue by lying, and more than three quarters can invent one.
