@@ -178,6 +178,16 @@ def test_one_neighbour_that_reports_heavy_loss_cannot_deepen_a_cut(count, its_ci
     assert rig.mbit_sent(relay, 20) > 0.96 * 4
 
 
+def test_the_busiest_neighbour_cannot_deepen_a_cut_by_inventing_a_queue():
+    rig = Rig(**LOSSY)
+    relay = rig.relay(8, up=4 * MBIT)
+    liar, *others = neighbours(rig, relay, 3)
+    ends = [rig.bulk(relay, other) for other in [liar] * 8 + others]
+    ends[0].link.gauge._outward = type("Liar", (), {"queued_s": lambda *_: 0.9})()
+    rig.run(8)
+    assert rig.mbit_sent(relay, 20) > 0.96 * 4
+
+
 def test_a_user_tells_its_own_downlink_from_a_neighbours_uplink():
     rig = Rig(**LOSSY)
     user = rig.user(down=5 * MBIT)

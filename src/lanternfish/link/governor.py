@@ -176,9 +176,9 @@ class Governor:
         # An overflowing modem lets too few reports through for a queue to be seen to last.
         if recent[-1].sent_at - onset < CONFIRM_AFTER and _arriving(recent) > HEAVY_LOSS:
             return []
-        return [
-            reading for reading in recent if reading.witness in onsets and reading.queued_s > LEAST_QUEUE / 2
-        ]
+        return _credible(
+            [each for each in recent if each.witness in onsets and each.queued_s > LEAST_QUEUE / 2]
+        )
 
     def _cut(self, evidence: list[Reading], now: float) -> None:
         # A full modem drops what it cannot hold, and by its delay alone seems to carry all that it is sent.
@@ -209,6 +209,13 @@ class Governor:
         self._drain_readings.clear()
         self.cuts += 1
         self._set(capacity / 2)
+
+
+def _credible(readings: list[Reading]) -> list[Reading]:
+    """A witness that sees a far deeper queue than the others has one of its own as well, or lies."""
+    deepest = {each.witness: each.queued_s for each in sorted(readings, key=lambda each: each.queued_s)}
+    limit = 2 * median_high(deepest.values()) + DEEP_QUEUE
+    return [each for each in readings if deepest[each.witness] <= limit]
 
 
 def _arriving(readings: list[Reading]) -> float:
