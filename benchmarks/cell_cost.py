@@ -56,6 +56,8 @@ def figures(folder: Path, cast: Cast) -> dict[str, object]:
         return sum((s[-1][field] - s[0][field]) / (s[-1]["t"] - s[0]["t"]) for s in series if len(s) > 1)
 
     gigabytes = rate("downloader", "progress", "verified_bytes") / 1e9
+    if not gigabytes:
+        raise SystemExit("Nothing was delivered. Is the machine overloaded?")
     cores = {role: rate(role, "sample", "cpu_s") for role in ("relay", "seeder", "downloader", "idler")}
     relayed = rate("relay", "sample", "sent")
     last_samples = [seen[relay.name, "sample"][-1] for relay in cast.of("relay")]

@@ -11,7 +11,28 @@ row or one list can be compared. "Before" is 960d454 without the C modules, the 
 
 ## Where it ended
 
-Processor seconds for a delivered gigabyte, at feef5cf, for seeds 1, 2 and 3. The lab's emulation is included.
+Processor seconds for a delivered gigabyte, all roles and the lab's emulation together, at e836695:
+
+| | load | before | after |
+|---|---|---|---|
+| thin, seed 1 | 39 | 580 | **483** |
+| swarm, seed 1 | 34 | 287 | **234** |
+| swarm, seed 2 | 103 | 384 | 301 |
+| swarm, seed 1 | 141 | 1,032 | 433 |
+| thin, seed 2 | 154 | 665 | *1,254* |
+| thin, seed 1 | 160 | nothing delivered | nothing delivered |
+
+So it is a fifth less where there are cores to spare, which **misses the target**. The last two rows had hardly begun to download
+when they ended, and the worse of them is unexplained: its relayed cells were cheaper (67 us against 87), but it verified half as much.
+In the one run of the judge on two cores (below) at this commit, at a load of 130, the median download had 1.74 Mbit/s against 0.87,
+and 5 of 12 finished against none.
+
+## With a cipher in C, since removed
+
+Most of our runs had a second C module, which sealed cells by calling OpenSSL directly and was worth 10% of a relay's time. We had
+overlooked the rule that every primitive comes from `cryptography`, and took it out. **The rest of this entry's figures include it.**
+
+Processor seconds for a delivered gigabyte, at feef5cf, for seeds 1, 2 and 3:
 
 | | | relays | seeders | downloaders | all, with idle users |
 |---|---|---|---|---|---|
@@ -20,7 +41,7 @@ Processor seconds for a delivered gigabyte, at feef5cf, for seeds 1, 2 and 3. Th
 | swarm | before | 177, 183, 163 | 45, 47, 29 | 62, 64, 60 | 284, 294, 252 |
 | | after | 116, 102, 114 | 34, 31, 23 | 46, 41, 50 | **196, 174, 187** |
 
-That is 16-41% less, and **misses the target** where there are cores to spare. Where there are not, the gain is far larger:
+That is 16-41% less. With too few cores the gain is far larger:
 
     taskset -c 0,1 yardstick/judge.py run benchmarks/third-of-swarm.json --seed N
 
@@ -53,13 +74,13 @@ The profile of a relay is flat: sockets 19%, sealing 17%, the loop 15%, the lab 
 | each adds to the one above (thin, seed 1) | us a relayed cell, in two runs |
 |---|---|
 | before | 52.2 |
-| sealing and the replay window in C | 46.7 |
+| sealing and the replay window in C (removed) | 46.7 |
 | one `recvmmsg` and one `sendmmsg` a turn, with addresses spelled once | 41.7, 44.2 |
 | slots in links, and `host/copies.py` | 41.6 in the second |
 | the lab holds datagrams by the tick | 41.5 in the second: no gain that we could measure |
 
-The C modules are about 160 and 190 lines. They hold no protocol but the replay window, and the cipher is OpenSSL's. Tests run each
-against its twin, the fuzzer does so for the window, and we ran those tests once under the address and undefined-behaviour sanitizers.
+`daemon/_batches.c` is 190 lines, and holds no protocol: it copies strangers' bytes without looking at them. The same tests, with random
+sizes and neighbours, run it and its twin, and we ran them once under the address and undefined-behaviour sanitizers.
 
 **The collapse** had two causes that feed each other. Fewer cells a turn make each cell dearer. And late turns look like a queue in the
 modem, so governors cut their rates: 148 times in 30 s among 20 relays on one core. So `daemon/rhythm.py` watches how late the process
@@ -82,7 +103,9 @@ modem, where an idle one overlooks 35. A system whose timers are always a millis
 - **Longer turns everywhere.** At 10 ms a cell cost 45 us against 52, but downloads were 6% slower. At 20 ms, without telling the node,
   they were a third as fast.
 - **Compiling `link`, `relay` and the lab with mypyc:** 37 us against 48, for a 2.7 MB library, mypy at install time, and classes that tests
-  cannot patch. Two small modules gain nearly as much.
+  cannot patch.
+- **The counter and the replay window in C, around `cryptography`'s cipher:** 48.5 us against 51.2 on thin, and 33.0 against 35.7 on swarm.
+  (On the overloaded machine, 44 against 46, 36 against 43 and 74 against 67.) Too little for a second copy of such delicate code.
 - **Fewer delay stamps among relays** (one in 0.5 s on a link, and 60 a second in all): 39 us against 41.5. But in the simulator a relay
   with 40 neighbours, whose line fell to a quarter, kept a long queue for 6.6 s instead of 1.1.
 - **Fewer acknowledgements** are not the answer: on thin flows they are 8% of a channel's cells. Loss on six links takes 17%.
