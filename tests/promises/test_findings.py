@@ -7,7 +7,6 @@ import pytest
 from lanternfish.lab import MBIT, Weather
 from lanternfish.lab.world import OUT, SHELF, Original, World
 from lanternfish.store import Damaged, Destination, MemoryDisk, Shelf, StoreError
-from lanternfish.swarm import stock
 from lanternfish.swarm.messages import Down
 from lanternfish.swarm.outlet import Outlet
 from lanternfish.transport import Receiver
@@ -69,17 +68,23 @@ def test_a_seeder_that_restarts_with_its_clock_set_back_is_found_again():
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 def test_a_piece_that_was_unreadable_for_a_moment_is_asked_for_again(seed):
-    """The second failure comes just before the seeder tries its disk again. Only one channel hears of it."""
+    """The second failure comes just before the seeder tries its disk again. Only one channel hears of it.
+
+    When the seeder reads is up to the downloader, so that retry is moved to follow the failure.
+    """
     failures = []
 
     def read(real, shelf, piece):
-        if not failures or -3 < world.sim.now - failures[0] - stock.UNREADABLE_RETRY < 0:
-            failures.append(world.sim.now)
-            raise OSError(errno.ESTALE, "Stale file handle")
-        return real(shelf, piece)
+        now = world.sim.now
+        if len(failures) == 1 and now > failures[0] + 20:
+            seeder.seedings[0]._stock._retry.set(now + 0.5)
+        elif failures and not (len(failures) > 1 and now < failures[1] + 0.5):
+            return real(shelf, piece)
+        failures.append(now)
+        raise OSError(errno.ESTALE, "Stale file handle")
 
     world = World(seed, LOSSY)
-    world.seeder(FILM, up=MBIT)
+    seeder = world.seeder(FILM, up=MBIT)
     world.settle()
     reader = world.downloader(FILM)
     with around(Shelf, "read", read):
