@@ -81,6 +81,17 @@ bidding and to replacing channels, the second case livelocks without the fix on 
 
 Each limit catches a fault. The one on slowness does not guard the original fix, but its cure being overdone.
 
+## Later changes to fault tests
+
+Each was read by someone other than its author, and run with its fix taken out.
+
+| test | without the fix | verdict |
+|---|---|---|
+| damaged pieces are fetched again; rot during a long wait | both fail | Stricter than before |
+| the thin uplink, both cases | neither finishes | Stricter than before |
+| a piece that was unreadable for a moment, whose second fault had stopped firing | 3 of 8 seeds hang | As strict |
+| the death of the busiest entry: "80% of full speed after 2.5 s" became "costs under 3 s" | all 20 seeds still pass without a seeder's weights | **Loosened.** The first bound is back beside it, for the median of 20 seeds: 93%, and about 70% without the weights. Four seeds miss it, with 71-79% |
+
 ## A second reading, of the store and the commands
 
 | what happened | what we did |

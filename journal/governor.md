@@ -105,6 +105,13 @@ Before the loss report we tried to do with delay alone, and kept none of this:
 | take the rate from the queue's growth only | next to none | |
 | ignore a link until it has seen the others calm | none in its own test | |
 
+## One voice for each witness
+
+Witnesses voted on *whether* to cut, but the latest three reports said *how far*, and those come from the busiest or nearest neighbour.
+One that reported heavy loss, truly or not, held a relay on a 4 Mbit/s line to 1.0-1.2 Mbit/s. One that invented a deep queue held it to 3.6.
+Now the loss is the median over witnesses, and a witness whose queue is over twice the median's is left out. Both cases use over 96%
+of the line (`pytest tests/link/test_governor.py -k deepen`). With only two witnesses, either can still exaggerate a queue.
+
 ## Known limits
 
 - **An uplink under 4 Mbit/s that is asked for everything at once** still starts with a full modem, as the table shows. At 0.5 Mbit/s,

@@ -92,6 +92,9 @@ The changes were measured together. Gentle HELLOs alone did not end the collapse
 Estimating the queue from the uplink's rate made a small overloaded directory worse, because most of its uplink went on probes. It now
 uses the pace at which transfers really begin.
 
+Turning strangers away by the length of the queue gave them a lever: an ASK brings 32 cells, so a few Mbit/s from one address kept every
+new user and relay out. A directory now ignores an ASK while that many cells wait for the asker's address. The figures here are from before that.
+
 **Larger rushes.** 40,000 new users in four minutes, with whole uplinks and no stalls (`--users 40000 --over 240 --mbit 100 100`, before
 the last row above), waited 1.8 s at the median and 10.5 s at most. That is within a tenth of the uplinks' limit. At more than three times
 the limit (`--users 12000 --over 30 --mbit 100 50`), 11,000 were waiting at once. The directories signed every list and served 100 a

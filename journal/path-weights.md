@@ -31,6 +31,10 @@ as before, about four times its part of all capacity, because it has to be among
 1% fewer relayed bytes. On thirty random workloads (`python -m benchmarks.assorted 101 130`) the geometric mean went from 1.103 to 1.089, and the
 worst from 1.81 to 1.64.
 
+It has a price in privacy (`python -m tests.attackers.lying_relay`, [table](../docs/threat-model.md#a-relay-that-says-it-is-idle)). On a quiet network of
+3,000, the fastest relays are now drawn 2.6 times as often as their capacity would give, against 0.6 before, and slow ones hardly at all. A liar among a
+seeder's middles gets 72-83% of its circuits, against 42-61%.
+
 Our first version took an unknown relay to be just typical. Small relays then lost nearly every comparison and idled at 60-70%, so an unknown one now
 counts as half as good again.
 

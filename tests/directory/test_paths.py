@@ -12,6 +12,7 @@ from lanternfish.directory.entries import ALONE_AFTER, FIRST_REST
 from lanternfish.directory.periods import DAY, HOUR
 from lanternfish.lab import MBIT
 from lanternfish.wire import sizes
+from tests.attackers.lying_relay import haul
 from tests.directory.rig import Reader, made_up
 
 RELAYS = [made_up(number) for number in range(60)]
@@ -139,7 +140,7 @@ def test_a_seeder_chooses_the_same_hops_whichever_meeting_is_named():
         assert paths_over(RELAYS, Side.SEED)[1].towards(meeting, 0) == (*own, meeting)
 
 
-def test_a_hint_can_lower_a_relays_chance_but_never_raise_it():
+def test_a_hint_can_lower_a_relays_chance_but_not_raise_it_above_an_idle_ones():
     def chance(share):
         _, paths = paths_over(RELAYS[:4])
         if share:
@@ -148,6 +149,10 @@ def test_a_hint_can_lower_a_relays_chance_but_never_raise_it():
 
     assert chance(1) < chance(None) / 2
     assert chance(1e9 / sizes.CELL) == chance(None)
+
+
+def test_relays_that_always_claim_to_be_idle_are_drawn_about_four_times_as_often_at_most():
+    assert 2.5 < haul(100, 20, mbit=20, busy=True, lying=True).drawn < 4.5
 
 
 def test_without_ipv4_a_user_enters_only_through_second_addresses():

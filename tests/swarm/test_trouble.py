@@ -1,6 +1,7 @@
 """How soon a download is back at speed when something on its way fails."""
 
 import math
+from statistics import median
 
 import pytest
 
@@ -69,6 +70,17 @@ def test_the_death_of_the_busiest_entry_costs_less_than_three_seconds(seed):
     entries(world, reader)[0].kill()
     assert 6 * (1 - speed(world, reader, 6)) < 3
     assert speed(world, reader, 1) > 0.8
+
+
+@pytest.mark.slow
+def test_most_downloads_are_back_at_speed_soon_after_that_death():
+    def recovered(seed: int) -> float:
+        world, _, reader = flowing(seed)
+        entries(world, reader)[0].kill()
+        world.sim.run(2.5)
+        return speed(world, reader, 1)
+
+    assert median(map(recovered, range(20))) > 0.8
 
 
 @pytest.mark.parametrize("seed", SEEDS)
