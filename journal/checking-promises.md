@@ -103,8 +103,25 @@ Each was read by someone other than its author, and run with its fix taken out.
 | A folder or link put in a seeded file's place was moved into staging, where `remove --discard` would delete it | Left where it is, and the download stops |
 | In a locale other than UTF-8, names with accents crashed `get` and `verify` | The command restarts itself in Python's UTF-8 mode |
 
+## A second check, after a round of speed work
+
+Somebody else again listed the promises afresh, ran the storms, and read what had changed: the C module, the resting
+driver, reading back, bidding, the directories' queues, loss reports, path choice and catalogue keys.
+
+| what happened | why | what we did |
+|---|---|---|
+| A publisher's home came back from a backup. `catalogue publish` said **published** of an edition that readers ignore | It signed with a key that had been replaced, or reused the backup's pointer because the holdings were the same | It reads the ring before it announces, which takes some five seconds, and stops if a newer pointer is there (`archive/debut.py`). If every copy of that has lapsed, it still cannot know |
+| The test of a briefly unreadable piece failed on all eight seeds, though every download finished | Its second fault needed a read 27 to 30 s after the first, and the downloader had come to ask at other times | Replaced, with the same seeds and limit: the fault is now sure to happen, and the seeder's retry is moved to follow it. Without the fix it guards, 3 of 8 seeds hang, against 2 when it was first written |
+
+Reading back was planted with two bugs by hand: new pieces are never doubted, and every checksum matches. Two tests in
+`swarm/test_downloads.py` fail for each. The storms rot a disk only across a restart, so they do not test this.
+
 ## Noticed, and left
 
+- By our reading, a relay with an old disk, if every directory says that it is busy, uses and serves its old list until
+  its next round. That costs time only, for nobody goes back to an older list.
+- If the first `catalogue rekey` is killed between making its file and writing it, the empty file is refused until somebody
+  deletes it. The key is still in the home.
 - By our reading, if a majority of the directories sign with clocks that are a day ahead, no newer list can follow until that day comes.
   Downloads go on with the last one.
 - A peer can name piece four million in its holdings, and so make each operation on them handle half a megabyte. It is bounded,
