@@ -107,6 +107,8 @@ Each was read by someone other than its author, and run with its fix taken out.
 
 Somebody else again listed the promises afresh, ran the storms, and read what had changed: the C module, the resting
 driver, reading back, bidding, the directories' queues, loss reports, path choice and catalogue keys.
+Again **the storms found nothing**: not in 7 real and 56 simulated ones while the work was landing, nor on the
+[final code](../docs/promises.md), where every planted bug was still caught.
 
 | what happened | why | what we did |
 |---|---|---|
