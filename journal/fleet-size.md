@@ -106,10 +106,11 @@ random faults. It and `mixed-sizes.json` ran at scale 0.25, with the rules' piec
 | 6, times 2.5 | 2.73, 3.37 | 2.81, 0.92 | | |
 | 14, and no seniority | | | 4.41, 2.74 | 1.18, 1.28 |
 | 10, times 2 | | | 4.04, 2.76 | 1.14, 1.25 |
-| **10, times 2, a swarm still held to 96**, with the new [choice of relays](path-weights.md) | 2.63, 2.97 | 2.28, 0.85 | seed 2: 2.57 | 1.06, 1.35 |
+| **10, times 2, a swarm still held to 96**, with the new [choice of relays](path-weights.md) | 2.63, 2.97 | 2.28, 0.85 | 3.73, 2.57 | 1.06, 1.35 |
 | that choice of relays alone | 2.76, 3.43 | 2.41, 0.87 | 4.87, 2.93 | 1.15, 1.33 |
 
-The row in bold also had a few later changes to how channels are replaced. The gain is 10-25% where sizes differ, and nothing in a plain swarm. It is less than the model's, because a fleet takes ten or twenty
+The row in bold also had a few later changes to how channels are replaced. The gain is 18-29% where sizes differ, and nothing in a plain swarm: on the whole of
+`swarm.json` at scale 0.25, one seed went from 0.96 to 1.02. It is less than the model's, because a fleet takes ten or twenty
 seconds to grow or shrink, and because much of the queueing is at a seeder's three entry relays, among downloads of the same size.
 The second and third rows lost on `three-swarms.json` because its crowd, once half done, took more than its 96 channels.
 

@@ -42,6 +42,9 @@ Quiet circuits are back in five seconds, to 30 ms over idle at the median. The 9
 89 and 103 ms over idle here, and 96 and 100 in earlier runs. That tail is the probing. When the line comes back, the relay averages
 28 Mbit/s (19 with 500 circuits) over the first 15 s, and 49 after that.
 
+At 912f62f, after the changes for thin lines, that tail was 113 and 114 ms over idle, which is past our aim. The rest was alike,
+and so was the next table, with the downloader's ping at 53 ms (145).
+
     python -m benchmarks.household relay
 
 | beside | ping, median (p95) | TCP download | TCP upload |

@@ -66,3 +66,21 @@ The first two, and the rush, were taken up in [honest-crowds.md](honest-crowds.m
   far less of this to do, but give a directory a machine of its own.
 - **Ratios below 1 flatter.** The ideal lets a downloader seed only once it has finished. Here 70% seed from
   their first piece, which is most of the supply.
+
+## The full load on half the cores
+
+With those fixed, we tried 2,020 downloads on 100 machines of four cores, where the first run had eight. A rehearsal on six such machines,
+with 180 relays, had carried the same load for each machine at 84% of its processors.
+
+**It collapsed in its first two minutes, before any fault.** On the five machines that we examined, verified bytes fell from 6 to 2 MB/s, where we
+expected 23, while the processors were over 90% busy. The rehearsal misled us, because among 180 relays nearly every link is open already. Among 3,000,
+nearly every new circuit needs new links: the relays that we looked at had 900-1,500 after two minutes. Late processes missed each other's answers, so links
+were given up. Relays cut their uplinks and refused most circuits. Downloads with nothing arriving then built circuits as fast as they may,
+which is the dearest thing that they can ask of a relay.
+
+In life a relay has a processor to itself, and the ones that we looked at were using under a tenth of one. But the loop is real, and **it is not fixed: a user does not slow
+down when most of its circuits are refused.** It backs off only for its own uplink. The obvious cure, a pause that grows with the share of
+refusals, also lets a flooded ring relay slow its visitors, so it has to be designed against the attacks in [floods.md](floods.md). We stopped the run
+at about 150 s, so we do not know whether it would have recovered, nor whether the earlier code would have done better on so few cores.
+
+The same machines then carried 900 downloads, with all 3,000 relays and 40,000 users, through every fault and with no help.

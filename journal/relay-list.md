@@ -31,6 +31,14 @@ runs of two) that signed 1,200 lists of 1,200 in an hour, in each of two runs; t
 
 With more than three directories, the contents are still safe from any minority, but two cheats can stall the signing.
 
+## A user at rest
+
+Among 3,000 relays an idle user received 40 KB an hour on average, and the worst 68, against a budget of 50. Tracing one showed that 22 KB
+of that is not the list at all: every quarter of an hour the link to the entry relay has lapsed, and a handshake and its ping come first.
+An old list harms only someone who builds circuits. So a user who chooses no paths now asks half as often, and asks at once when it next
+does. In the first hour of `python -m benchmarks.population steady`, which is the dearest because all the founding relays become stable
+then, the mean fell from 38 to 29 KB and the worst from 72 to 46. A daemon that keeps circuits ready is not at rest in this sense.
+
 ## A new user's first list
 
 Seconds to a list of 60 relays, p50 / p95 / p99 of 500 starts. Two round trips are the least possible.

@@ -23,7 +23,7 @@ DRAWS_BEFORE_SCAN = 24
 
 HINT_LIFE = 20.0  # a hint's effect fades by a factor of e in this time
 LEAST_SHARE = 0.5
-# Cells a second. More is no use to one channel, and to prefer it would leave a quiet network to its fastest few.
+# Cells a second. One channel needs no more, and to prefer more would leave a quiet network to its fastest.
 AMPLE_SHARE = 1500.0
 MOST_GAIN = 4.0  # over a typical relay, for one that says it is idle, truly or not
 OPTIMISM = 1.5  # the same, for one that we have not heard from: others may have passed it over too
