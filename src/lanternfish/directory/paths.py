@@ -33,6 +33,8 @@ LAST_RESORT = 1e-6  # the appeal of a shunned relay: in a tiny network it may be
 # by plain capacity, so that one which has less entry duty than the list suggests is found out.
 CHALLENGERS = 3
 MARGIN = 1.1
+# Cells a second. One channel needs no more, and to prefer more would leave a quiet network to its fastest.
+AMPLE_SHARE = 1500.0
 SHUFFLE = 1.25  # within a sample, the best placed relay is taken unless another comes this close
 
 Path = tuple[Relay, Relay, Relay]
@@ -171,7 +173,8 @@ class Paths:
             return None
         for _ in range(CHALLENGERS):
             challenger = self._weights.challengers[side].draw(self._random, appeal) or best
-            if self._promise(challenger, busy, now) > MARGIN * self._promise(best, busy, now):
+            promised = min(AMPLE_SHARE, self._promise(challenger, busy, now))
+            if promised > MARGIN * self._promise(best, busy, now):
                 best = challenger
         return best
 

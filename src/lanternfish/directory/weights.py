@@ -23,8 +23,6 @@ DRAWS_BEFORE_SCAN = 24
 
 HINT_LIFE = 20.0  # a hint's effect fades by a factor of e in this time
 LEAST_SHARE = 0.5
-# Cells a second. One channel needs no more, and to prefer more would leave a quiet network to its fastest.
-AMPLE_SHARE = 1500.0
 MOST_GAIN = 4.0  # over a typical relay, for one that says it is idle, truly or not
 OPTIMISM = 1.5  # the same, for one that we have not heard from: others may have passed it over too
 OWN_WEIGHT = 2  # hints come too late to show our latest circuits, which would all take the same relay
@@ -121,7 +119,7 @@ class Load:
         self._typical = math.inf
 
     def observe(self, relay: Relay, share: float, now: float) -> None:
-        share = max(LEAST_SHARE, min(share, relay.capacity / sizes.CELL, AMPLE_SHARE))
+        share = max(LEAST_SHARE, min(share, relay.capacity / sizes.CELL))
         typical = self._typical if self._hints else share
         self._typical = typical * math.pow(share / typical, TYPICAL_WEIGHT)
         _note(self._hints, relay, share, now)
@@ -136,7 +134,7 @@ class Load:
     def share(self, relay: Relay, circuits: int, now: float) -> float:
         """For a relay that already carries `circuits` of ours."""
         capacity = relay.capacity / sizes.CELL
-        unknown = min(OPTIMISM * self._typical, capacity, AMPLE_SHARE)
+        unknown = min(OPTIMISM * self._typical, capacity)
         hinted, then = self._hints.get(relay.id, (unknown, now))
         share = min(unknown * math.pow(hinted / unknown, _faded(then, now)), MOST_GAIN * self._typical)
         rivals = capacity / share + OWN_WEIGHT * circuits
