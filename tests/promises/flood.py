@@ -42,7 +42,7 @@ class Flooder(UserNode):
 
     def _flood(self, victim: Relay, newest: Circuit, now: float) -> None:
         self._carriers = [each for each in [*self._carriers, newest] if not each.closed]
-        carriers = [each for each in self._carriers if each.is_open][:CARRIERS]
+        carriers = [each for each in self._carriers if each.is_open and each._link.is_open][:CARRIERS]
         for turn in range(CELLS if carriers else 0):
             circuit = carriers[turn % len(carriers)]
             body = circuit._wrap(CARRY, b"", now)
