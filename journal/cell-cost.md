@@ -12,11 +12,12 @@ Mbit/s / seconds a gigabyte. Each row had a fresh machine.
 | 1ece270, with a second network running beside it | 218 / 71.2, 191 / 75.6, 183 / 81.0 | 231 / 61.0, 218 / 63.9, 221 / 64.1 |
 | b7bfd57 | 215 / 73.4, 253 / 64.5, 243 / 67.2 | 267 / 54.6, 286 / 51.9, 300 / 47.8 |
 | **899ff6e** | 207 / 79.5, 260 / 65.7, 219 / 78.6 | **286 / 46.3, 299 / 46.1, 257 / 49.9** |
+| 9eb2baa, which reads every piece back before `saved` | 217 / 73.2, 209 / 80.4, 217 / 74.4 | 247 / 46.4, 223 / 50.8, 237 / 46.9 |
 
 An earlier attempt timed 625c318, whose downloads crashed. Its baseline runs, also beside a second network, gave 202 / 71.5, 155 / 93.6
 and 171 / 89.9.
 
-The target is met, but goodput has little slack, and the machine matters more than our changes did. On a Xeon, the first working version
+899ff6e met the target on this machine, and the last row's goodput does not. There is little slack, and the machine matters more than our changes did. On a Xeon, the first working version
 gave 329 / 45.7, and later ones 263-331 / 32-47 (212 / 34.5 beside the test suite).
 
 ## Where the time went
