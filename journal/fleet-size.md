@@ -91,8 +91,8 @@ three runs on each machine, which overloaded them, and told us nothing.
 The preference for the nearly done covered only the last 60 MB. Real collections have 200 MB to 20 GB, so nearly all downloads
 took the same 16 channels, and on full relays a small one finished hardly sooner than a large one.
 
-We tried rules first in a fluid model, with a channel as a unit of weight and the relays as one pool. It corrected two beliefs.
-The floor for `scarce-relays.json` is not 1.8 but about 2.6, even without its fault: twelve downloads arrive in 40 s and need 100 s of
+We tried rules first in a fluid model, with a channel as a unit of weight and the relays as one pool (a script that we did not keep). It corrected two beliefs.
+No rule took `scarce-relays.json` near 1.8, or below about 2.55, even without its fault: twelve downloads arrive in 40 s and need 100 s of
 the relays, so whoever is served last waits for all. And no rule gains much where sizes are equal, while with mixed sizes the model promised 40%.
 
 Then the simulator, where `ratio_p95` on two seeds is given. "Scarce" is `scarce-relays.json` without its fault, because which relay is
@@ -117,7 +117,8 @@ The second and third rows lost on `three-swarms.json` because its crowd, once ha
 **A price did not work.** Dividing every claim by the measured crowding (`priced`) needs no reference size, and we expected most from it.
 On `scarce-relays.json` with its fault it gave 3.43, 2.72, 3.80, against 3.79, 2.90, 4.14 for `flat` with the same choice of relays. But
 on `three-swarms.json` with two relays killed it gave 4.21 and 1.08 against 3.65 and 1.06. The measure is noisy, so fleets grew and
-shrank, and each new channel overshoots and each closed one loses what it had in flight. `python -m experiments.fleet_options` runs both.
+shrank, and each new channel overshoots and each closed one loses what it had in flight. `python -m experiments.fleet_options` runs both rules.
+The figures for `priced` also had surplus channels retired faster, which that script leaves out.
 
 **Weights at the relays** would act at once and need no extra channels. We did not build them. A weight that every hop can see marks
 a circuit, and one that can change on the way is a signal between two relays that collude.

@@ -78,7 +78,7 @@ nearly every new circuit needs new links: the relays that we looked at had 900-1
 were given up. Relays cut their uplinks and refused most circuits. Downloads with nothing arriving then built circuits as fast as they may,
 which is the dearest thing that they can ask of a relay.
 
-In life a relay has a processor to itself, and the ones that we looked at were using under a tenth of one. But the loop is real, and **it is not fixed: a user does not slow
+In life a relay has a processor to itself, and the ones that we looked at were using about a tenth of one. But the loop is real, and **it is not fixed: a user does not slow
 down when most of its circuits are refused.** It backs off only for its own uplink. The obvious cure, a pause that grows with the share of
 refusals, also lets a flooded ring relay slow its visitors, so it has to be designed against the attacks in [floods.md](floods.md). We stopped the run
 at about 150 s, so we do not know whether it would have recovered, nor whether the earlier code would have done better on so few cores.
