@@ -19,7 +19,7 @@ from lanternfish.node.user import UserNode
 from lanternfish.store import Destination
 
 AT_ONCE = 3
-PATIENCE = 60.0  # a download that makes no progress for this long gives up its turn
+PATIENCE = 60.0  # a download that receives nothing for this long gives up its turn
 REVIEW_INTERVAL = 5.0
 
 

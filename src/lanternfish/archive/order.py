@@ -74,8 +74,10 @@ class Order:
         else:
             # With every piece in hand it is only waiting for its own disk, which no seeder could hasten.
             checking = download.store is not None and download.verified_bytes == download.total_bytes
-            if checking or download.verified_bytes != self._progress:
-                self._progress, self.moved_at = download.verified_bytes, now
+            # Chunks count too: on a thin line a manifest or a piece can take minutes to become whole.
+            progress = download.verified_bytes, download.fetch.table.received_chunks if download.fetch else 0
+            if checking or progress != self._progress:
+                self._progress, self.moved_at = progress, now
             self._timer.set(now + WATCH_INTERVAL)
 
     def _fail(self, message: str, now: float) -> None:
