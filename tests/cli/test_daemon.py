@@ -2,12 +2,15 @@
 
 import json
 import os
+import time
 
 import pytest
 
 from lanternfish.daemon import Refused, ask
+from lanternfish.daemon.transfers import LOOK_AGAIN
 from lanternfish.daemon.turns import MOST_AT_ONCE
 from lanternfish.manifest import ShareLink
+from lanternfish.store import mount_point
 
 pytestmark = pytest.mark.slow
 
@@ -119,9 +122,54 @@ def test_a_download_whose_disk_has_gone_is_not_begun_again(reader, link):
     daemon.terminate()
     (reader.folder / "disk").rename(reader.folder / "away")
     reader.daemon()
-    assert "reconnect its disk" in reader.transfer(state="failed")["error"]
+    assert "reconnect its disk" in reader.transfer(waiting=is_for_the_disk)["waiting"]["cause"]
+    assert not (reader.folder / "disk").exists()
     (reader.folder / "away").rename(reader.folder / "disk")
+    reader.transfer(state="saved")
+
+
+def is_for_the_disk(waiting):
+    return waiting and waiting["stage"] == "disk"
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("command", ["resume", "get"])
+def test_a_download_whose_folder_was_emptied_begins_again_when_asked(reader, link, command, restart):
+    daemon = reader.daemon("--download-limit", "4Mbit")
+    get = "get", link, "--to", "out", "--detach"
+    reader.ask(*get)
+    reader.transfer(verified_bytes=bool)
+    if restart:
+        daemon.terminate()
+    (reader.folder / "out").rename(reader.folder / "trash")
+    (reader.folder / "out").mkdir()
+    if restart:
+        reader.daemon()
+    reader.transfer(waiting=is_for_the_disk)
+    assert not os.listdir(reader.folder / "out")
+    reader.ask(*(get if command == "get" else ("resume", "talks")))
+    reader.transfer(state="saved")
+    assert (reader.folder / "out/talks/long.wav").stat().st_size == 4_000_000
+
+
+def test_not_even_when_asked_does_it_begin_under_a_bare_mount_point(reader, link):
+    daemon = reader.daemon("--download-limit", "2Mbit")
+    reader.ask("get", link, "--to", "usb", "--detach")
+    before = reader.transfer(verified_bytes=bool)["verified_bytes"]
+    daemon.terminate()
+    # This is how things stand once a disk that was mounted there has been unmounted.
+    (point := reader.folder / "usb").rename(reader.folder / "away")
+    point.mkdir()
+    [intent] = json.loads((reader.home / "library.json").read_text())
+    assert intent["mount"] == mount_point(point)
+    (reader.home / "library.json").write_text(json.dumps([intent | {"mount": str(point)}]))
+    reader.daemon()
+    reader.transfer(waiting=is_for_the_disk)
     reader.ask("resume", "talks")
+    time.sleep(2 * LOOK_AGAIN)
+    assert reader.transfer(waiting=is_for_the_disk)["verified_bytes"] >= before
+    assert not os.listdir(point)
+    (reader.folder / "away").rename(point)
     reader.transfer(state="saved")
 
 

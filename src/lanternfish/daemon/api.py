@@ -22,7 +22,7 @@ from lanternfish.daemon.transfers import Get, Intent, Transfer
 from lanternfish.daemon.views import Views, list_files
 from lanternfish.directory import Network
 from lanternfish.manifest import ShareLink
-from lanternfish.store import Destination, StoreError
+from lanternfish.store import Destination, StoreError, mount_point
 
 MOST_SUGGESTIONS = 50
 
@@ -165,6 +165,7 @@ class Api:
             except OSError as error:
                 raise Refused(f"Cannot save there: {explain(error)}. Choose another folder.") from None
         intent = Intent("get", str(folder), str(link), seed=asked.seed, circuits=asked.circuits)
+        intent.mount = mount_point(folder)
         intent.files, intent.only = [] if asked.only else asked.files, asked.only
         return self._change(lambda now: self._library.add(intent, now))
 

@@ -78,6 +78,7 @@ class Library:
             raise Refused(f"That is already shared, in the other way. First: remove {old.intent.id}")
         elif isinstance(old, Get) and (intent.files != [] or intent.only):
             self._widen(old, intent, now)
+            old.insist(now)
         elif isinstance(old, Share) and not old.is_reading:
             old.stop(now)  # to be read again, since its files may have been changed or mended
             old.intent.notice = None
@@ -85,6 +86,8 @@ class Library:
         return old
 
     def pause(self, transfer: Transfer, paused: bool, now: float) -> None:
+        if isinstance(transfer, Get) and transfer.running and not paused:
+            transfer.insist(now)
         transfer.intent.paused, transfer.error = paused, None
         self.changed(now)
 

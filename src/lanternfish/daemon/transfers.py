@@ -18,7 +18,16 @@ from lanternfish.daemon.home import Home
 from lanternfish.host import Event, ignore
 from lanternfish.manifest import Manifest, ShareLink
 from lanternfish.node.user import UserNode
-from lanternfish.store import Destination, PieceSet, PieceStore, Shelf, StoreError
+from lanternfish.store import (
+    STAGING,
+    Destination,
+    PieceSet,
+    PieceStore,
+    Shelf,
+    StoreError,
+    mount_point,
+    staging_name,
+)
 from lanternfish.swarm import Download, Seeding, store_queue
 
 T = TypeVar("T")
@@ -26,6 +35,9 @@ ParcelReader = tuple[str, Callable[[int], bytes]]  # a job queue, and what to ru
 
 # A stopped download is opened to be played, and let go of again so that other commands can have it.
 VISIT_TIME = 20
+
+# A download whose disk is away looks for it this often.
+LOOK_AGAIN = 3.0
 
 
 @dataclass(slots=True)
@@ -46,6 +58,7 @@ class Intent:
     total_bytes: int | None = None
     verified_bytes: int = 0
     saved: str | None = None
+    mount: str | None = None  # where the disk that it saves to is mounted
     notice: str | None = None  # of a changed file that was set aside, or of a share's new link
 
 
@@ -178,6 +191,9 @@ class Get(Transfer):
         self._held: Collection[int] = ()  # while there is no download to ask
         self._looked = False
         self._visit_timer = self._host.timer(self._release)
+        self._absence: dict[str, Any] | None = None  # the wait for a disk or a folder that has gone
+        self._insisted = False
+        self._claim_timer = self._host.timer(self._seek_claim)
         # These two belong to the queue: a destination that no download has charge of, and its store.
         self._claim: Destination | None = None
         self._store: PieceStore | None = None
@@ -185,10 +201,12 @@ class Get(Transfer):
     def start(self, now: float) -> None:
         super().start(now)
         self._visit_timer.cancel()
-        self._run(self._queue, self._take_claim, self._on_claimed)
+        self._seek_claim(now)
 
     def stop(self, now: float) -> None:
         super().stop(now)
+        self._claim_timer.cancel()
+        self._absence = None
         if self._download:
             if self._download.store:
                 self._held = self._download.held
@@ -202,9 +220,23 @@ class Get(Transfer):
         return not (self.intent.saved or choosing)
 
     def is_stuck(self, now: float) -> bool:
-        """For want of a seeder."""
-        waiting = self._download.status(now)["waiting"] if self._download else None
-        return waiting is not None and waiting["stage"] not in ("disk", "checking")
+        """For want of a seeder or of its disk."""
+        waiting = self._download.status(now)["waiting"] if self._download else self._absence
+        return waiting is not None and waiting["stage"] != "checking"
+
+    def insist(self, now: float) -> None:
+        """Somebody has asked for it again, so if its folder has been emptied it may begin afresh."""
+
+        def looked(staged: bool, now: float) -> None:
+            if not staged:
+                self.stop(now)
+                self._insisted = True
+                self._owner.changed(now)
+
+        if self._download:
+            self._run(self._queue, self._is_staged, looked)
+        else:
+            self._insisted = True
 
     def discard(self) -> None:
         """Once stopped: deletes the unfinished data."""
@@ -272,7 +304,7 @@ class Get(Transfer):
     def activity(self, now: float) -> dict[str, Any]:
         download = self._download
         if download is None:
-            return {"state": "looking"}
+            return {"state": "looking", "waiting": self._absence}
         if self.intent.saved and download.seeding:
             return {"state": "seeding"} | download.seeding.status(now)
         choosing = self.intent.files == [] and not self.intent.only
@@ -289,6 +321,25 @@ class Get(Transfer):
             return None  # the download is about to open its store
         self._visit_timer.set(now + VISIT_TIME)
         return self._queue, lambda piece: self._visit().read(piece)
+
+    def _seek_claim(self, now: float) -> None:
+        insisted, self._insisted = self._insisted, False
+        self._run(self._queue, partial(self._claim_or_explain, insisted), self._on_sought)
+
+    def _on_sought(self, found: tuple[Destination, str, bool] | str, now: float) -> None:
+        intent = self.intent
+        if isinstance(found, str):
+            absence = {"stage": "disk", "cause": found, "retry_s": LOOK_AGAIN}
+            if absence != self._absence:
+                self._absence = absence
+                self._host.report("waiting", link=intent.link, **absence)
+            self._claim_timer.set(now + LOOK_AGAIN)
+            return
+        destination, intent.mount, staged = found
+        self._absence, self._insisted = None, False
+        if not staged:
+            intent.verified_bytes, intent.saved = 0, None
+        self._on_claimed(destination, now)
 
     def _on_claimed(self, destination: Destination, now: float) -> None:
         intent = self.intent
@@ -309,13 +360,30 @@ class Get(Transfer):
 
     # The rest runs on the queue.
 
-    def _take_claim(self) -> Destination:
+    def _is_staged(self) -> bool:
+        return Path(self.intent.path, STAGING, staging_name(self._link)).exists()
+
+    def _claim_or_explain(self, insisted: bool) -> tuple[Destination, str, bool] | str:
+        """The claim, its mount point and whether it was there already; or else what is being waited for."""
+        intent, folder = self.intent, Path(self.intent.path)
+        mount, staged = mount_point(folder), self._is_staged()
+        if not staged:
+            if intent.mount not in (None, mount):
+                return (
+                    f"{folder} is no longer on the disk that was mounted at {intent.mount}. Nothing is lost: "
+                    "reconnect its disk, or remove this download to get it elsewhere"
+                )
+            # An emptied folder cannot be told from another disk in the same place, so its owner decides.
+            if intent.verified_bytes and not (insisted or (intent.name and (folder / intent.name).exists())):
+                return (
+                    f"what had been fetched has gone from {folder}: reconnect its disk or put it back. "
+                    f"To begin again there: lanternfish resume {intent.id}"
+                )
+        return self._take_claim(begin=not staged), mount, staged
+
+    def _take_claim(self, begin: bool = False) -> Destination:
         self._drop_claim()
-        folder = Path(self.intent.path)
-        if self.intent.verified_bytes and not folder.exists():
-            # Making it again would fetch everything afresh, perhaps onto the disk under an empty mount point.
-            raise StoreError(f"{folder} has gone; reconnect its disk, or remove this download")
-        self._claim = Destination(self._link, folder)
+        self._claim = Destination(self._link, Path(self.intent.path), begin=begin)
         return self._claim
 
     def _hand_over(self) -> None:

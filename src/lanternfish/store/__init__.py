@@ -7,6 +7,7 @@ nothing, and the same call may be tried again.
 from lanternfish.store.destination import Destination
 from lanternfish.store.disk import LOCAL, Disk, Kind, LocalDisk, walk
 from lanternfish.store.memory import MemoryDisk
+from lanternfish.store.mounts import mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.saved import Holding, saved_at, saved_in, staging_name
@@ -29,6 +30,7 @@ __all__ = [
     "Shelf",
     "Source",
     "StoreError",
+    "mount_point",
     "saved_at",
     "saved_in",
     "staging_name",

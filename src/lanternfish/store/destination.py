@@ -6,6 +6,7 @@
     DIR/.lanternfish/ID/pieces.sqlite  the ledger
     DIR/.lanternfish/ID/draft          becomes DIR/NAME
     DIR/.lanternfish/ID/saved          which files have been published
+    DIR/.lanternfish/ID/leaving-N      while file N is being taken out of view
     DIR/.lanternfish/replaced/         saved files that had changed, as they were before being mended
 
 The staging folder is beside the result because a rename is atomic only within one file system. It stays after
@@ -20,6 +21,7 @@ from pathlib import Path
 from lanternfish.manifest import Manifest, ShareLink, shown
 from lanternfish.store.disk import LOCAL, Disk, Kind, remove_tree
 from lanternfish.store.ledger import Ledger
+from lanternfish.store.patience import Patience
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.places import Places
 from lanternfish.store.saved import staging_name
@@ -30,14 +32,28 @@ _NOT_OURS_TO_SYNC = errno.EACCES, errno.EINVAL, errno.EROFS
 
 
 class Destination:
-    def __init__(self, link: ShareLink, directory: Path, *, disk: Disk = LOCAL, repair: bool = False) -> None:
-        """With `repair`, a saved file whose size has changed is mended, and not taken for someone's edit."""
+    def __init__(
+        self,
+        link: ShareLink,
+        directory: Path,
+        *,
+        disk: Disk = LOCAL,
+        repair: bool = False,
+        begin: bool = True,
+    ) -> None:
+        """With `repair`, a saved file whose size has changed is mended, and not taken for someone's edit.
+
+        Without `begin`, the download must be there already, and nothing is made in its absence.
+        """
         self.link = link
         self.directory = disk.resolve(directory)
         self._disk = disk
         self._repair = repair
         self._staging = self.directory / STAGING / staging_name(link)
         self._ledger = Ledger(disk, self._staging)
+        self._patience = Patience(disk)
+        if not begin:
+            require(disk, self._staging)
         self._fresh = not disk.stat(self._staging)
         for folder in [*reversed(self._staging.parents), self._staging]:
             entry = disk.stat(folder)
@@ -58,7 +74,8 @@ class Destination:
         return Manifest(encoded) if ShareLink.of(encoded) == self.link else None
 
     def _stored(self) -> bytes:
-        return read_or_nothing(self._disk, self._staging / "manifest", 0, self.link.manifest_size + 1)
+        require(self._disk, self._staging)
+        return read_or_nothing(self._patience, self._staging / "manifest", 0, self.link.manifest_size + 1)
 
     def open(self, manifest: Manifest, files: Collection[int] | None = None) -> PieceStore:
         """Raises StoreError, having changed nothing, if the collection's name is taken by other data."""

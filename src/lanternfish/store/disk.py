@@ -44,8 +44,8 @@ class Disk(Protocol):
 
     def sync(self, path: Path) -> None: ...
 
-    def allow_writing(self, path: Path) -> None:
-        """To a file that its owner has made read-only."""
+    def copy_permissions(self, original: Path, copy: Path) -> None:
+        """Except that the copy's owner may always write to it."""
 
     def make_folder(self, path: Path) -> None:
         """One level only. It may be there already."""
@@ -122,9 +122,9 @@ class LocalDisk:
         with _opened(path, os.O_RDONLY) as file:
             os.fsync(file)
 
-    def allow_writing(self, path: Path) -> None:
-        if not (mode := os.lstat(path).st_mode) & stat.S_IWUSR:
-            os.chmod(path, stat.S_IMODE(mode) | stat.S_IWUSR)
+    def copy_permissions(self, original: Path, copy: Path) -> None:
+        if (mode := os.lstat(original).st_mode | stat.S_IWUSR) != os.lstat(copy).st_mode:
+            os.chmod(copy, mode & 0o777)
 
     def make_folder(self, path: Path) -> None:
         path.mkdir(exist_ok=True)
@@ -153,8 +153,12 @@ class LocalDisk:
     def connect(self, path: Path) -> sqlite3.Connection:
         database = sqlite3.connect(path, check_same_thread=False)
         # One sync for each commit. With one owner the log needs no shared memory, which NFS lacks.
-        for setting in "locking_mode = EXCLUSIVE", "journal_mode = WAL", "synchronous = FULL":
-            database.execute(f"PRAGMA {setting}")
+        try:
+            for setting in "locking_mode = EXCLUSIVE", "journal_mode = WAL", "synchronous = FULL":
+                database.execute(f"PRAGMA {setting}")
+        except BaseException:
+            database.close()  # or it would keep its lock
+            raise
         return database
 
 

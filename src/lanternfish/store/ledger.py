@@ -7,8 +7,10 @@ import threading
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
+from lanternfish.manifest import PIECE
 from lanternfish.store.disk import Disk
-from lanternfish.store.source import require
+from lanternfish.store.patience import Patience
+from lanternfish.store.source import read_or_nothing, require
 
 _TABLE = "pieces (piece INTEGER PRIMARY KEY, proof BLOB NOT NULL)"
 _UNSOUND = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
@@ -18,6 +20,7 @@ class Ledger:
     def __init__(self, disk: Disk, folder: Path) -> None:
         self._disk = disk
         self._path = folder / "pieces.sqlite"
+        self._patience = Patience(disk, folder / "manifest")
         self._lock = threading.Lock()
         self._database: sqlite3.Connection | None = None
         self._closed = False
@@ -67,13 +70,22 @@ class Ledger:
 
     def _connect(self) -> sqlite3.Connection:
         if self._disk.stat(self._path) and not self._sound():
-            for name in self._disk.names(self._path.parent):
-                if name.startswith(self._path.name):
-                    self._disk.remove(self._path.with_name(name))
+            # SQLite calls a read error corruption, so it is asked again once the files have been read.
+            for path in self._files():
+                offset = 0
+                while read_or_nothing(self._patience, path, offset, PIECE):
+                    offset += PIECE
+            if not self._sound():
+                for path in self._files():
+                    self._disk.remove(path)
         database = self._disk.connect(self._path)
         database.execute(f"CREATE TABLE IF NOT EXISTS {_TABLE}")
         self._disk.sync(self._path.parent)
         return database
+
+    def _files(self) -> list[Path]:
+        names = self._disk.names(self._path.parent)
+        return [self._path.with_name(name) for name in names if name.startswith(self._path.name)]
 
     def _sound(self) -> bool:
         try:

@@ -137,8 +137,8 @@ class MemoryDisk:
                     inode.places = inode.places[-1:]
                     del self._moved[inode]
 
-    def allow_writing(self, path: Path) -> None:
-        self._get(path)
+    def copy_permissions(self, original: Path, copy: Path) -> None:
+        self._get(copy)
 
     def make_folder(self, path: Path) -> None:
         if not self._find(path):

@@ -35,7 +35,7 @@ class PieceStore:
     ) -> None:
         self.manifest = manifest
         self.path = places.final
-        self.set_aside = places.set_aside  # where copies are of saved files that had changed; it only grows
+        self.set_aside = places.set_aside  # where saved files are that had changed; it only grows
         self._disk = disk
         self._ledger = ledger
         self._places = places
@@ -45,13 +45,15 @@ class PieceStore:
         self._moving = threading.RLock()  # held while files change places
         self._named: set[int] = set()  # large drafts whose names are known to be synced
         self._held = PieceSet(piece for piece in ledger.load() if 0 <= piece < manifest.piece_count)
+        places.settle()
         if self._held and not disk.stat(places.draft) and not disk.stat(places.final):
             ledger.remove(self._held)
             self._held = PieceSet()
         self._unaudited = self._held.copy()
         self._checksums = Checksums(disk, manifest, places.path_of)
-        self._as_left: dict[int, Stat | None] = {}  # large drafts, to notice anybody else's writing
-        self._note([file for file in self._take_stock() if manifest.files[file].size > PIECE])
+        self._as_left: dict[int, Stat | None] = {}  # large files, to notice anybody else's writing
+        drafts = self._take_stock()
+        self._note(file for file in [*drafts, *places.in_view] if manifest.files[file].size > PIECE)
 
     def pieces(self) -> PieceSet:
         return self._held.copy()
@@ -73,7 +75,7 @@ class PieceStore:
 
     def _parcel(self, piece: int) -> bytes | None:
         proof = self._ledger.proof(piece) if self.manifest.proof_size(piece) else b""
-        return read_parcel(self._disk, self.manifest, piece, proof, self._places.path_of)
+        return read_parcel(self._places.patience, self.manifest, piece, proof, self._places.path_of)
 
     def commit(self, parcels: Mapping[int, bytes]) -> None:
         """Stores parcels that `Manifest.check` has passed. They are durable when this returns."""
@@ -116,30 +118,38 @@ class PieceStore:
                 sound.update(self._checksums.confirm(piece))
             if piece not in sound and self._parcel(piece) is None:
                 damaged.append(piece)
-        self._forget(damaged)
+        damaged = self.forget(*damaged)
         self._unaudited.difference_update([*held, *sound])
         return damaged
 
-    def forget(self, piece: int) -> None:
-        """For a piece that `read` found damaged. Its file leaves view until it has been mended."""
-        self._forget(self._held.among([piece]))
-
-    def _forget(self, pieces: list[int]) -> None:
+    def forget(self, *suspects: int) -> list[int]:
+        """Forgets and returns those that fail a second reading. Their files leave view, to be mended."""
+        if not suspects:
+            return []
+        # The disk may have been away for the first reading, and be back by now.
+        require(self._disk, self._staging)
+        pieces = [piece for piece in self._held.among(suspects) if self._parcel(piece) is None]
         if not pieces:
-            return
+            return []
         require(self._disk, self._staging)
         self._refuse_if_superseded()
         files = {span.file for piece in pieces for span in self.manifest.spans(piece)}
         with self._moving:
+            leaving = [f for f in sorted(files & self._places.in_view) if not self._small_and_sound(f)]
+            # The draft will be a copy, which nobody has read back.
+            self._as_left.update(dict.fromkeys(f for f in leaving if self.manifest.files[f].size > PIECE))
             # First, because a file in view that the ledger does not vouch for is taken for somebody else's.
-            self._places.take_back(
-                f for f in sorted(files & self._places.in_view) if not self._small_and_sound(f)
-            )
-        # An earlier run may have taken them back, and been killed before that was synced.
+            self._places.take_back(leaving)
+        # One that was saved earlier and is not chosen now returns too, if its pieces are fetched anyway.
+        if unchosen := [file for file in leaving if file not in self._files]:
+            wanted = self.wanted()
+            returning = [f for f in unchosen if all(p in wanted for p in self.manifest.pieces_of(f))]
+            self._files = sorted([*self._files, *returning])
         self._places.sync(filter(self._disk.stat, self._places.folders(self._places.draft, files)))
         self._ledger.remove(pieces)
         self._held.difference_update(pieces)
         self._unaudited.difference_update(pieces)
+        return pieces
 
     def _refuse_if_superseded(self) -> None:
         """What looks like damage to our files may be another edition, saved under the same name since."""
@@ -152,7 +162,7 @@ class PieceStore:
         _, size, root = self.manifest.files[index]
         if size > PIECE:
             return False
-        content = read_or_nothing(self._disk, self._places.path_of(index), 0, size + 1)
+        content = read_or_nothing(self._places.patience, self._places.path_of(index), 0, size + 1)
         return len(content) == size and merkle.top(merkle.leaves(content), size) == root
 
     def _note(self, files: Iterable[int]) -> None:
@@ -173,10 +183,11 @@ class PieceStore:
         require(self._disk, self._staging)
         places, files = self._places, self.manifest.files
         with self._moving:
+            places.settle()
             drafts = self._take_stock()
             for file in self._files:
                 size = files[file].size
-                if file not in places.in_view and (size <= PIECE or drafts.get(file) != size):
+                if size <= PIECE or (file not in places.in_view and drafts.get(file) != size):
                     self._doubt(file)
             self._doubt_changed(self._as_left)
             wanted = self.wanted()

@@ -1,17 +1,22 @@
 """Where each file of a download is: in the staging folder while it is unfinished, or under its own name.
 
-A file that is in view is never written to. It gets there by a rename once it is whole and synced, and if it
-is found damaged it is taken back the same way. The "damage" may be somebody's edit, so a copy is kept first.
+A file that has been in view is never written to again: it may be open in an editor, or have another name
+elsewhere. It gets there by a rename once it is whole and synced. If it is found damaged, which may be
+somebody's edit, the file itself is set aside, and a copy of it becomes the draft.
 """
 
 import contextlib
-import itertools
+import re
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from lanternfish.manifest import PIECE, Manifest, shown
 from lanternfish.store.disk import Disk, Kind, Stat, remove_tree, walk
+from lanternfish.store.patience import Patience
 from lanternfish.store.source import REPLACED, StoreError, read_or_nothing
+
+# With a file's number, this names a marker: while that file is still in view, its draft is only a copy.
+_LEAVING = "leaving-"
 
 
 class Places:
@@ -21,8 +26,8 @@ class Places:
         self.draft = draft
         self.final = final
         self.in_view: set[int] = set()
-        self.set_aside: list[Path] = []  # the copies that `take_back` has kept, in order
-        self._copied: tuple[int, Stat] | None = None  # the last of those, until its original has moved
+        self.set_aside: list[Path] = []  # where `take_back` has put files, in order
+        self.patience = Patience(disk, draft.with_name("manifest"))
 
     def path_of(self, file: int) -> Path:
         return self.under(self.final if file in self.in_view else self.draft, file)
@@ -45,7 +50,19 @@ class Places:
                 raise self.occupied(root.joinpath(*parts))
             elif entry.kind is not Kind.FOLDER:
                 stranger = stranger or root.joinpath(*parts)
+        if stranger:
+            # A disk that ignores case or accents may list one of ours under another spelling.
+            for parts in sorted(folders):
+                self._expect(root.joinpath(*parts), Kind.FOLDER)
+            for parts, file in files.items():
+                if file not in sizes and (found := self._expect(root.joinpath(*parts), Kind.FILE)):
+                    sizes[file] = found.size
         return sizes, stranger
+
+    def _expect(self, path: Path, kind: Kind) -> Stat | None:
+        if (found := self._disk.stat(path)) and found.kind is not kind:
+            raise self.occupied(path)
+        return found
 
     def occupied(self, path: Path) -> StoreError:
         return StoreError(f"{shown(path)} holds other data; move it away, or choose another folder")
@@ -73,57 +90,83 @@ class Places:
             self.in_view.update(files)
             self._disk.sync(self.final.parent)
             return
-        self._move([file for file in files if file not in self.in_view], self.draft, self.final)
+        self._move([file for file in files if file not in self.in_view])
         # An earlier run may have been killed between its renames and their syncs.
         self.sync(self.folders(self.final, files))
         if everything:
             remove_tree(self._disk, self.draft)
 
     def take_back(self, files: Iterable[int]) -> None:
-        # One at a time, so that trying again after a failure copies nothing twice.
+        disk = self._disk
+        self.settle()
         for file in [file for file in files if file in self.in_view]:
-            path = self.under(self.final, file)
-            if found := self._disk.stat(path):
-                if found.kind is not Kind.FILE:
-                    raise self.occupied(path)
-                if self._copied != (file, found):
-                    self.set_aside.append(self._keep_copy(file, found.size))
-                    self._copied = file, found
-                self._disk.allow_writing(path)
-                self._move([file], self.final, self.draft)
-                self._copied = None
-                self.sync(self.folders(self.final, [file]))
+            for folder in self.folders(self.final, [file])[1:]:
+                self._expect(folder, Kind.FOLDER)
+            if found := self._expect(self.under(self.final, file), Kind.FILE):
+                marker = self.draft.with_name(f"{_LEAVING}{file}")
+                disk.write(marker, 0, b"", 0)
+                self.sync([marker, marker.parent])
+                self._copy_to_draft(file, min(found.size, self._manifest.files[file].size))
+                root = self._roots_aside(file)[-1]
+                disk.make_folder(root.parent.parent)
+                disk.make_folder(root.parent)
+                self.sync([root.parents[2], root.parents[1], *self.prepare(root, [file])])
+                disk.rename(self.under(self.final, file), self.under(root, file))
             self.in_view.discard(file)
+            self.settle()
 
-    def _keep_copy(self, file: int, size: int) -> Path:
-        """It gets its name once it is whole and synced, and replaces no earlier copy."""
+    def settle(self) -> None:
+        """Ends a taking back: it is undone if the file is still in view, and otherwise made durable."""
         disk, staging = self._disk, self.draft.parent
-        original, copy, replaced = self.under(self.final, file), staging / "copy", staging.with_name(REPLACED)
-        roots = (replaced / f"{staging.name[:8]}-{number}" / self.final.name for number in itertools.count(1))
-        root = next(root for root in roots if not disk.stat(self.under(root, file)))
+        for name in disk.names(staging):
+            if not (marker := re.fullmatch(f"{_LEAVING}([0-9]+)", name)):
+                continue
+            if (file := int(marker[1])) < len(self._manifest.files):
+                if disk.stat(self.under(self.final, file)):
+                    if disk.stat(self.under(self.draft, file)):
+                        disk.remove(self.under(self.draft, file))
+                    self.sync(filter(disk.stat, self.folders(self.draft, [file])))
+                else:
+                    for root in self._roots_aside(file)[-2:-1]:
+                        self.sync(self.folders(root, [file]))
+                        self.sync(filter(disk.stat, self.folders(self.final, [file])))
+                        if self.under(root, file) not in self.set_aside:
+                            self.set_aside.append(self.under(root, file))
+            disk.remove(staging / name)
+            disk.sync(staging)
+
+    def _copy_to_draft(self, file: int, size: int) -> None:
+        disk, original, copy = self._disk, self.under(self.final, file), self.under(self.draft, file)
+        folders = self.prepare(self.draft, [file])
         try:
             for at in range(0, size or 1, PIECE):
                 length = min(PIECE, size - at)
-                disk.write(copy, at, read_or_nothing(disk, original, at, length).ljust(length, b"\0"), size)
-            disk.sync(copy)
+                content = read_or_nothing(self.patience, original, at, length)
+                disk.write(copy, at, content.ljust(length, b"\0"), size)
+            disk.copy_permissions(original, copy)
+            self.sync([copy, *folders])
         except OSError:
             with contextlib.suppress(OSError):  # half a copy must not keep the disk full
                 disk.remove(copy)
             raise
-        disk.make_folder(replaced)
-        disk.make_folder(root.parent)
-        folders = [replaced.parent, replaced, *self.prepare(root, [file])]
-        disk.rename(copy, self.under(root, file))
-        self.sync(folders)
-        return self.under(root, file)
 
-    def _move(self, files: Sequence[int], old: Path, new: Path) -> None:
+    def _roots_aside(self, file: int) -> list[Path]:
+        """Those under which versions of this file have been set aside, and then the first that is free."""
+        staging = self.draft.parent
+        roots: list[Path] = []
+        while not roots or self._disk.stat(self.under(roots[-1], file)):
+            roots.append(
+                staging.with_name(REPLACED) / f"{staging.name[:8]}-{len(roots) + 1}" / self.final.name
+            )
+        return roots
+
+    def _move(self, files: Sequence[int]) -> None:
         # A power cut could otherwise keep a rename, and lose the folder that it leads into.
-        folders = self.prepare(new, files)
+        folders = self.prepare(self.final, files)
         self.sync(folders)
         for file in files:
-            self._disk.rename(self.under(old, file), self.under(new, file))
-            (self.in_view.add if new is self.final else self.in_view.remove)(file)
+            self._disk.rename(self.under(self.draft, file), self.under(self.final, file))
+            self.in_view.add(file)
         self.sync(folders)
 
     def _parts(self, file: int) -> tuple[str, ...]:

@@ -7,6 +7,7 @@ from typing import Protocol
 
 from lanternfish.manifest import PIECE, Manifest, merkle
 from lanternfish.store.disk import Disk
+from lanternfish.store.patience import Patience
 
 # Unfinished downloads and their records live in a folder of this name, beside the finished ones.
 STAGING = ".lanternfish"
@@ -40,7 +41,7 @@ class Source(Protocol):
 
 
 def read_parcel(
-    disk: Disk, manifest: Manifest, piece: int, proof: bytes, path_of: Callable[[int], Path]
+    disk: Disk | Patience, manifest: Manifest, piece: int, proof: bytes, path_of: Callable[[int], Path]
 ) -> bytes | None:
     contents = []
     for file, offset, size in manifest.spans(piece):
@@ -50,7 +51,7 @@ def read_parcel(
     return manifest.pack(piece, proof, contents)
 
 
-def read_or_nothing(disk: Disk, path: Path, offset: int, size: int) -> bytes:
+def read_or_nothing(disk: Disk | Patience, path: Path, offset: int, size: int) -> bytes:
     try:
         return disk.read(path, offset, size)
     except OSError as error:

@@ -189,6 +189,11 @@ class Download:
         if self.seeding:
             self.seeding.lose(bits.of(pieces))
 
+    def on_sound(self, pieces: list[int], now: float) -> None:
+        """They could not be served, and yet have passed a second reading."""
+        if self.seeding:
+            self.seeding.gain(bits.of(pieces), now)
+
     def on_saved(self, path: Path, now: float) -> None:
         self.saved = path
         self._stop_fetching(now)

@@ -33,6 +33,8 @@ class Owner(Protocol):
 
     def on_damaged(self, pieces: list[int], now: float) -> None: ...
 
+    def on_sound(self, pieces: list[int], now: float) -> None: ...
+
     def on_saved(self, path: Path, now: float) -> None: ...
 
 
@@ -82,7 +84,7 @@ class Keeper:
             self._errand.run(partial(self._store.commit, parcels), partial(self._on_committed, list(parcels)))
         elif self._suspected:
             pieces, self._suspected = self._suspected, []
-            self._errand.run(partial(self._forget, pieces), self._on_damaged)
+            self._errand.run(partial(self._forget, pieces), self._on_forgotten)
         elif now > self._fresh_until and self._is_ending(now):
             # A download can take days, and its disk can rot meanwhile.
             self._audited, self._fresh_until = False, math.inf
@@ -113,11 +115,15 @@ class Keeper:
         self._owner.on_durable(pieces, now)
         self.proceed(now)
 
-    def _forget(self, pieces: list[int]) -> list[int]:
-        pieces = self._store.pieces().among(dict.fromkeys(pieces))
-        for piece in pieces:
-            self._store.forget(piece)
-        return pieces
+    def _forget(self, suspects: list[int]) -> tuple[list[int], list[int]]:
+        suspects = list(dict.fromkeys(suspects))
+        return self._store.forget(*suspects), self._store.pieces().among(suspects)
+
+    def _on_forgotten(self, result: tuple[list[int], list[int]], now: float) -> None:
+        damaged, sound = result
+        if sound:
+            self._owner.on_sound(sound, now)
+        self._on_damaged(damaged, now)
 
     def _audit(self) -> tuple[list[int], bool]:
         pieces = self._store.unaudited(AUDIT_BATCH + 1)

@@ -1,0 +1,25 @@
+"""Which disk a path is on. A mount point without its disk looks like any other empty folder."""
+
+import os
+import re
+from pathlib import Path
+
+_MOUNTS = Path("/proc/self/mounts")
+
+
+def mount_point(path: Path) -> str:
+    """Where the file system is mounted that holds this path, or would hold it if it were made."""
+    path = Path(os.path.realpath(path))
+    listed = _listed()
+    return next(
+        str(above) for above in (path, *path.parents) if str(above) in listed or os.path.ismount(above)
+    )
+
+
+def _listed() -> set[str]:
+    """Linux's list, since `ismount` cannot see a bind mount within one file system."""
+    try:
+        points = [line.split(b" ")[1] for line in _MOUNTS.read_bytes().splitlines()]
+    except FileNotFoundError:
+        return set()
+    return {os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda code: bytes([int(code[1], 8)]), p)) for p in points}

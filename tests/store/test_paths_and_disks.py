@@ -1,0 +1,172 @@
+"""A path is not a disk: files have other names, disks ignore case, and reads fail and then work again."""
+
+import errno
+import os
+import sqlite3
+from pathlib import Path
+
+import pytest
+
+from lanternfish.manifest import PIECE
+from lanternfish.store import Damaged, Destination, LocalDisk, StoreError, mount_point, mounts
+from lanternfish.store.patience import TRIES
+from tests.store.rig import contents, put, rot
+from tests.store.test_on_a_real_disk import FILES, Fetch
+
+LARGE = 3  # the number of "b/large"
+
+
+@pytest.fixture
+def fetch(tmp_path):
+    fetch = Fetch(tmp_path)
+    yield fetch
+    if fetch.destination:
+        fetch.destination.close()
+
+
+def mend(fetch, store) -> list[int]:
+    with pytest.raises(Damaged) as error:
+        store.publish()
+    fetch.fill(store).publish()
+    return error.value.pieces
+
+
+@pytest.mark.parametrize(("file", "name"), [(0, "a"), (LARGE, "b/large")])
+def test_a_file_in_view_that_changes_while_the_rest_arrives_is_not_called_saved(fetch, file, name):
+    fetch.fill(fetch.start([file])).publish()
+    store = fetch.start()
+    assert not store.audit(store.unaudited())
+    rot(fetch.final / name)
+    if file == LARGE:
+        os.utime(fetch.final / name, ns=(1, 1))  # an edit: rot in large files is the keeper's to look for
+    mend(fetch, fetch.fill(store))
+    assert contents(fetch.final) == FILES
+
+
+def test_a_damaged_neighbour_of_a_chosen_file_comes_back_into_view(fetch):
+    rot(fetch.fill(fetch.start([0])).publish() / "a")
+    mend(fetch, fetch.start([1]))
+    assert contents(fetch.final) == {name: FILES[name] for name in ("a", "b/c")}
+
+
+@pytest.mark.parametrize("name", ["a", "b/large"])
+def test_a_file_that_has_been_in_view_is_never_written_to(fetch, tmp_path, name):
+    store = fetch.fill(fetch.start())
+    os.link(store.publish() / name, mine := tmp_path / "mine")
+    with open(mine, "ab", buffering=0) as editor:
+        editor.write(b"Monday")
+        assert store.forget(*store.pieces())
+        editor.write(b"Tuesday")
+        assert contents(fetch.fill(store).publish()) == FILES
+        editor.write(b"Wednesday")
+    assert contents(fetch.final) == FILES
+    assert mine.read_bytes() == store.set_aside[0].read_bytes() == FILES[name] + b"MondayTuesdayWednesday"
+
+
+class Faulty(LocalDisk):
+    def __init__(self) -> None:
+        self.fails = lambda path, offset, size: False
+        self.code = errno.EIO
+
+    def read(self, path, offset, size):
+        if self.fails(path, offset, size):
+            raise OSError(self.code, os.strerror(self.code))
+        return super().read(path, offset, size)
+
+
+def patiently(call, tries=4 * TRIES):
+    for _ in range(tries - 1):
+        try:
+            return call()
+        except OSError:
+            pass
+    return call()
+
+
+@pytest.mark.parametrize("saved", [False, True])
+@pytest.mark.parametrize("code", [errno.EIO, errno.ENOENT])
+@pytest.mark.parametrize("when", range(12))
+def test_one_failed_read_costs_no_piece(fetch, saved, code, when):
+    store = fetch.fill(fetch.start())
+    if saved:
+        store.publish()
+    store, reads = fetch.start(disk=(disk := Faulty())), iter(range(1000))
+    disk.code, disk.fails = code, lambda *_: next(reads) == when
+    assert contents(patiently(store.publish)) == FILES
+    assert not store.set_aside
+
+
+def test_a_disk_that_fails_every_read_for_a_long_time_costs_no_piece(fetch):
+    fetch.fill(fetch.start()).publish()
+    store = fetch.start(disk=(disk := Faulty()))
+    disk.fails = lambda *_: True
+    for call in store.publish, lambda: store.read(1), fetch.destination.stored_manifest:
+        with pytest.raises(OSError, match="could not be read"):
+            patiently(call, TRIES - 1 if call == fetch.destination.stored_manifest else 20)
+    disk.fails = lambda *_: False
+    assert contents(store.publish()) == FILES
+
+
+def test_a_bad_sector_costs_its_piece_and_no_more(fetch):
+    bad = (fetch.fill(fetch.start()).publish() / "b/large").stat().st_ino
+    store = fetch.start(disk=(disk := Faulty()))
+    disk.fails = lambda path, at, size: (
+        path.exists() and path.stat().st_ino == bad and at <= PIECE < at + size
+    )
+    with pytest.raises(Damaged) as error:
+        patiently(store.publish)
+    assert error.value.pieces == [2]
+    assert contents(fetch.fill(store).publish()) == FILES
+
+
+def test_a_ledger_that_sqlite_once_fails_to_read_is_kept(fetch):
+    class Once(LocalDisk):
+        def connect(self, path):
+            if errors:
+                raise errors.pop()
+            return super().connect(path)
+
+    errors = [sqlite3.DatabaseError("database disk image is malformed")]
+    errors[0].sqlite_errorcode = sqlite3.SQLITE_CORRUPT
+    fetch.fill(fetch.start(), [0, 2])
+    assert fetch.start(disk=Once()).pieces() == {0, 2}
+
+
+class Shouting(LocalDisk):
+    """Ignores case, and lists the names inside a saved collection in capitals."""
+
+    def names(self, folder):
+        return [
+            name.upper() if "maps" in folder.parts and name == "d" else name for name in super().names(folder)
+        ]
+
+    def stat(self, path):
+        return super().stat(path.with_name("d") if path.name == "D" else path)
+
+
+def test_a_file_that_the_disk_lists_under_another_spelling_is_still_ours(fetch):
+    fetch.fill(fetch.start()).publish()
+    assert contents(fetch.start(disk=Shouting()).publish()) == FILES
+
+
+def test_nothing_is_set_aside_through_a_symbolic_link(fetch, tmp_path):
+    store = fetch.fill(fetch.start())
+    (store.publish() / "b").rename(tmp_path / "old")
+    (fetch.final / "b").symlink_to(put(tmp_path / "thesis", {"large": b"mine"}))
+    with pytest.raises(StoreError, match="holds other data"):
+        store.forget(1)
+    assert contents(tmp_path / "thesis") == {"large": b"mine"}
+
+
+def test_a_download_that_must_be_there_already_makes_nothing(fetch):
+    with pytest.raises(OSError, match="has gone"):
+        Destination(fetch.shelf.manifest.link, fetch.out, begin=False)
+    assert not fetch.out.exists()
+
+
+def test_a_bind_mount_is_told_from_its_bare_mount_point(tmp_path, monkeypatch):
+    (point := tmp_path / "my disk").mkdir()
+    bare = mount_point(point / "not/yet")
+    (table := tmp_path / "mounts").write_text(f"/dev/sda {tmp_path}/my\\040disk ext4 rw 0 0\n")
+    monkeypatch.setattr(mounts, "_MOUNTS", table)
+    assert Path(mount_point(point / "not/yet")) == point != Path(bare)
