@@ -104,3 +104,26 @@ Reading small files early, and noting each one's time to see later writers, made
 makes `publish` take 0.10 s instead of 0.01 for 520 files, and 2.7 s instead of 1.2 for 100,000 (`python -m benchmarks.store`, under load).
 
 All of this may be answered from the page cache. Rot beneath it is caught when served, at the next start, or by `verify`.
+
+## A path is not a disk
+
+Scenes played on real processes found four faults on the download's side, and reading the code for their kinds found more.
+
+**Files already in view were not read back.** A small file saved by `--only` could rot while the rest arrived, and `get` still said
+`saved`. `publish` now reads every chosen small file wherever it lies, and watches large files in view as it does drafts.
+
+**Mending wrote to the user's inode.** We kept a copy of a changed file and mended the original, so a hard link or an open editor lost
+whatever came later. Now the original is set aside and the copy is mended. That is two steps, and a crash between them must cost
+neither the edit nor the good pieces. Moving the original first leaves a moment with no file at all. Copying first leaves the file both in
+view and in the draft, which is what somebody else's file looks like. We copy first, under a marker that says which it is.
+
+**An empty folder is an absent disk or a cleared one.** The code guessed "cleared" at a restart, and fetched everything onto the disk under
+the mount point; while running it guessed "absent", and waited for ever. Device numbers cannot decide: a bind mount shares its parent's,
+and a USB disk's changes with each plugging. The mount point can rule out "cleared", but not show it, since another disk may be mounted in the
+same place. So the daemon always waits, and looks every 3 s. It begins afresh only if it is asked and the mount point is the one it
+recorded. A `get` without a daemon remembers nothing, so started on a bare mount point it does begin there.
+
+**One read error dropped good pieces**, as suspected: EIO counted as damage. Counting it as passing would stall on a bad sector for ever.
+It is damage now once the same spot has failed three times while the manifest beside it could be read, and every piece is read a second
+time before it is forgotten. Three is a guess; no failing hardware was measured. SQLite can report a read error as corruption, for which we
+delete the ledger, so that verdict is also asked for twice.
