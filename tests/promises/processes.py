@@ -23,7 +23,7 @@ from lanternfish.lab import originals
 from lanternfish.lab.layout import FIRST_PORT
 from lanternfish.lab.world import Original
 from tests.promises.record import Part, Record
-from tests.promises.storm import Storm, figures, look, usual_cast
+from tests.promises.storm import Storm, figures, head_start, look, usual_cast
 
 REPOSITORY = Path(__file__).parents[2]
 SIZES = [3_000_000, 0, 1, 16_384, 262_145, 70_000, 1_000_000, 900]
@@ -37,6 +37,9 @@ class Command:
         self.folder = stage.root / part.name
         self.disk = self.folder / "disk"
         self.disk.mkdir(parents=True)
+        for path, content in head_start(stage.original).items() if part.returns else ():
+            (self._shown() / path).parent.mkdir(parents=True, exist_ok=True)
+            (self._shown() / path).write_bytes(content)
         self._stage, self._record = stage, stage.record
         self._process: subprocess.Popen | None = None
         self._read: dict[str, int] = defaultdict(int)

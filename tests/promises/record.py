@@ -1,18 +1,19 @@
 """What an outsider saw of a network, and the promises that this must bear out.
 
 The checks read nothing but the record, so the same ones judge real processes and the simulator.
+A check yields one trial for each time that it could have failed, so a storm that never tried it shows.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 RELAY_MIB = 128  # under one attacker; brimming.py tries thousands
-ENTRY_RELAYS = 6  # three in use, and three to stand in
+ENTRIES_IN_USE, ENTRY_RELAYS = 3, 6  # the others stand in
 
-Complaints = Iterator[tuple[str, str]]  # about whom, and what
+Trials = Iterator[tuple[str, bool, str]]  # of whom, whether the promise held, and the complaint if not
 
 
 @dataclass(frozen=True)
@@ -26,13 +27,15 @@ class Part:
     side: str = ""
     public: bool = False
     stays: bool = False  # a downloader with --seed
+    returns: bool = False  # a downloader that has some of the files in view from the start
     harms: tuple[str, ...] = ()  # a downloader's, spread over its progress
     spared: bool = False  # by the storm
     bug: str = ""
 
 
 class Record:
-    def __init__(self, now: Callable[[], float]) -> None:
+    def __init__(self, now: Callable[[], float], checks: Sequence[Callable[..., Trials]] = ()) -> None:
+        self.checks = checks or CHECKS
         self.parts: dict[str, Part] = {}
         self.lines: list[dict[str, Any]] = []
         self._now = now
@@ -52,120 +55,150 @@ class Record:
     def broken(self) -> dict[tuple[str, str], str]:
         """The first complaint of each check about each node."""
         found: dict[tuple[str, str], str] = {}
-        for check in CHECKS:
-            for node, complaint in check(self):
-                found.setdefault((check.__name__, node), complaint)
+        for check in self.checks:
+            for node, held, complaint in check(self):
+                if not held:
+                    found.setdefault((check.__name__, node), complaint)
         return found
 
+    def evidence(self) -> dict[str, int]:
+        """How many times each check could have failed."""
+        return {check.__name__: sum(1 for _ in check(self)) for check in self.checks}
 
-def visible_files_are_right(record: Record) -> Complaints:
+    def untried(self) -> set[str]:
+        return {check for check, trials in self.evidence().items() if not trials}
+
+
+def visible_files_are_right(record: Record) -> Trials:
     for line in record.find("looked"):
-        if line["wrong"]:
-            yield line["node"], f"{line['wrong']} wrong or partial files at {line['t']:.1f} s"
+        if line["seen"]:
+            yield line["node"], not line["wrong"], f"{line['wrong']} wrong files at {line['t']:.1f} s"
 
 
-def saved_means_whole(record: Record) -> Complaints:
+def saved_means_whole(record: Record) -> Trials:
     saved = set()
     for line in record.find("saved", "looked", "harmed"):
         if line["event"] == "saved":
             saved.add(line["node"])
         elif line.get("harm") in ("old", "empty", "rot"):
             saved.discard(line["node"])
-        elif line["node"] in saved and line.get("missing"):
-            yield line["node"], f"saved, but {line['missing']} files are missing at {line['t']:.1f} s"
+        elif line["node"] in saved and line["event"] == "looked":
+            yield line["node"], not line["missing"], f"{line['missing']} files missing at {line['t']:.1f} s"
 
 
-def verified_bytes_survive(record: Record) -> Complaints:
-    """An old disk is owed what it held when it was copied. Rot may cost one piece."""
-    owed, copied, excused = defaultdict(int), defaultdict(int), defaultdict(int)
-    for line in record.find("progress", "copied", "harmed"):
+def verified_bytes_survive(record: Record) -> Trials:
+    """An old disk is owed what it held when it was copied. Rot may cost one piece.
+
+    Any fall is a fault, but only the first figure after a restart is evidence that nothing was lost.
+    """
+    owed, copied, excused, restarted = defaultdict(int), defaultdict(int), defaultdict(int), set()
+    for line in record.find("progress", "copied", "harmed", "started"):
         node = line["node"]
         if line["event"] == "copied":
             copied[node] = owed[node]
+        elif line["event"] == "started":
+            restarted.add(node)
         elif line.get("harm") in ("old", "empty"):
             owed[node] = copied[node] if line["harm"] == "old" else 0
         elif line.get("harm") == "rot":
             excused[node] += 256 * 1024
         elif line["event"] == "progress":
-            if (lost := owed[node] - line["verified_bytes"]) > excused[node]:
-                yield node, f"lost {lost} verified bytes at {line['t']:.1f} s"
+            lost = owed[node] - line["verified_bytes"]
+            if lost > excused[node] or (node in restarted and owed[node] > excused[node]):
+                yield node, lost <= excused[node], f"lost {lost} verified bytes at {line['t']:.1f} s"
+            restarted.discard(node)
             excused[node] = max(0, excused[node] - max(0, lost))
             owed[node] = line["verified_bytes"]
 
 
-def downloads_finish(record: Record) -> Complaints:
+def downloads_finish(record: Record) -> Trials:
     for part in record.cast("downloader"):
-        story = record.find("started", "saved", node=part.name)
-        if story[-1]["event"] != "saved":
-            yield part.name, f"not saved; last said {record.find('progress', 'waiting', node=part.name)[-2:]}"
+        saved = record.find("started", "saved", node=part.name)[-1]["event"] == "saved"
+        yield part.name, saved, f"last said {record.find('progress', 'waiting', node=part.name)[-2:]}"
 
 
-def commands_end_only_in_success(record: Record) -> Complaints:
-    for line in record.find("failed", "exited"):
-        part = record.parts[line["node"]]
+def commands_end_only_in_success(record: Record) -> Trials:
+    for part in record.parts.values():
         finished = part.role == "downloader" and not part.stays and record.find("saved", node=part.name)
-        if line.get("status") != 0 or not finished:
-            yield part.name, f"ended by itself: {line}"
+        ends = record.find("failed", "exited", node=part.name)
+        wrong = [line for line in ends if line.get("status") != 0 or not finished]
+        if ends or record.find("started", node=part.name):
+            yield part.name, not wrong, f"ended by itself: {wrong[:1]}"
 
 
-def waits_are_explained(record: Record) -> Complaints:
+def waits_are_explained(record: Record) -> Trials:
     for part in record.cast("waiter"):
-        if not any(line["cause"] for line in record.find("waiting", node=part.name)):
-            yield part.name, "never said why nothing arrives"
+        explained = any(line["cause"] for line in record.find("waiting", node=part.name))
+        yield part.name, explained, "never said why nothing arrives"
 
 
-def same_bytes_same_link(record: Record) -> Complaints:
+def same_bytes_same_link(record: Record) -> Trials:
     link = record.find("original")[0]["link"]
     for line in record.find("sharing"):
-        if line["link"] != link:
-            yield line["node"], "gave another link"
+        yield line["node"], line["link"] == link, "gave another link"
 
 
-def relay_memory_is_bounded(record: Record) -> Complaints:
+def relay_memory_is_bounded(record: Record) -> Trials:
+    """A relay that nobody floods is held to the bound too, but its keeping it shows nothing."""
     for line in record.find("memory"):
-        if record.parts[line["node"]].role == "relay" and line["mib"] > RELAY_MIB:
-            yield line["node"], f"used {line['mib']:.0f} MiB"
+        part, held = record.parts[line["node"]], line["mib"] <= RELAY_MIB
+        if part.role == "relay" and (part.spared or not held):
+            yield part.name, held, f"used {line['mib']:.0f} MiB"
 
 
-def no_relay_is_next_to_both_ends(record: Record) -> Complaints:
+def no_relay_is_next_to_both_ends(record: Record) -> Trials:
     """Datagrams do not show in which role a downloader with --seed sent them: tests/attackers has those."""
     relays = {part.name for part in record.cast("relay")}
     seeding = relays & set().union(*(record.neighbours(part.name) for part in record.cast("seeder", "liar")))
     for part in record.cast("downloader", "waiter", "pinger"):
-        if not part.stays and (both := record.neighbours(part.name) & seeding):
-            yield part.name, f"shares {sorted(both)} with a seeder"
+        if not part.stays and seeding and (used := record.neighbours(part.name) & relays):
+            yield part.name, not used & seeding, f"shares {sorted(used & seeding)} with a seeder"
 
 
-def nobody_else_is_contacted(record: Record) -> Complaints:
+def nobody_else_is_contacted(record: Record) -> Trials:
     """Users speak only to relays and directories. Those speak to each other, and to whoever spoke first."""
     servers = {part.name for part in record.cast("relay", "directory")}
-    for name in record.parts:
-        for other in record.neighbours(name) - servers:
-            if name not in servers or name not in record.neighbours(other):
-                yield name, f"sent to {other}"
+    neighbours = {name: record.neighbours(name) for name in record.parts}
+    for name, others in neighbours.items():
+        for other in others:
+            answers = name in servers and name in neighbours.get(other, ())
+            yield name, other in servers or answers, f"sent to {other}"
 
 
-def entry_relays_are_kept(record: Record) -> Complaints:
-    """One may be replaced for each relay that went away, and all of them with the user's disk."""
+def entry_relays_are_kept(record: Record) -> Trials:
+    """One may be replaced for each relay that went away, and all of them with the user's disk.
+
+    A user who was never harmed has no reason to doubt a sound relay, and so none to call on a stand-in.
+    It is evidence only if the user's side had more sound relays than the user may use.
+    """
     relays = {part.name for part in record.cast("relay")}
+    away = {line["node"] for line in record.find("harmed")}
+    flooded = {part.name for part in record.cast("relay") if part.spared}
     for part in record.cast("downloader", "seeder", "waiter", "pinger"):
-        used = record.neighbours(part.name) & relays
-        away = used & {line["node"] for line in record.find("harmed")}
-        disks = 1 + sum(line["harm"] in ("old", "empty") for line in record.find("harmed", node=part.name))
-        if not part.public and len(used - away) > ENTRY_RELAYS * disks * (1 + part.stays):
-            yield part.name, f"entered through {len(used)} relays"
+        harms = [line["harm"] for line in record.find("harmed", node=part.name)]
+        disks = 1 + harms.count("old") + harms.count("empty")
+        sides = {"download", "seed"} if part.stays else {"seed" if part.role == "seeder" else "download"}
+        used = record.neighbours(part.name) & relays - away
+        sound = {relay.name for relay in record.cast("relay") if relay.side in sides} - away
+        most = len(sides) * (ENTRY_RELAYS * disks if harms else ENTRIES_IN_USE + len(used & flooded))
+        if not part.public and used and len(sound | used) > most:
+            yield part.name, len(used) <= most, f"entered through {len(used)} sound relays"
 
 
-def cells_have_one_size(record: Record) -> Complaints:
+def cells_have_one_size(record: Record) -> Trials:
     sent = [line for line in record.find("sent") if record.parts[line["node"]].role != "flooder"]
     for line in sent:
-        if line["size"] != sent[0]["size"] or line["size"] + 48 > 1420:
-            yield line["node"], f"sent {line['size']} bytes"
+        held = line["size"] == sent[0]["size"] and line["size"] + 48 <= 1420
+        yield line["node"], held, f"sent {line['size']} bytes"
 
 
-def directories_never_sign_twice(record: Record) -> Complaints:
+def directories_never_sign_twice(record: Record) -> Trials:
+    """The evidence is each time that a directory lost its memory of what it had signed."""
     for line in record.find("equivocation"):
-        yield line["node"], line["message"]
+        yield line["node"], False, line["message"]
+    for line in record.find("harmed"):
+        if record.parts[line["node"]].role == "directory" and line["harm"] in ("old", "empty"):
+            yield line["node"], True, ""
 
 
 CHECKS = (

@@ -17,7 +17,7 @@ from lanternfish.store import STAGING, MemoryDisk
 from lanternfish.wire import Address
 from tests.promises import bugs
 from tests.promises.record import Part, Record
-from tests.promises.storm import Storm, figures, look, usual_cast
+from tests.promises.storm import Storm, figures, head_start, look, usual_cast
 
 PATIENCE = 150  # after the last outage has ended; a whole download takes about 10
 SCALE = 0.25  # of users' lines, to save time
@@ -124,6 +124,8 @@ class Simulated:
         else:
             wanted = self._box if part.role == "downloader" else Original.make("lost", [1])
             node.user = world.downloader(wanted, seed=part.stays, **line)
+            if part.returns:
+                node.user.disk.put(OUT / "box", head_start(self.original))
         if part.role == "liar":
             shelf = node.user.seedings[0]._stock._source
             shelf.read = lambda piece, read=shelf.read: bugs.flipped(read(piece))
@@ -151,12 +153,13 @@ class Simulated:
                 machine.kill()
 
 
-def weather_a_storm(seed: int) -> Record:
+def weather_a_storm(seed: int, relays: int = 0) -> Record:
+    """By default, the seed chooses how many relays there are."""
     random = Random(seed)
     mangled = random.choice([0, 0, 0.02])
     weather = Weather((0.08, 0.3), (0.01, 0.05), 0.005, random.choice([1, 3]), mangled, mangled)
     sizes = [random.randint(900_000, 1_500_000), *(random.randint(0, 60_000) for _ in range(12)), 0]
-    stage = Simulated(usual_cast(random.choice([8, 12, 20]), 4, random), weather, sizes, seed)
+    stage = Simulated(usual_cast(relays or random.choice([8, 12, 20]), 4, random), weather, sizes, seed)
     gap_s, longest_s = random.choice([(0.5, 5), (1, 20), (2, 40), (4, 150)])
     storm = Storm(stage, random, gap_s, longest_s)
     storm.blow(rounds=random.choice([1, 2]))

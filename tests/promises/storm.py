@@ -57,7 +57,15 @@ def usual_cast(relays: int, downloaders: int, random: Random) -> list[Part]:
         Part("public", "seeder", public=True),
         Part("liar", "liar", public=True, bug="lies"),
         *(
-            Part(f"downloader{n}", "downloader", 4, 6, stays=n % 3 == 2, harms=tuple(harms[n::downloaders]))
+            Part(
+                f"downloader{n}",
+                "downloader",
+                4,
+                6,
+                stays=n % 3 == 2,
+                returns=n % 2 == 1,
+                harms=tuple(harms[n::downloaders]),
+            )
             for n in range(downloaders)
         ),
         Part("waiter", "waiter"),
@@ -68,7 +76,13 @@ def usual_cast(relays: int, downloaders: int, random: Random) -> list[Part]:
 def look(stage: Stage, name: str) -> None:
     found, original = stage.nodes[name].visible(), stage.original
     wrong = sum(content != original.get(path) for path, content in found.items())
-    stage.record.add(name, "looked", wrong=wrong, missing=len(original.keys() - found.keys()))
+    missing = len(original.keys() - found.keys())
+    stage.record.add(name, "looked", seen=len(found), wrong=wrong, missing=missing)
+
+
+def head_start(original: Mapping[str, bytes]) -> dict[str, bytes]:
+    """What a downloader that `returns` has in view. The others show nothing until their last moment."""
+    return dict(list(original.items())[1::2])
 
 
 class Storm:
@@ -166,6 +180,7 @@ def figures(record: Record) -> dict[str, object]:
         "harms": dict(Counter(line["harm"] for line in record.find("harmed"))),
         "saved": len({line["node"] for line in record.find("saved")}),
         "looks": len(record.find("looked")),
+        "evidence": record.evidence(),
         "saved_after_last_outage_s": round(max(saves, default=0) - record.find("mended")[-1]["t"], 1),
         "relay_peak_mib": round(max((line["mib"] for line in of("relay", record.find("memory"))), default=0)),
         "flood_cells": max((line["cells"] for line in record.find("flooded")), default=0),

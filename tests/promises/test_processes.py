@@ -36,6 +36,7 @@ BUGS = {
 def test_every_promise_holds_through_a_storm():
     record = weather_a_storm(seed=1)
     assert record.broken() == {}
+    assert record.untried() <= {"entry_relays_are_kept"}  # that takes the simulator's wider network
     assert figures(record)["harms"].keys() == set(DOWNLOADERS_HARMS)
     assert record.find("flooded") and record.find("pong")
 

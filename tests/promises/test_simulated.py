@@ -14,6 +14,8 @@ from tests.promises.storm import usual_cast
 pytestmark = pytest.mark.slow
 
 STALL_BOUND_MS = 50
+WIDE = 30  # relays: far more on each side than a user may enter by
+LEAST_LOOKS = 100  # that see a file
 
 BUGS = {
     "downloads_finish": bugs.never_replaces_a_channel,
@@ -24,7 +26,22 @@ BUGS = {
 
 @pytest.mark.parametrize("seed", range(1, 5))
 def test_every_promise_holds_through_a_storm(seed):
-    assert weather_a_storm(seed).broken() == {}
+    record = weather_a_storm(seed)
+    assert record.broken() == {}
+    assert record.untried() <= {"relay_memory_is_bounded", "entry_relays_are_kept"}
+    assert record.evidence()["visible_files_are_right"] >= LEAST_LOOKS
+
+
+def test_every_promise_holds_and_is_tried_in_a_wide_storm():
+    record = weather_a_storm(1, WIDE)
+    assert record.broken() == {}
+    assert record.untried() == {"relay_memory_is_bounded"}  # only a real process can be weighed
+
+
+@pytest.mark.parametrize("relays", [0, WIDE])
+def test_a_storm_catches_users_who_keep_no_entries(relays):
+    with bugs.keeps_no_entries():
+        assert {check for check, _ in weather_a_storm(1, relays).broken()} == {"entry_relays_are_kept"}
 
 
 @pytest.mark.parametrize("check", [None, *BUGS])
