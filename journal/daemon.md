@@ -55,7 +55,34 @@ A node with no entry relays asks the directories for each list. The first daemon
 a transfer ran, so one that had reached its monthly limit would have shown itself to the directories all month.
 It now takes them at the start.
 
+## Containing damage
+
+An outside check found five faults here. They were of three kinds.
+
+**A name that outlives what it named.** A share keeps its id when its files change, and the player looked the id up for
+each piece, so it streamed 20 MB of another file. Cutting that response would not have been enough: a player asks again
+with `Range`, and would have spliced the two itself. So a ticket is for one link, and each parcel is checked against the
+manifest that its response began with.
+
+**One failure that stopped everything.** We had listed the errors that a transfer may meet, and let any other end the
+process, to be sure of seeing it. But the library is reloaded at each start, so one `bagit.txt` ended every start. Now any
+error fails its own transfer, with its text in `list`. Likewise the control socket outlives a failed `accept`, the page
+holds 32 connections and drops strangers first, and a relay's metrics port serves one at a time.
+
+**State that was believed.** Catching more exceptions would have passed the check, but most flipped bits raise nothing:
+they name another entry relay, another folder, or a last vote centuries ahead. So each row of `ROLE.db` and each record of
+`library.json` has a CRC. The damaged file is set aside and its sound records are kept, because starting afresh means new
+entry relays. Keys and `catalogues.db` are refused instead, since replacing them is a decision for their owner.
+
+`verified_bytes` fell after a crash because it was saved every 10 s. Counting each ledger before answering would make
+`list` wait for the slowest disk, and fail for an absent one. Saving `library.json` before each answer costs too much with
+thousands of collections. So the figures of unfinished downloads have a small file of their own, which is written before
+they are shown, and only if they have changed.
+
 ## Known limits
+
+Damage to the first page of `ROLE.db`, which describes its table, can cost all of it, entry relays included. A flipped bit
+that leaves a key file valid hexadecimal makes another key, and nothing notices.
 
 Two commands that start for the very first time in one home, at the same moment, each choose entry relays, and
 the home remembers only the later choice. That once, the user has been seen by up to six entry relays of a side.

@@ -153,7 +153,8 @@ def test_any_download_becomes_a_valid_bag(tmp_path, files):
     bags.save(archive.expected(archive.download()), tmp_path / "bag")
     bag = bagit.Bag(str(tmp_path / "bag"))
     bag.validate()
-    assert (bag.version_info, sorted(bag.algorithms)) == ((1, 0), ["sha256", "sha512"])
+    version = (0, 97) if any("%" in name for name in files) else (1, 0)  # 1.0 would have it escaped
+    assert (bag.version_info, sorted(bag.algorithms)) == (version, ["sha256", "sha512"])
     assert contents(tmp_path / "bag/data") == {name or "maps": content for name, content in files.items()}
 
 

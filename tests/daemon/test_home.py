@@ -1,4 +1,5 @@
 import contextlib
+import errno
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
@@ -82,3 +83,18 @@ def test_a_key_restored_with_a_loose_mode_is_made_private(tmp_path):
     (tmp_path / "relay.key").chmod(0o644)
     assert Home(tmp_path).secret("relay") == b"\xab" * 32
     assert (tmp_path / "relay.key").stat().st_mode & 0o077 == 0
+
+
+def test_control_outlives_a_lack_of_descriptors_and_a_fault_in_one_answer(tmp_path, monkeypatch):
+    accept, failures = socket.socket.accept, [OSError(errno.EMFILE, "Too many open files")] * 3
+
+    def unreliable(listener):
+        if failures:
+            raise failures.pop()
+        return accept(listener)
+
+    monkeypatch.setattr(socket.socket, "accept", unreliable)
+    with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda method, params: params["a"])):
+        with pytest.raises(Refused, match="KeyError"):
+            ask(tmp_path / "run" / "daemon.sock", "echo")
+        assert ask(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == 1

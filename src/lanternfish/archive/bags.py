@@ -11,6 +11,7 @@ import tempfile
 from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 from lanternfish.archive.fixity import check
 from lanternfish.manifest import shown
@@ -42,20 +43,27 @@ def is_bag(path: Path) -> bool:
 
 
 def validate(path: Path) -> None:
+    with _refusing(f"{shown(path)} is not a valid bag, and must be corrected first"):
+        _read(path).validate()
+
+
+def _read(path: Path) -> Any:
+    """The RFC writes `%` in a name as `%25`. `bagit` does not know that, and nor do all who write bags."""
     import bagit
 
-    with _refusing(f"{shown(path)} is not a valid bag, and must be corrected first"):
-        bagit.Bag(str(path)).validate()
+    bag = bagit.Bag(str(path))
+    if bag.version_info >= (1, 0) and not all((path / name).exists() for name in bag.entries):
+        bag.entries = {name.replace("%25", "%"): sums for name, sums in bag.entries.items()}
+        bag.normalized_manifest_names = {bagit.normalize_unicode(name): name for name in bag.entries}
+    return bag
 
 
 def description(path: Path) -> str:
     """What a valid bag says of itself, or nothing."""
     if not is_bag(path):
         return ""
-    import bagit
-
     with _refusing(f"{shown(path)} is not a valid bag"):
-        text = bagit.Bag(str(path)).info.get("External-Description", "")
+        text = _read(path).info.get("External-Description", "")
     return " ".join((text if isinstance(text, str) else " ".join(text)).split())
 
 
@@ -104,18 +112,20 @@ def _wrap(folder: Path, holding: Holding) -> None:
     }
     with _refusing(f"{shown(holding.path)} has a name that a bag cannot hold"):
         bag = bagit.make_bag(str(folder), info, checksums=CHECKSUMS)
-        # It declares the last draft before the RFC, though what it writes meets both.
-        (folder / DECLARATION).write_text("BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n")
+        # It declares the last draft before the RFC. What it writes meets both, unless a name has a `%`.
+        # Escaped, as the RFC wants, that name would fail in every archive that validates with `bagit`.
+        if not any("%" in name for name in bag.entries):
+            (folder / DECLARATION).write_text("BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n")
         bag.save()
         bagit.Bag(str(folder)).validate(completeness_only=True)
 
 
 @contextlib.contextmanager
 def _refusing(what: str) -> Iterator[None]:
-    import bagit
-
     try:
         yield
-    except (bagit.BagError, ValueError, LookupError) as error:  # it lets some complaints about text through
+    except OSError:
+        raise
+    except Exception as error:  # `bagit` trusts the text that it parses, and can stumble in any way
         details = getattr(error, "details", None)
         raise StoreError(f"{what}: {shown(details[0] if details else error)[:300]}") from None

@@ -39,7 +39,9 @@ class Subscriptions:
 
     def links(self) -> list[CatalogueLink]:
         with self._transaction() as database:
-            return [CatalogueLink(key) for (key,) in database.execute("SELECT key FROM catalogues")]
+            rows = database.execute("SELECT key, pointer FROM catalogues")
+            # Decoding checks the signature, so a damaged key cannot pass for another catalogue.
+            return [CatalogueLink(Pointer.decode(CatalogueLink(key), pointer).key) for key, pointer in rows]
 
     def get(self, link: CatalogueLink) -> Subscription | None:
         with self._transaction() as database:
@@ -79,7 +81,9 @@ class Subscriptions:
                 yield database
                 changed = database.in_transaction
                 database.commit()
-        except (sqlite3.DatabaseError, Malformed) as error:
-            raise OSError(errno.EIO, str(error), str(self._path)) from error
+        except (sqlite3.DatabaseError, Malformed, ValueError, TypeError) as error:
+            # Starting afresh would let an old edition pass for new, so that is left to the owner.
+            advice = "If that lasts, restore this file, or delete it and follow each catalogue again"
+            raise OSError(errno.EIO, f"{error}. {advice}", str(self._path)) from error
         if changed:
             self.disk.sync(self._path.parent)

@@ -82,8 +82,8 @@ def relay(
 
 
 def _side(host: Host, asked: str | None) -> Side:
-    kept = host.recall("side")
-    side = Side(asked or (kept.decode() if kept else host.random.choice(list(Side))))
+    kept = next((side for side in Side if side.value.encode() == host.recall("side")), None)
+    side = Side(asked or kept or host.random.choice(list(Side)))
     host.remember("side", side.value.encode())
     return side
 

@@ -134,13 +134,13 @@ class Api:
         return summary
 
     def _list(self, _: Params) -> dict[str, Any]:
-        return self.driver.call(self._views.overview) | {"folder": str(self._folder)}
+        return self._library.tell(self._views.overview) | {"folder": str(self._folder)}
 
     def _summary(self, which: Which) -> dict[str, Any]:
-        return self.driver.call(lambda now: self._views.summary(self.find(which.id), now))
+        return self._library.tell(lambda now: self._views.summary(self.find(which.id), now))
 
     def _show(self, which: Which) -> dict[str, Any]:
-        finish = self.driver.call(lambda now: self._views.detail(self.find(which.id), now))
+        finish = self._library.tell(lambda now: self._views.detail(self.find(which.id), now))
         return finish()
 
     def _files(self, asked: FilesParams) -> dict[str, Any]:
@@ -173,9 +173,9 @@ class Api:
         path = _absolute(asked.path)
         if not os.access(path, os.R_OK):
             raise Refused(f"{path} is missing or unreadable. Give the path of a file or folder.")
-        return self._change(
-            lambda now: self._library.add(Intent("share", str(path), public=asked.public), now)
-        )
+        # It is named at once, so that one which cannot be read can still be listed and removed by name.
+        intent = Intent("share", str(path), public=asked.public, name=path.name)
+        return self._change(lambda now: self._library.add(intent, now))
 
     def _choose(self, asked: ChooseParams) -> dict[str, Any]:
         def choose(now: float) -> Transfer:

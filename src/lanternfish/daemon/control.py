@@ -9,11 +9,12 @@ import json
 import os
 import socket
 import threading
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from lanternfish.daemon.errors import Refused
+from lanternfish.daemon.errors import Refused, excuse, explain
 from lanternfish.daemon.home import Home
 
 Answerer = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> result; raises Refused
@@ -21,6 +22,8 @@ Answerer = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> resul
 LONGEST_REQUEST = 16 << 20  # room to choose among 100,000 files
 LONGEST_SOCKET_PATH = 100  # `sun_path` holds 108 bytes on Linux, and 104 on the BSDs
 MOST_FIXED_CIRCUITS = 64  # that a download may be told to use
+MOST_CONVERSATIONS = 64  # any more wait in the socket's backlog
+ACCEPT_RETRY_AFTER = 0.1
 TIMEOUT = 30
 SURVEY_TIMEOUT = 5
 
@@ -34,6 +37,8 @@ class ControlServer:
 
     def __init__(self, home: Home, name: str, answer: Answerer) -> None:
         self._answer = answer
+        self._room = threading.Semaphore(MOST_CONVERSATIONS)
+        self._closed = False
         self._path = home.folder("run") / f"{name}.sock"
         self._socket = socket.socket(socket.AF_UNIX)
         # `survey` deletes sockets that refuse connections, so this one gets its name once it accepts them.
@@ -47,20 +52,27 @@ class ControlServer:
         threading.Thread(target=self._accept, daemon=True).start()
 
     def close(self) -> None:
+        self._closed = True
         self._path.unlink(missing_ok=True)
         with contextlib.suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)  # wakes the thread in `accept`
         self._socket.close()
 
     def _accept(self) -> None:
-        with contextlib.suppress(OSError):
-            while True:
+        while self._room.acquire() and not self._closed:
+            try:
                 threading.Thread(target=self._converse, args=(self._socket.accept()[0],), daemon=True).start()
+            except (OSError, RuntimeError):  # no descriptor or no thread to spare, which passes
+                self._room.release()
+                time.sleep(ACCEPT_RETRY_AFTER)
 
     def _converse(self, connection: socket.socket) -> None:
-        connection.settimeout(TIMEOUT)
-        with contextlib.suppress(OSError), connection, connection.makefile("rb") as lines:
-            connection.sendall(_line(self._reply(lines.readline(LONGEST_REQUEST))))
+        try:
+            with contextlib.suppress(OSError), connection, connection.makefile("rb") as lines:
+                connection.settimeout(TIMEOUT)
+                connection.sendall(_line(self._reply(lines.readline(LONGEST_REQUEST))))
+        finally:
+            self._room.release()
 
     def _reply(self, line: bytes) -> dict[str, Any]:
         try:
@@ -73,6 +85,9 @@ class ControlServer:
                     return {"result": self._answer(method, params)}
                 except Refused as refusal:
                     return {"error": str(refusal)}
+                except Exception as error:
+                    reason = explain(error) if isinstance(error, OSError) else excuse(error)
+                    return {"error": f"That failed: {reason}."}
         return {"error": 'Send one line of JSON, such as {"method": "status", "params": {}}.'}
 
 

@@ -5,6 +5,11 @@ class Refused(Exception):
     """A request that cannot be met and has changed nothing. The message is one line that says what to do."""
 
 
+def excuse(error: Exception) -> str:
+    """For an error that nobody foresaw, and that must cost no more than the work that met it."""
+    return f"something unexpected went wrong ({type(error).__name__}: {str(error)[:200]}); please report it"
+
+
 def explain(error: OSError) -> str:
     """The operating system's complaint, without Python's decoration."""
     reason = error.strerror or str(error) or type(error).__name__

@@ -5,12 +5,14 @@ settings.toml               optional; written by hand
 network.toml                a copy of the network file that was named last
 ROLE.db                     what a directory, relay or user remembers: lists, entry relays
 library.json                the daemon's downloads and shares
+progress.json               how far each unfinished download is
 ROLE-usage.db               the traffic in each month
 hashes/                     hashes of shared files, so that a restart need not read them all again
 fixity/, fixity.log         what each of one's own collections held at its first check, and the checks since
 catalogues.db               the catalogues followed, each with the newest edition ever seen
 catalogue.key, edition/     a publisher's signing key, and the edition that it shares
 catalogue-working.key       takes the place of catalogue.key, once that has been moved elsewhere
+NAME.damaged-N              a file that was found damaged, and set aside
 run/                        a control socket for each running command, and locks
 """
 

@@ -3,19 +3,18 @@
 The daemon keeps its library in `library.json`. A command that works alone has one too, and forgets it.
 """
 
-import dataclasses
-import json
+import contextlib
 import logging
-import threading
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-
-import msgspec
+from typing import TypeVar
 
 from lanternfish.daemon.driver import Driver
-from lanternfish.daemon.errors import Refused, explain
+from lanternfish.daemon.errors import Refused
 from lanternfish.daemon.home import Home
 from lanternfish.daemon.meter import Meter
+from lanternfish.daemon.register import Register
 from lanternfish.daemon.transfers import Get, Intent, Share, Transfer
 from lanternfish.daemon.turns import Turns
 from lanternfish.directory import Network, Side
@@ -24,7 +23,7 @@ from lanternfish.node.user import UserNode
 
 log = logging.getLogger(__name__)
 
-FILE = "library.json"
+T = TypeVar("T")
 
 # A disk may be plugged in again, or a folder cleared, with nobody there to say `resume`.
 RETRY_AFTER = 120
@@ -52,17 +51,17 @@ class Library:
             Meter(driver, home, "user", limits.monthly, self.changed) if lasting or limits.monthly else None
         )
         self._host = driver.host
+        self._call = driver.call
         self._lasting = lasting
         self._closed = False
         self._held_back = False
         self._turns = Turns(Get.is_stuck)
-        self._text = self._written = ""
-        self._writing = threading.Lock()
+        self._register = Register(home)
         self._timer = self._host.timer(self._review, now)
         driver.listeners.append(self._hear)
         if lasting:
             self._enter(Side.DOWNLOAD)
-            for intent in _load(home.path / FILE):
+            for intent in self._register.load():
                 self._admit(intent)
 
     def add(self, intent: Intent, now: float) -> Transfer:
@@ -116,22 +115,30 @@ class Library:
         wanted = set(ready) - self._turns.must_wait(fetching, now)
         for transfer in self.transfers.values():
             if (transfer in wanted) != transfer.running:
-                (transfer.start if transfer in wanted else transfer.stop)(now)
+                with transfer.contained(now):
+                    (transfer.start if transfer in wanted else transfer.stop)(now)
         if self._lasting:
             self.user.stand_by(not wait, now)
             self._note_intents()
-            if self._text != self._written:
+            if self._register.behind:
                 self._host.run("library", self.save, ignore, lambda error, _: log.warning("%s", error))
 
     def save(self) -> None:
         """Blocks until the intents, as they last changed, are safely on disk."""
-        with self._writing:
-            if (text := self._text) != self._written:
-                try:
-                    self.home.write(FILE, text)
-                except OSError as error:
-                    raise Refused(f"A restart would forget the latest changes: {explain(error)}") from None
-                self._written = text
+        self._register.save()
+
+    def tell(self, describe: Callable[[float], T]) -> T:
+        """Off the loop. What `describe` saw on the loop is on disk before it is returned, so that no figure
+        that somebody was shown is taken back by a crash."""
+
+        def look(now: float) -> T:
+            self._register.note_progress(one.intent for one in self.transfers.values())
+            return describe(now)
+
+        description = self._call(look)
+        with contextlib.suppress(Refused):  # a full home must not hide the transfers as well
+            self.save()
+        return description
 
     def stop(self, now: float) -> None:
         self._closed = True
@@ -171,11 +178,12 @@ class Library:
         old.choose(asked.files, now)
 
     def _note_intents(self) -> None:
-        self._text = json.dumps([dataclasses.asdict(one.intent) for one in self.transfers.values()]) + "\n"
+        self._register.note(one.intent for one in self.transfers.values())
 
     def _hear(self, event: Event, now: float) -> None:
         if "link" in event and isinstance(transfer := self.with_link(event["link"]), Get):
-            transfer.hear(event, now)
+            with transfer.contained(now):
+                transfer.hear(event, now)
 
     def _review(self, now: float) -> None:
         self._timer.set(now + REVIEW_INTERVAL)
@@ -183,14 +191,3 @@ class Library:
             if transfer.error and now >= transfer.failed_at + RETRY_AFTER:
                 transfer.error = None
         self.changed(now)
-
-
-def _load(path: Path) -> list[Intent]:
-    try:
-        return msgspec.convert(json.loads(path.read_bytes()), list[Intent])
-    except FileNotFoundError:
-        return []
-    except (ValueError, msgspec.ValidationError):
-        raise Refused(
-            f"{path} is damaged. Delete it and add the collections again; no data is lost."
-        ) from None

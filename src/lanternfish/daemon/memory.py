@@ -5,12 +5,17 @@ import logging
 import os
 import sqlite3
 import threading
+import zlib
 from pathlib import Path
+
+from lanternfish.daemon.damage import DATABASE_ERRORS, is_damage, set_aside
 
 log = logging.getLogger(__name__)
 
 BUSY_TIMEOUT = 10
-_DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+
+# As the first release made it. Its rows have no checksum until they are next written.
+_FIRST_TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
 
 
 class Memory:
@@ -24,17 +29,39 @@ class Memory:
         self._failing = False
 
     def load(self) -> dict[str, bytes]:
+        """What is sound in a damaged file is kept, since each new entry relay is a chance for an attacker."""
         if not self._path.exists():
             return {}
+        values: dict[str, bytes] = {}
         try:
-            with contextlib.closing(self._connect()) as database:
-                return dict(database.execute("SELECT key, value FROM memory"))
-        except sqlite3.DatabaseError as error:
-            if error.sqlite_errorcode & 0xFF not in _DAMAGE:
+            sound = self._read(values)
+        except DATABASE_ERRORS as error:
+            if not is_damage(error):
                 raise OSError(None, str(error), str(self._path)) from None
-            log.warning("%s is damaged. It has been set aside, and this node starts afresh.", self._path)
-            self._path.replace(self._path.with_suffix(".damaged"))
-            return {}
+            sound = False
+        if not sound:
+            set_aside(
+                self._path, "What was sound in it is kept, and the rest will be learnt or chosen again."
+            )
+            self.note(values)
+            self.save()
+        return values
+
+    def _read(self, values: dict[str, bytes]) -> bool:
+        """Adds each sound row to `values`, and says whether that was all."""
+        sound = True
+        with contextlib.closing(sqlite3.connect(self._path, timeout=BUSY_TIMEOUT)) as database:
+            database.text_factory = bytes
+            if not database.execute("SELECT 1 FROM sqlite_master").fetchall():
+                return True  # it has only just been made
+            query = f"SELECT key, value, {'crc' if _has_checksums(database) else 'NULL'} FROM memory"
+            for key, value, crc in database.execute(query):
+                readable = isinstance(key, bytes) and isinstance(value, bytes) and key.isascii()
+                if readable and crc in (None, _crc(key, value)):
+                    values[key.decode()] = value
+                else:
+                    sound = False
+            return sound and database.execute("PRAGMA integrity_check").fetchall() == [(b"ok",)]
 
     def note(self, values: dict[str, bytes]) -> None:
         """Never blocks. A newer value replaces one that is still waiting, so a slow disk grows no queue."""
@@ -54,9 +81,10 @@ class Memory:
                 return True
             try:
                 with contextlib.closing(self._connect()) as database, database:
-                    database.executemany("REPLACE INTO memory VALUES (?, ?)", values.items())
+                    rows = [(key, value, _crc(key.encode(), value)) for key, value in values.items()]
+                    database.executemany("REPLACE INTO memory VALUES (?, ?, ?)", rows)
                 self._failing = False
-            except (sqlite3.Error, OSError) as error:
+            except (*DATABASE_ERRORS, OSError) as error:
                 if not self._failing:
                     log.warning(
                         "Cannot save to %s: %s. Carrying on, and trying again later.", self._path, error
@@ -71,8 +99,22 @@ class Memory:
             os.close(os.open(self._path, os.O_CREAT | os.O_WRONLY, 0o600))  # it names the entry relays
         database = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT)
         try:
-            database.execute("CREATE TABLE IF NOT EXISTS memory (key TEXT PRIMARY KEY, value BLOB NOT NULL)")
-        except sqlite3.Error:
+            if not _has_checksums(database):
+                with database:
+                    database.execute("BEGIN IMMEDIATE")  # another process may be doing the same
+                    database.execute(f"CREATE TABLE IF NOT EXISTS {_FIRST_TABLE}")
+                    if not _has_checksums(database):
+                        database.execute("ALTER TABLE memory ADD COLUMN crc INTEGER")
+        except DATABASE_ERRORS:
             database.close()
             raise
         return database
+
+
+def _has_checksums(database: sqlite3.Connection) -> bool:
+    return len(database.execute("PRAGMA table_info(memory)").fetchall()) > 2
+
+
+def _crc(key: bytes, value: bytes) -> int:
+    """SQLite notices no damage inside a value, where one bit could stop a directory voting for ever."""
+    return zlib.crc32(value, zlib.crc32(key))

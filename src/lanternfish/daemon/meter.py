@@ -12,6 +12,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from lanternfish.daemon.damage import DATABASE_ERRORS, is_damage, set_aside
 from lanternfish.daemon.driver import Driver
 from lanternfish.daemon.home import Home
 from lanternfish.daemon.units import show_size
@@ -107,6 +108,10 @@ def _add(path: Path, month: int, size: int) -> int | None:
             database.execute("INSERT OR IGNORE INTO usage VALUES (?, 0)", (month,))
             database.execute("UPDATE usage SET bytes = bytes + ? WHERE month = ?", (size, month))
             return int(database.execute("SELECT bytes FROM usage WHERE month = ?", (month,)).fetchone()[0])
-    except (sqlite3.Error, OSError) as error:
-        log.warning("Cannot record this month's traffic in %s: %s.", path, error)
+    except (*DATABASE_ERRORS, OSError, TypeError) as error:
+        if not is_damage(error):
+            log.warning("Cannot record this month's traffic in %s: %s.", path, error)
+        else:
+            with contextlib.suppress(OSError):
+                set_aside(path, "This month's traffic is counted from now.")
         return None

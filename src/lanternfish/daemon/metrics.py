@@ -4,14 +4,18 @@ They are totals for the whole relay. The only labels are our own fixed words for
 nothing here names a user, a neighbour or a circuit.
 """
 
+import threading
 from collections.abc import Callable, Iterator
 from typing import Any
+from wsgiref.simple_server import WSGIRequestHandler, WSGIServer, make_server
 
-from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
+from prometheus_client import CollectorRegistry, ProcessCollector, make_wsgi_app
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from lanternfish.daemon.errors import Refused, explain
+
+SCRAPE_TIMEOUT = 2
 
 # Each name's place in the relay's status, and its meaning.
 GAUGES = {
@@ -39,6 +43,20 @@ COUNTERS_BY_REASON = {
 }
 
 
+class _Server(WSGIServer):
+    """One connection at a time. Anyone on this machine can connect, and must cost the relay nothing by it."""
+
+    def handle_error(self, *_: object) -> None:
+        pass
+
+
+class _Handler(WSGIRequestHandler):
+    timeout = SCRAPE_TIMEOUT
+
+    def log_message(self, format: str, *args: object) -> None:
+        pass
+
+
 class Metrics(Collector):
     def __init__(self, port: int, status: Callable[[], dict[str, Any]]) -> None:
         """`status` is called off the loop, once for each scrape."""
@@ -47,9 +65,10 @@ class Metrics(Collector):
         registry.register(self)
         ProcessCollector(registry=registry)
         try:
-            self._server, _ = start_http_server(port, "127.0.0.1", registry)
+            self._server = make_server("127.0.0.1", port, make_wsgi_app(registry), _Server, _Handler)
         except OSError as error:
             raise Refused(f"Cannot serve metrics on port {port}: {explain(error)}. Choose another.") from None
+        threading.Thread(target=self._server.serve_forever, daemon=True).start()
 
     def collect(self) -> Iterator[Metric]:
         status = self._status()

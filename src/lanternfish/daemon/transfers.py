@@ -4,16 +4,17 @@ Everything here runs on the loop, except what is handed to `host.run`. A transfe
 moment, so the result of each job is ignored unless it belongs to the current attempt.
 """
 
+import contextlib
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from functools import partial
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
-from lanternfish.daemon.errors import Refused, explain
+from lanternfish.daemon.errors import Refused, excuse, explain
 from lanternfish.daemon.home import Home
 from lanternfish.host import Event, ignore
 from lanternfish.manifest import Manifest, ShareLink
@@ -107,18 +108,30 @@ class Transfer(ABC):
     def reader(self, now: float) -> ParcelReader | None:
         """A job queue, and a function to run on it that reads a held piece's parcel and checks it."""
 
+    @contextlib.contextmanager
+    def contained(self, now: float) -> Iterator[None]:
+        """Whatever goes wrong inside fails this transfer, and no other."""
+        try:
+            yield
+        except OSError as error:
+            self._fail(explain(error), now)
+        except Exception as error:
+            self._fail(str(error) if isinstance(error, StoreError | Refused) else excuse(error), now)
+
     def _run(self, queue: str, work: Callable[[], T], done: Callable[[T, float], object]) -> None:
         attempt = self._attempt
 
-        def failed(error: Exception, now: float) -> None:
-            if not isinstance(error, StoreError | OSError | Refused):
-                raise error
+        def succeeded(result: T, now: float) -> None:
             if attempt is self._attempt:
-                self._fail(explain(error) if isinstance(error, OSError) else str(error), now)
+                with self.contained(now):
+                    done(result, now)
 
-        self._host.run(
-            queue, work, lambda result, now: attempt is self._attempt and done(result, now), failed
-        )
+        def failed(error: Exception, now: float) -> None:
+            if attempt is self._attempt:
+                with self.contained(now):
+                    raise error
+
+        self._host.run(queue, work, succeeded, failed)
 
     def _fail(self, message: str, now: float) -> None:
         self.stop(now)

@@ -123,6 +123,8 @@ class Views:
         if transfer.manifest is None:
             return None
         files, held = transfer.intent.files, transfer.held()
+        if transfer.running and transfer.intent.verified_bytes and not held:
+            return None  # its store is being opened, and until then its pieces would seem to have gone
         chosen = None if files is None else frozenset(files)
         return Contents(transfer.manifest, chosen, held.copy() if isinstance(held, PieceSet) else held)
 

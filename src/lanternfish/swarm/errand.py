@@ -37,12 +37,12 @@ class DiskErrand:
                 done(result, now)
 
         def failed(error: Exception, now: float) -> None:
-            if not isinstance(error, StoreError | OSError):
-                raise error
             if self._closed:
                 return
             if isinstance(error, StoreError):
                 self._on_refused(str(error), now)
+            elif not isinstance(error, OSError):  # a fault of ours, which must cost no other download
+                self._on_refused(f"Storing this collection failed unexpectedly: {error!r:.200}", now)
             else:
                 advice = _ADVICE.get(error.errno or 0, "make room or reconnect the disk")
                 self.trouble = f"{error.strerror or error}. Nothing is lost: {advice}"

@@ -1,7 +1,7 @@
 """Serves a file of a collection over HTTP, in any range, while it downloads.
 
-Every byte comes from a parcel that was checked against the manifest as it was read. Where a piece is
-still missing, the response waits for it, and the download fetches it and those after it first.
+Each parcel is checked against the one manifest that the response began with, whatever it was read from.
+Where a piece is still missing, the response waits, and the download fetches it and those after it first.
 """
 
 import asyncio
@@ -34,8 +34,17 @@ class Playback:
         self._driver = driver
         self._find = find
 
-    async def respond(self, request: web.Request, id: str, file: int) -> web.StreamResponse:
-        manifest = await off_loop(partial(self._driver.call, partial(self._manifest, id, file)))
+    async def manifest(self, id: str) -> Manifest:
+        if manifest := await off_loop(partial(self._driver.call, lambda now: self._find(id).manifest)):
+            return manifest
+        raise Refused("Its list of files has not arrived yet. Try again shortly.")
+
+    async def respond(
+        self, request: web.Request, id: str, manifest: Manifest, file: int
+    ) -> web.StreamResponse:
+        chosen = await off_loop(partial(self._driver.call, lambda now: self._find(id).intent.files))
+        if file >= len(manifest.files) or (chosen is not None and file not in chosen):
+            raise Refused("That file is not being downloaded. Choose it first.")
         path, size, _ = manifest.files[file]
         start, stop = _range(request, size)
         kind = media_type(path[-1])
@@ -59,7 +68,7 @@ class Playback:
                 coming = [*pieces[at : at + READ_AHEAD]]
                 if kind and start == at == 0:
                     coming.insert(1, pieces[-1])  # many formats keep an index there, which a player needs
-                parcel = await self._parcel(id, coming)
+                parcel = await self._parcel(id, manifest, coming)
                 for span, content in manifest.unpack(piece, parcel):
                     if span.file == file:
                         await response.write(content[max(0, start - span.offset) : stop - span.offset])
@@ -69,28 +78,25 @@ class Playback:
             request.transport.close()
         return response
 
-    def _manifest(self, id: str, file: int, now: float) -> Manifest:
-        transfer = self._find(id)
-        manifest, chosen = transfer.manifest, transfer.intent.files
-        if manifest is None or file >= len(manifest.files) or (chosen is not None and file not in chosen):
-            raise Refused("That file is not being downloaded. Choose it first.")
-        return manifest
-
-    async def _parcel(self, id: str, coming: list[int]) -> bytes:
+    async def _parcel(self, id: str, manifest: Manifest, coming: list[int]) -> bytes:
         while True:
             future: Future[bytes | None] = Future()
             future.set_running_or_notify_cancel()  # so that a player that hangs up cannot cancel it
-            self._driver.post(partial(self._read, id, coming, future))
+            self._driver.post(partial(self._read, id, manifest, coming, future))
             if (parcel := await asyncio.wrap_future(future)) is not None:
                 return parcel
             await asyncio.sleep(POLL_INTERVAL)
 
-    def _read(self, id: str, coming: list[int], future: "Future[bytes | None]", now: float) -> None:
+    def _read(
+        self, id: str, manifest: Manifest, coming: list[int], future: "Future[bytes | None]", now: float
+    ) -> None:
         """On the node's loop. The future gets the first piece's parcel, or None if it is not there yet."""
         try:
             transfer = self._find(id)
-        except Refused as removed:
-            future.set_exception(removed)
+            if transfer.intent.link != str(manifest.link):
+                raise Refused("The collection has changed.")
+        except Refused as gone:
+            future.set_exception(gone)
             return
         held = transfer.held()
         if isinstance(transfer, Get) and (missing := [piece for piece in coming if piece not in held]):
@@ -101,10 +107,16 @@ class Playback:
         queue, read = reader
         self._driver.host.run(
             queue,
-            partial(read, coming[0]),
+            partial(_checked, manifest, read, coming[0]),
             lambda parcel, now: future.set_result(parcel),
             lambda error, now: future.set_exception(error),
         )
+
+
+def _checked(manifest: Manifest, read: Callable[[int], bytes], piece: int) -> bytes:
+    if manifest.check(piece, parcel := read(piece)):
+        raise Damaged([piece])
+    return parcel
 
 
 def _range(request: web.Request, size: int) -> tuple[int, int]:

@@ -2,12 +2,13 @@
 
 - It listens on loopback only, and answers only to its own name, which defeats DNS rebinding.
 - The API wants a token in a header. A cookie would be sent to every other port of this machine as well.
-- A player cannot send headers, so content wants a ticket in its address, which opens one collection only.
+- A player cannot send headers, so content wants a ticket in its address, which opens one link only.
 - A collection's content is never served as anything that a browser would run.
 """
 
 import asyncio
 import hmac
+import logging
 import secrets
 import socket
 import threading
@@ -16,10 +17,12 @@ from importlib import resources
 from typing import Any, Protocol
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from lanternfish.daemon.control import LONGEST_REQUEST
 from lanternfish.daemon.driver import Driver
 from lanternfish.daemon.errors import Refused, explain
+from lanternfish.daemon.page.door import Door
 from lanternfish.daemon.page.playback import Playback
 from lanternfish.daemon.page.threads import off_loop
 from lanternfish.daemon.transfers import Transfer
@@ -39,6 +42,10 @@ HEADERS = {
     "Referrer-Policy": "same-origin",
     "X-Content-Type-Options": "nosniff",
 }
+
+# The server would log a traceback for each malformed request, and anyone on this machine can send those.
+_QUIET = logging.getLogger(__name__)
+_QUIET.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 
 class Backend(Protocol):
@@ -67,6 +74,7 @@ class Site:
         self.port = port
         self.token = secrets.token_urlsafe(24)  # new at each start, since another program may get the port
         self._backend = backend
+        self._door = Door()
         self._playback = Playback(backend.driver, backend.find)
         self._static = {
             file.name: file.read_bytes() for file in resources.files(__package__).joinpath("static").iterdir()
@@ -82,10 +90,10 @@ class Site:
         app.router.add_post("/api/{method}", self._api)
         app.router.add_get(r"/content/{id}/{ticket}/{file:\d{1,9}}", self._content, allow_head=False)
         app.router.add_get("/{name:[a-z.]*}", self._file)
-        runner = web.AppRunner(app, access_log=None, handler_cancellation=True)
+        runner = web.AppRunner(app, access_log=None, logger=_QUIET, handler_cancellation=True)
         await runner.setup()
-        await web.SockSite(runner, listener).start()
-        await asyncio.Event().wait()
+        assert runner.server
+        await self._door.keep(listener, runner.server)
 
     def _refusal(self, request: web.Request) -> web.Response | None:
         host = request.headers.get("Host")
@@ -104,6 +112,7 @@ class Site:
     async def _api(self, request: web.Request) -> web.Response:
         if not _same(request.headers.get("Authorization", ""), f"Bearer {self.token}"):
             return _error(401, "This page needs its key. Open the whole address printed by: lanternfish page")
+        self._door.trust(request.transport)
         try:
             params = await request.json()
         except (ValueError, LookupError, RecursionError):
@@ -116,20 +125,27 @@ class Site:
         except Refused as refusal:
             return _error(400, str(refusal))
         if method == "show":
-            result["ticket"] = self._ticket(result["id"])
+            result["ticket"] = self._ticket(result["id"], result["link"])
         return web.json_response({"result": result})
 
     async def _content(self, request: web.Request) -> web.StreamResponse:
         id, ticket, file = (request.match_info[part] for part in ("id", "ticket", "file"))
-        if not _same(ticket, self._ticket(id)):
-            return _error(403, "That ticket is wrong or out of date. Open the file from the page again.")
-        try:
-            return await self._playback.respond(request, id, int(file))
-        except Refused as refusal:
-            return _error(404, str(refusal))
+        if _same(ticket.partition("-")[0], self._seal(id)):
+            self._door.trust(request.transport)
+            try:
+                manifest = await self._playback.manifest(id)
+                if _same(ticket, self._ticket(id, str(manifest.link))):
+                    return await self._playback.respond(request, id, manifest, int(file))
+            except Refused as refusal:
+                return _error(404, str(refusal))
+        return _error(403, "That ticket is wrong or out of date. Open the file from the page again.")
 
-    def _ticket(self, id: str) -> str:
-        return hmac.digest(self.token.encode(), _bytes(id), "sha256")[:16].hex()
+    def _ticket(self, id: str, link: str | None) -> str:
+        """A share keeps its id when its files change. A player that then seeks must not get another file."""
+        return f"{self._seal(id)}-{self._seal(f'{id} {link}')}"
+
+    def _seal(self, text: str) -> str:
+        return hmac.digest(self.token.encode(), _bytes(text), "sha256")[:16].hex()
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:

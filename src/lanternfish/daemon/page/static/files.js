@@ -12,7 +12,8 @@ let listing = null;
 let choice = null; // while choosing: the size of each ticked file by its index, or null for all of them
 
 export async function showFiles(current) {
-  if (current.id !== transfer?.id) {
+  // A share keeps its id when its files change, and then each index may mean another file.
+  if (current.id !== transfer?.id || current.link !== transfer.link) {
     [shown, choice, $("search").value] = [PAGE, null, ""];
     $("files").replaceChildren();
     closePlayer();
@@ -23,7 +24,7 @@ export async function showFiles(current) {
     return;
   }
   const fresh = await call("files", { id: current.id, search: $("search").value, limit: shown });
-  if (current.id !== transfer.id) return;
+  if (current.id !== transfer.id || current.link !== transfer.link) return;
   listing = fresh;
   draw();
 }

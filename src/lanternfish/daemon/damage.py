@@ -1,0 +1,42 @@
+"""What becomes of a damaged file in the home: it is kept under another name, and its owner is told."""
+
+import contextlib
+import itertools
+import logging
+import os
+import sqlite3
+from pathlib import Path
+
+log = logging.getLogger(__name__)
+
+# SQLite may quote the damage in its complaint, which Python then fails to decode.
+DATABASE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
+
+# These are the machine's troubles, and may pass. Damage comes in too many forms to list.
+_PASSING = (
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_LOCKED,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_PERM,
+    sqlite3.SQLITE_READONLY,
+)
+
+
+def is_damage(error: Exception) -> bool:
+    """Whether the fault is in a database's own bytes."""
+    return not isinstance(error, OSError) and getattr(error, "sqlite_errorcode", 0) & 0xFF not in _PASSING
+
+
+def set_aside(path: Path, consequence: str, *, in_place: bool = False) -> None:
+    """`in_place` leaves the file where it is too, so that a crash before it is rewritten loses nothing."""
+    names = (path.with_name(f"{path.name}.damaged-{number}") for number in itertools.count(1))
+    aside = next(name for name in names if not os.path.lexists(name))
+    with contextlib.suppress(FileNotFoundError):  # another command in this home got there first
+        if in_place:
+            aside.touch(0o600)
+            aside.write_bytes(path.read_bytes())
+        else:
+            path.rename(aside)
+        log.warning("%s is damaged, and has been set aside as %s. %s", path, aside.name, consequence)

@@ -1,0 +1,44 @@
+"""Accepts the page's connections. Anyone on this machine can open one, and each costs a descriptor."""
+
+import asyncio
+import socket
+from collections.abc import Callable
+from typing import NoReturn
+
+from lanternfish.daemon.control import ACCEPT_RETRY_AFTER
+
+MOST_CONNECTIONS = 32  # a browser opens six
+
+
+class Door:
+    """When it is full, the oldest connection that has shown no token or ticket makes way for the newest."""
+
+    def __init__(self) -> None:
+        self._trusted: dict[asyncio.BaseTransport, bool] = {}  # oldest first
+
+    def trust(self, transport: asyncio.BaseTransport | None) -> None:
+        if transport in self._trusted:
+            self._trusted[transport] = True
+
+    async def keep(self, listener: socket.socket, new_protocol: Callable[[], asyncio.Protocol]) -> NoReturn:
+        loop = asyncio.get_running_loop()
+        listener.setblocking(False)
+        while True:
+            try:
+                connection, _ = await loop.sock_accept(listener)
+                transport, _ = await loop.connect_accepted_socket(new_protocol, connection)
+            except OSError:
+                await asyncio.sleep(ACCEPT_RETRY_AFTER)
+                continue
+            # One that is closing still holds its descriptor, for as long as its peer does not read.
+            self._trusted = {one: trusted for one, trusted in self._trusted.items() if _is_open(one)}
+            self._trusted[transport] = False
+            if len(self._trusted) > MOST_CONNECTIONS:
+                stranger = next(one for one, trusted in self._trusted.items() if not trusted)
+                del self._trusted[stranger]
+                assert isinstance(stranger, asyncio.Transport)
+                stranger.abort()
+
+
+def _is_open(transport: asyncio.BaseTransport) -> bool:
+    return bool(transport.get_extra_info("socket").fileno() >= 0)
