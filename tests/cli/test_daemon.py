@@ -162,6 +162,7 @@ def test_not_even_when_asked_does_it_begin_under_a_bare_mount_point(reader, link
     point.mkdir()
     [intent] = json.loads((reader.home / "library.json").read_text())
     assert intent["mount"] == mount_point(point)
+    del intent["crc"]  # or the edit would be taken for damage
     (reader.home / "library.json").write_text(json.dumps([intent | {"mount": str(point)}]))
     reader.daemon()
     reader.transfer(waiting=is_for_the_disk)
