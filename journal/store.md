@@ -121,7 +121,8 @@ view and in the draft, which is what somebody else's file looks like. We copy fi
 the mount point; while running it guessed "absent", and waited for ever. Device numbers cannot decide: a bind mount shares its parent's,
 and a USB disk's changes with each plugging. The mount point can rule out "cleared", but not show it, since another disk may be mounted in the
 same place. So the daemon always waits, and looks every 3 s. It begins afresh only if it is asked and the mount point is the one it
-recorded. A `get` without a daemon remembers nothing, so started on a bare mount point it does begin there.
+recorded. A `get` without a daemon has no record of its last run, so each home also notes the mount points that it has saved to,
+and begins nothing under one that is now empty or gone.
 
 **One read error dropped good pieces**, as suspected: EIO counted as damage. Counting it as passing would stall on a bad sector for ever.
 It is damage now once the same spot has failed three times while the manifest beside it could be read, and every piece is read a second

@@ -15,6 +15,7 @@ from typing import Annotated, Any
 import msgspec
 
 from lanternfish.daemon.control import MOST_FIXED_CIRCUITS
+from lanternfish.daemon.disks import missing_disk
 from lanternfish.daemon.driver import Driver
 from lanternfish.daemon.errors import Refused, explain
 from lanternfish.daemon.library import Library
@@ -159,6 +160,8 @@ class Api:
         folder = _absolute(asked.to)
         if not self.driver.call(lambda now: self._library.with_link(str(link))):
             try:
+                if cause := missing_disk(self._library.home, folder):
+                    raise Refused(_capital(cause))
                 Destination(link, folder).close()  # so that a folder that will not do is refused at once
             except StoreError as error:
                 raise Refused(str(error)) from None

@@ -7,6 +7,7 @@ ROLE.db                     what a directory, relay or user remembers: lists, en
 library.json                the daemon's downloads and shares
 progress.json               how far each unfinished download is
 ROLE-usage.db               the traffic in each month
+disk-*                      one for each mount point that has been saved to, named by a hash of its path
 hashes/                     hashes of shared files, so that a restart need not read them all again
 fixity/, fixity.log         what each of one's own collections held at its first check, and the checks since
 catalogues.db               the catalogues followed, each with the newest edition ever seen

@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
+from lanternfish.daemon.disks import missing_disk, remember_disk
 from lanternfish.daemon.errors import Refused, excuse, explain
 from lanternfish.daemon.home import Home
 from lanternfish.host import Event, ignore
@@ -383,15 +384,18 @@ class Get(Transfer):
         if not staged:
             if intent.mount not in (None, mount):
                 return (
-                    f"{folder} is no longer on the disk that was mounted at {intent.mount}. Nothing is lost: "
-                    "reconnect its disk, or remove this download to get it elsewhere"
+                    f"it was being saved to the disk at {intent.mount}, where {folder} no longer leads. "
+                    "Nothing is lost: reconnect its disk, or remove this download to get it elsewhere"
                 )
+            if cause := missing_disk(self._owner.home, folder):
+                return cause
             # An emptied folder cannot be told from another disk in the same place, so its owner decides.
             if intent.verified_bytes and not (insisted or (intent.name and (folder / intent.name).exists())):
                 return (
                     f"what had been fetched has gone from {folder}: reconnect its disk or put it back. "
                     f"To begin again there: lanternfish resume {intent.id}"
                 )
+        remember_disk(self._owner.home, folder)
         return self._take_claim(begin=not staged), mount, staged
 
     def _take_claim(self, begin: bool = False) -> Destination:

@@ -1,0 +1,38 @@
+"""The mount points that this home has saved to, so that nothing is begun where a disk ought to be.
+
+A command that works alone keeps no list of its downloads, so this is all that it knows of an earlier run.
+"""
+
+import contextlib
+import hashlib
+import os
+from pathlib import Path
+
+from lanternfish.daemon.errors import Refused
+from lanternfish.daemon.home import Home
+from lanternfish.store import mount_point
+
+
+def remember_disk(home: Home, folder: Path) -> None:
+    point = Path(mount_point(folder))
+    with contextlib.suppress(OSError, Refused):  # a full home must not stop a download
+        if point != point.parent and not (home.path / _marker(point)).exists():
+            home.write(_marker(point), "")
+
+
+def missing_disk(home: Home, folder: Path) -> str | None:
+    """What to tell somebody whose folder is under a mount point that is now bare, or has gone."""
+    folder, mounted = Path(os.path.realpath(folder)), Path(mount_point(folder))
+    for point in folder, *folder.parents:
+        if point == mounted:
+            break
+        if (home.path / _marker(point)).exists() and not (point.is_dir() and os.listdir(point)):
+            return (
+                f"the disk that was mounted at {point} is not there: reconnect it. "
+                "If that is now meant to be a plain folder, put any file in it"
+            )
+    return None
+
+
+def _marker(point: Path) -> str:
+    return f"disk-{hashlib.sha256(bytes(point)).hexdigest()[:16]}"
