@@ -7,10 +7,12 @@ import time
 import pytest
 
 from lanternfish.daemon import Refused, ask
+from lanternfish.daemon.disks import remember_disk
+from lanternfish.daemon.home import Home
 from lanternfish.daemon.transfers import LOOK_AGAIN
 from lanternfish.daemon.turns import MOST_AT_ONCE
 from lanternfish.manifest import ShareLink
-from lanternfish.store import mount_point
+from lanternfish.store import mount_point, mounts
 
 pytestmark = pytest.mark.slow
 
@@ -172,6 +174,18 @@ def test_not_even_when_asked_does_it_begin_under_a_bare_mount_point(reader, link
     assert not os.listdir(point)
     (reader.folder / "away").rename(point)
     reader.transfer(state="saved")
+
+
+def test_nor_does_a_get_that_works_alone_begin_where_its_disk_was(reader, link, monkeypatch):
+    (point := reader.folder / "usb").mkdir()
+    with monkeypatch.context() as mounted:
+        mounted.setattr(mounts, "_listed", lambda: {str(point)})
+        remember_disk(Home(reader.home), point)
+    get = reader.start("get", link, "--to", point / "archive")
+    assert str(point) in get.wait_for("waiting", is_for_the_disk)["cause"]
+    assert not os.listdir(point)
+    (point / "lost+found").mkdir()
+    get.wait_for("saved")
 
 
 def test_bad_requests_are_refused_and_change_nothing(reader, archivist, link):

@@ -1,4 +1,6 @@
-from lanternfish.daemon.disks import missing_disk, remember_disk
+import pytest
+
+from lanternfish.daemon.disks import WaryDisk, missing_disk, remember_disk
 from lanternfish.daemon.home import Home
 from lanternfish.store import mounts
 
@@ -14,6 +16,8 @@ def test_a_disk_that_was_saved_to_is_missed_until_it_returns_or_its_place_is_use
     mounted.clear()
     assert str(point) in missing_disk(home, point / "maps")
     assert not missing_disk(home, tmp_path / "elsewhere")
+    with pytest.raises(OSError, match="reconnect"):
+        WaryDisk(home).make_folder(point / "maps")
     point.rmdir()
     assert missing_disk(home, point)
     (point / "mine").mkdir(parents=True)

@@ -224,6 +224,7 @@ def unsubscribe(common: Common, which: str) -> None:
 def mirror(common: Common, link: "CatalogueLink", to: Path, limits: "Limits") -> None:
     """Download and seed all that a catalogue lists, and follow its new editions, until stopped."""
     from lanternfish.archive.mirror import CatalogueMirror
+    from lanternfish.daemon.disks import missing_disk, remember_disk
 
     def narrate(event: Event, now: float) -> None:
         if event["event"] == "failed":
@@ -235,7 +236,9 @@ def mirror(common: Common, link: "CatalogueLink", to: Path, limits: "Limits") ->
     with contextlib.suppress(ValueError, OSError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with Process(common, "mirror") as process:
-        to.mkdir(parents=True, exist_ok=True)
+        if not missing_disk(common.home, to):  # or else it is waited for
+            to.mkdir(parents=True, exist_ok=True)
+            remember_disk(common.home, to)
         if not common.json:
             show, process.show = process.show, narrate
         work, subscriptions = Work(common, process, limits), _subscriptions(common)
@@ -293,9 +296,10 @@ def _refresh(common: Common, links: list["CatalogueLink"], patience: float, limi
 
 def _subscriptions(common: Common) -> "Subscriptions":
     from lanternfish.archive.subscriptions import Subscriptions
+    from lanternfish.daemon.disks import WaryDisk
 
     (common.home.folder() / "catalogues.db").touch(0o600)  # the home may be older than we are, and open
-    return Subscriptions(common.home.folder())
+    return Subscriptions(common.home.folder(), WaryDisk(common.home))
 
 
 def _chosen(common: Common, which: str | None) -> list["Subscription"]:

@@ -4,13 +4,26 @@ A command that works alone keeps no list of its downloads, so this is all that i
 """
 
 import contextlib
+import errno
 import hashlib
 import os
 from pathlib import Path
 
 from lanternfish.daemon.errors import Refused
 from lanternfish.daemon.home import Home
-from lanternfish.store import mount_point
+from lanternfish.store import LocalDisk, mount_point
+
+
+class WaryDisk(LocalDisk):
+    """Makes no folder where a disk is missing. It is for programs that begin downloads by themselves."""
+
+    def __init__(self, home: Home) -> None:
+        self._home = home
+
+    def make_folder(self, path: Path) -> None:
+        if not path.is_dir() and (cause := missing_disk(self._home, path)):
+            raise OSError(errno.ENODEV, cause)
+        super().make_folder(path)
 
 
 def remember_disk(home: Home, folder: Path) -> None:
