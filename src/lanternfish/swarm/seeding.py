@@ -122,6 +122,7 @@ class Seeding:
         self.manifest = source.manifest
         self.findable = False
         self.closed = False
+        self.quiet = False  # an earlier link to a folder is served without being talked about
         self._seeder = seeder
         self._host = seeder.host
         self._on_damage = on_damage
@@ -156,6 +157,9 @@ class Seeding:
     def lose(self, pieces: int) -> None:
         self._stock.lose(pieces)
 
+    def recheck(self, now: float) -> None:
+        self._stock.recheck(now)
+
     def status(self, now: float) -> dict[str, Any]:
         chunks = self._chunks_of_closed + sum(outlet.sent_chunks for outlet in self._outlets)
         return {
@@ -167,7 +171,7 @@ class Seeding:
             "channels": len(self._outlets),
             "circuits": [outlet.status() for outlet in self._outlets],
             "sent_bytes": chunks * CHUNK,
-            "damaged_pieces": self._damaged_pieces,
+            "damaged_pieces": self._damaged_pieces - self._stock.recovered,
         }
 
     def close(self, now: float) -> None:
@@ -184,7 +188,8 @@ class Seeding:
         return self._stock.held == self._stock.everything
 
     def _report(self, event: str, **fields: object) -> None:
-        self._host.report(event, name=self.manifest.name, link=str(self.manifest.link), **fields)
+        if not self.quiet:
+            self._host.report(event, name=self.manifest.name, link=str(self.manifest.link), **fields)
 
     def _on_findable(self, now: float) -> None:
         if not self.findable:
@@ -237,6 +242,9 @@ class Seeding:
             self._on_damage(piece, now)
 
     def _report_damage(self, now: float) -> None:
-        count = f"{self._damaged_pieces} of {self.manifest.piece_count}"
-        message = f"{count} pieces of {self.manifest.name} are damaged on disk, and no longer offered."
-        self._report("damaged", pieces=self._damaged_pieces, message=message)
+        if pieces := self._damaged_pieces - self._stock.recovered:
+            message = (
+                f"{pieces} of {self.manifest.piece_count} pieces of {self.manifest.name} are damaged on disk,"
+                " and not offered until they are mended. `lanternfish verify` names the files."
+            )
+            self._report("damaged", pieces=pieces, message=message)

@@ -17,6 +17,10 @@ MOST_CACHED_PARCELS = 96
 # An unreadable disk may come back, so its pieces are offered again after this long.
 UNREADABLE_RETRY = 30.0
 
+# So may a damaged piece: its file is mended, or its disk was only unmounted. Such pieces are read again, and
+# offered if they pass. Each that fails puts the next round off by this long, which spares the disk.
+RECHECK_PAUSE = 1.0
+
 Cache = OrderedDict[tuple[bytes, int], bytes]
 Loaded = Callable[[bytes | None, float], None]
 
@@ -38,6 +42,11 @@ class Stock:
         self._waiting: dict[int, list[Loaded]] = {}  # each outlet waits for one parcel at most
         self._unreadable = 0
         self._retry = host.timer(self._offer_unreadable)
+        self.recovered = 0  # pieces that were found damaged, and later sound
+        self._damaged = 0
+        self._unchecked = 0  # those of them that this round has yet to read
+        self._rechecking = False
+        self._recheck_timer = host.timer(self.recheck)
         self._scrubbed = False
         self._closed = False
 
@@ -46,6 +55,15 @@ class Stock:
 
     def lose(self, pieces: int) -> None:
         self.held &= ~(pieces << self.parts)
+        self._damaged &= ~(pieces << self.parts)
+        self._unreadable &= ~(pieces << self.parts)
+
+    def recheck(self, now: float) -> None:
+        """Gives whatever could not be served another chance."""
+        self._offer_unreadable(now)
+        self._unchecked = self._damaged
+        if not self._rechecking:
+            self._recheck_next(now)
 
     def at_hand(self, number: int) -> bytes | None:
         if number < self.parts:
@@ -66,6 +84,7 @@ class Stock:
     def close(self) -> None:
         self._closed = True
         self._retry.cancel()
+        self._recheck_timer.cancel()
 
     def _loaded(self, number: int, parcel: bytes, now: float) -> None:
         self._cache[self._hash, number] = parcel
@@ -80,6 +99,8 @@ class Stock:
         if not self._closed and self.held >> number & 1:
             self.held &= ~(1 << number)
             if isinstance(error, Damaged):
+                self._damaged |= 1 << number
+                self._recheck_timer.set_by(now + UNREADABLE_RETRY)
                 self._on_damage(number - self.parts, now)
                 self._start_scrub(now)
             else:
@@ -91,6 +112,25 @@ class Stock:
     def _offer_unreadable(self, now: float) -> None:
         self.held |= self._unreadable
         self._unreadable = 0
+
+    def _recheck_next(self, now: float) -> None:
+        self._unchecked &= self._damaged
+        self._rechecking = bool(self._unchecked) and not self._closed
+        if self._rechecking:
+            number = bits.lowest(self._unchecked)
+            self._unchecked ^= 1 << number
+            self.load(number, partial(self._rechecked, number))
+        elif not self._damaged:
+            self._scrubbed = False
+        elif not self._closed:
+            self._recheck_timer.set(now + max(UNREADABLE_RETRY, self._damaged.bit_count() * RECHECK_PAUSE))
+
+    def _rechecked(self, number: int, parcel: bytes | None, now: float) -> None:
+        if parcel is not None and self._damaged >> number & 1:
+            self._damaged ^= 1 << number
+            self.held |= 1 << number
+            self.recovered += 1
+        self._recheck_next(now)
 
     def _start_scrub(self, now: float) -> None:
         """Rot seldom comes alone, and each damaged piece that stays on offer costs someone a round trip."""
