@@ -52,3 +52,28 @@ when first shared and not at every start, so that one rotted file does not take 
 `bagit` does not decode `%25`, which RFC 8493 asks for in names that hold a percent sign. We read both
 spellings. A bag of ours with such a name declares version 0.97, in which it is written plainly: as 1.0 it would be
 wrong either for `bagit` or for the RFC.
+
+## When the disk changes under a link
+
+An outside check showed `verify` calling damage intact in four ways, a seeder that never recovered from five seconds
+without its disk, and a published link killed by one `.DS_Store`. Each had taken a path for the thing that was once there.
+
+**Links.** A restart used to read the folder afresh, and serve whatever link came out.
+
+- *Leave out `.DS_Store` and its like.* The list has no end, and a bag that names one would reach readers invalid.
+- **Record each link that is given out.** Chosen. A daemon's restart keeps to its link. Sharing again makes the link that
+  any machine would, and also serves each earlier one whose files are all part of it. One that was hidden stays hidden.
+
+A link that itself includes a `.DS_Store` still suffers when that file is rewritten. The owner is told, as for any edit.
+
+**Rot or edit.** Size and date cannot tell two scans from one zip apart. The inode's time of change alone would bless rot
+after a `chmod`, and its number alone would after each mount of exFAT. So a change in either has the file read again, and
+different bytes count as an edit only if both changed, or if they are the bytes of another known file. That can still be
+wrong, for a file overwritten in place with its date put back, so `--accept` no longer repairs anything. The price is that
+`share` reads a whole exFAT disk again after a remount. A daemon's restart does not.
+
+**Damage is not for ever.** A seeder reads its damaged pieces again every 30 seconds, or at one a second if there are more.
+
+**Intact.** Any path that was not recognised as a download became its own baseline. Now a damaged record, or a download
+above or anywhere below, is a refusal; names are taken as their folder spells them; every file that is there is checked,
+whatever the `saved` marks say; and a first check with no link to go by says `recorded`.

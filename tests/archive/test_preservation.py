@@ -13,7 +13,7 @@ from lanternfish.archive import bags
 from lanternfish.archive.fixity import Findings, Log, check, expected_at
 from lanternfish.archive.repair import Repair
 from lanternfish.manifest import PIECE, Manifest
-from lanternfish.store import STAGING, Destination, Shelf, StoreError
+from lanternfish.store import LOCAL, STAGING, Destination, Shelf, StoreError
 from tests.store.rig import contents, put, rot
 
 FILES = {"a 100%": b"0123456789", "data/empty": b"", "data/é.tif": Random(0).randbytes(4 * PIECE), "z": b"z"}
@@ -217,3 +217,48 @@ def test_a_damaged_download_is_not_called_intact_by_another_name(archive, name):
     with pytest.raises(StoreError, match=r"name .*out/maps$"):
         archive.expected(archive.root / name)
     assert archive.expected(archive.root / name, accept=True)
+
+
+@pytest.mark.parametrize("record", ["manifest", "saved"])
+@pytest.mark.parametrize("harm", [rot, Path.unlink, lambda path: path.write_bytes(b"")])
+def test_harm_to_its_records_does_not_make_a_damaged_download_intact(archive, record, harm):
+    path = archive.download()
+    rot(path / "a 100%")
+    harm(*path.parent.glob(f"{STAGING}/*/{record}"))
+    if record == "saved":
+        assert check(archive.expected(path)).damaged == [0]
+    else:
+        with pytest.raises(StoreError, match="cannot be checked"):
+            archive.expected(path)
+
+
+def test_without_its_marks_a_lost_file_is_not_taken_for_one_never_chosen(archive):
+    path = archive.download()
+    (path / "z").unlink()
+    next(path.parent.glob(f"{STAGING}/*/saved")).write_bytes(b"")
+    with pytest.raises(StoreError, match="is damaged"):
+        archive.expected(path)
+
+
+def test_a_download_is_noticed_far_below_and_after_renaming(archive):
+    archive.fetch(Destination(archive.shelf.manifest.link, archive.root / "mirror/one/two"))
+    with pytest.raises(StoreError, match="holds downloads"):
+        archive.expected(archive.root / "mirror")
+    with pytest.raises(StoreError, match="renamed"):
+        archive.expected(archive.download().rename(archive.root / "out/charts"))
+
+
+def test_a_download_is_known_by_any_spelling_that_its_disk_answers_to(archive, monkeypatch):
+    rot(archive.download() / "z")
+    stat = LOCAL.stat
+    monkeypatch.setattr(LOCAL, "stat", lambda path: stat(Path(str(path).replace("MAPS", "maps"))))
+    assert check(archive.expected(archive.root / "out/MAPS")).damaged == [3]
+
+
+def test_a_bare_mount_point_is_not_repaired(archive):
+    path = archive.own_copy()
+    archive.expected(path)
+    shutil.rmtree(path)
+    path.mkdir()
+    with pytest.raises(StoreError, match="disk is connected"):
+        archive.expected(path)

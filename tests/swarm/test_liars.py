@@ -133,3 +133,18 @@ def test_a_rotten_seeder_says_so_and_serves_the_rest():
     assert reader.machine.reported("waiting")[-1]["stage"] == "transfer"
     world.seeder(ATLAS)
     world.sim.run_until(lambda: reader.saved_at, 30)
+
+
+def test_pieces_that_were_damaged_are_offered_again_once_they_are_sound():
+    world = World(4, LOSSY)
+    seeder = world.seeder(ATLAS)
+    world.settle()
+    path = SHELF / "atlas" / next(iter(ATLAS.files))
+    seeder.disk.rot(path, 10)
+    reader = world.downloader(ATLAS)
+    world.sim.run(100)
+    assert seeder.machine.reported("damaged")
+    assert not reader.saved_at
+    seeder.disk.rot(path, 10)  # which flips it back
+    world.sim.run_until(lambda: reader.saved_at, 90)
+    assert seeder.seedings[0].status(world.sim.now)["damaged_pieces"] == 0

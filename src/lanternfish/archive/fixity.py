@@ -11,8 +11,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from lanternfish.manifest import HASH, LARGEST_MANIFEST, Manifest, Tree, shown
-from lanternfish.store import LOCAL, STAGING, Holding, Kind, Shelf, StoreError, saved_at, saved_in, walk
+from lanternfish.archive.downloads import download_at, refuse_near_downloads, spelled
+from lanternfish.manifest import HASH, LARGEST_MANIFEST, Manifest, Tree
+from lanternfish.store import LOCAL, STAGING, Holding, Kind, Shelf, StoreError, saved_at, walk
 from lanternfish.store.source import DAMAGE, hash_pieces
 
 
@@ -27,22 +28,25 @@ class Findings:
         return sorted(self.damaged + self.missing)
 
 
-def expected_at(path: Path, baselines: Path, cache: Path, *, accept: bool = False) -> Holding:
-    """A download is held to its manifest. Anything else is held to what it was when first checked.
+def expected_at(
+    path: Path, baselines: Path, cache: Path, *, accept: bool = False, shared: Manifest | None = None
+) -> Holding:
+    """A download is held to its manifest. Anything else is held to a baseline, made at its first check.
 
-    That first check trusts the hashes in `cache`, and so finds what has rotted since it was first shared.
+    That is the manifest under which it was last `shared`, or failing that, what is there.
     With `accept`, files that were edited, added or removed since then make a new baseline.
     """
-    record = _baseline(path, baselines)
-    baseline = LOCAL.stat(record)
-    if not accept and (download := saved_at(path, since=baseline.modified if baseline else 0)):
+    record, path = _baseline(path, baselines), spelled(path)
+    baseline, vetted = LOCAL.stat(record), record.with_suffix(".own")
+    if not accept and (download := download_at(path, since=baseline.modified if baseline else 0)):
         return download
     if not path.exists():
         raise StoreError("it is not there; check the path, and that its disk is connected")
-    if not accept and not baseline:
-        _refuse_near_downloads(LOCAL.resolve(path))
+    # Early versions made baselines of downloads that they failed to recognise, so those are vetted too.
+    if not (accept or (baseline and (LOCAL.stat(vetted) or saved_at(path)))):
+        refuse_near_downloads(spelled(LOCAL.resolve(path)))
     if accept or not baseline:
-        manifest = Shelf.open(path, cache).manifest
+        manifest = shared if shared and not accept else Shelf.open(path, cache).manifest
         draft, stored = record.with_suffix(".new"), manifest.link.info_hash + manifest.encoded
         LOCAL.write(draft, 0, stored, len(stored))
         LOCAL.sync(draft)
@@ -53,31 +57,24 @@ def expected_at(path: Path, baselines: Path, cache: Path, *, accept: bool = Fals
         if hashlib.sha256(stored[HASH:]).digest() != stored[:HASH]:
             raise StoreError("its record is itself damaged; make a new one with --accept")
         manifest = Manifest(stored[HASH:])
-    return Holding(LOCAL.resolve(path), manifest, range(len(manifest.files)))
+    vetted.touch()
+    holding = Holding(LOCAL.resolve(path), manifest, range(len(manifest.files)))
+    # It may be a bare mount point, and a repair would fill the disk underneath.
+    if not any(LOCAL.stat(holding.path_of(file)) for file in holding.files):
+        raise StoreError("none of its files is there; check that its disk is connected")
+    return holding
 
 
 def is_known(path: Path, baselines: Path) -> bool:
-    """If not, a first check has nothing to go by but the hashes from sharing it, if there are any."""
-    return bool(LOCAL.stat(_baseline(path, baselines)) or saved_at(path))
-
-
-def _refuse_near_downloads(path: Path) -> None:
-    """Or a damaged download would be recorded as it stands, and called intact."""
-    for place in path, *path.parents:
-        with contextlib.suppress(PermissionError):
-            if saved_at(place):
-                raise StoreError(
-                    f"it belongs to a download; to check that against its link, name {shown(place)}"
-                )
-    if names := [holding.path.name for holding in saved_in(path) if holding.path.exists()]:
-        example = shown(path / names[0])
-        raise StoreError(
-            f"it holds downloads; to check those against their links, name each, as in {example}"
-        )
+    """If not, a first check has nothing to go by but the link from sharing it, if there is one."""
+    return bool(LOCAL.stat(_baseline(path, baselines)) or download_at(spelled(path)))
 
 
 def _baseline(path: Path, baselines: Path) -> Path:
-    return baselines / hashlib.sha256(bytes(path)).hexdigest()[:32]
+    """Early versions went by the path as it was typed."""
+    proper, typed = (baselines / hashlib.sha256(bytes(p)).hexdigest()[:32] for p in (spelled(path), path))
+    is_stray = LOCAL.stat(typed) and not LOCAL.stat(proper) and not saved_at(spelled(path))
+    return typed if is_stray else proper
 
 
 def check(holding: Holding) -> Findings:

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import resource
 from collections.abc import Sequence
 from datetime import UTC, datetime
@@ -60,7 +61,7 @@ def publish(
     limits: "Limits",
 ) -> None:
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
-    from lanternfish.archive import bags
+    from lanternfish.archive import bags, sharing
     from lanternfish.archive.catalogue import Catalogue, Item
     from lanternfish.archive.debut import Debut
     from lanternfish.archive.herald import issue
@@ -70,7 +71,8 @@ def publish(
 
     def begin(now: float) -> list[Part]:
         seedings = [work.user.share(shelf, now, public=public) for shelf in (edition, *shelves.values())]
-        return [Debut(work.user, pointer, now, partial(findable, seedings), outranked), *seedings]
+        older = [work.user.share(one.shelf, now, public=one.public, quiet=True) for one in earlier]
+        return [Debut(work.user, pointer, now, partial(findable, seedings), outranked), *seedings, *older]
 
     def outranked(newer: "Pointer", now: float) -> None:
         rivals.append(newer)
@@ -96,6 +98,7 @@ def publish(
         common.home.refuse_to_share(path)
     home, subscriptions = common.home, _subscriptions(common)
     rivals: list[Pointer] = []
+    earlier: list[sharing.Given] = []
     with Process(common, "publish") as process, home.exclusive("catalogue"):
         signer = signer_of(home)
         link = signer.link
@@ -109,7 +112,11 @@ def publish(
             for path in paths:
                 if not common.json:
                     remark(f"Reading {path}")
-                shelf = bags.open_shelf(path, home.folder("hashes"))
+                offering = sharing.offer(Path(os.path.abspath(path)), home.folder("hashes"), public)
+                shelf = offering.shelf
+                earlier += offering.earlier
+                if offering.notice and not common.json:
+                    remark(offering.notice)
                 manifest, text = shelf.manifest, bags.description(shelf.path)
                 shelves[manifest.link] = shelf
                 items[manifest.link] = Item(

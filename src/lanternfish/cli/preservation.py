@@ -34,7 +34,7 @@ LONGEST_SLEEP = 60  # a sleep does not count the time for which the machine is s
 @click.option(
     "--patience", type=DURATION, default="10m", help="Give up a repair that is stuck for this long."
 )
-@click.option("--accept", is_flag=True, help="Take your own edits as the new truth.")
+@click.option("--accept", is_flag=True, help="Take your own edits as the new truth. It repairs nothing.")
 @click.option(
     "--log", type=click.Path(dir_okay=False, path_type=Path), help="Instead of the home's fixity.log."
 )
@@ -97,29 +97,40 @@ class _Inspector:
 
     def inspect(self, path: Path) -> bool:
         """Whether it is sound in the end."""
+        from lanternfish.archive.downloads import spelled
         from lanternfish.archive.fixity import check, expected_at, is_known
+        from lanternfish.archive.sharing import last_shared
         from lanternfish.store import StoreError
 
         try:
             baselines = self._common.home.folder("fixity")
-            first = not is_known(path, baselines)
-            holding = expected_at(path, baselines, self._cache, accept=self._accept)
+            first = not (self._accept or is_known(path, baselines))
+            shared = last_shared(spelled(path), self._cache) if first else None
+            holding = expected_at(path, baselines, self._cache, accept=self._accept, shared=shared)
             findings = check(holding)
             size = sum(holding.manifest.files[file].size for file in holding.files)
             damaged, missing = _names(holding, findings.damaged), _names(holding, findings.missing)
             lists = {"damaged": damaged, "missing": missing, "added": findings.added}
-            verdict = "NOT INTACT" if findings.unsound else "intact"
+            # A first check of files that were never shared has compared them only with themselves.
+            compared = not first or shared is not None
+            intact = False if findings.unsound else compared or None
+            verdict = {True: "intact", False: "NOT INTACT", None: "recorded"}[intact]
             lines = [f"{path}: {verdict} ({describe_size(len(holding.files), size)})", *_listing(lists)]
+            if intact is None:
+                lines.append("  It was neither downloaded nor shared here, so this proves nothing yet.")
             if first:
                 lines.append("  This was its first check. Later ones will hold it to these files.")
-            self._record(
-                "checked", path, lines, intact=not findings.unsound, first=first, bytes=size, **lists
-            )
+            self._record("checked", path, lines, intact=intact, first=first, bytes=size, **lists)
+            if findings.unsound and self._accept:
+                raise Refused(
+                    "those files changed while their sizes and dates did not, as with rot, so they were left"
+                    " alone; `touch` them and accept again, or mend them by verifying without --accept"
+                )
             if findings.unsound and self._repair:
                 kept = self._mend(holding, findings.unsound)
-                note = f" What was replaced is in {kept}" if findings.damaged else ""
+                note = f" What was replaced is in {kept}" if kept.exists() else ""
                 files = _names(holding, findings.unsound)
-                kept_in = str(kept) if findings.damaged else None
+                kept_in = str(kept) if note else None
                 self._record("repaired", path, [f"{path}: repaired.{note}"], files=files, kept_in=kept_in)
             return self._repair or not findings.unsound
         except (StoreError, Refused, OSError) as error:
@@ -194,11 +205,16 @@ def _listing(lists: dict[str, list[str]]) -> list[str]:
 def bag(common: Common, path: Path, to: Path | None) -> None:
     """Copy a finished download into a BagIt bag."""
     from lanternfish.archive import bags
-    from lanternfish.store import StoreError, saved_at
+    from lanternfish.archive.downloads import download_at, spelled
+    from lanternfish.store import StoreError
 
-    path = path.resolve()
+    path = spelled(path.resolve())
     target = to.resolve() if to else Path(f"{path}.bag")
-    if not (holding := saved_at(path)):
+    try:
+        holding = download_at(path)
+    except StoreError as error:
+        raise Refused(f"{path}: {error}") from None
+    if not holding:
         raise Refused(f"{path} was not saved there by `lanternfish get`. Give the path that it printed.")
     if not target.parent.is_dir():
         raise Refused(f"{target.parent} is not a folder. Name another place with --to.")

@@ -78,9 +78,8 @@ class Library:
         elif isinstance(old, Get) and (intent.files != [] or intent.only):
             self._widen(old, intent, now)
             old.insist(now)
-        elif isinstance(old, Share) and not old.is_reading:
-            old.stop(now)  # to be read again, since its files may have been changed or mended
-            old.intent.notice = None
+        elif isinstance(old, Share):
+            old.read_again(now)
         self.pause(old, False, now)
         return old
 
@@ -92,6 +91,8 @@ class Library:
 
     def remove(self, transfer: Transfer, now: float) -> None:
         transfer.stop(now)
+        if isinstance(transfer, Share):
+            transfer.withdraw()
         del self.transfers[transfer.intent.id]
         self.changed(now)
 

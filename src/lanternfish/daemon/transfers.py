@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from functools import partial
 from pathlib import Path
-from typing import Any, Protocol, TypeVar
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 
 from lanternfish.daemon.disks import missing_disk, remember_disk
 from lanternfish.daemon.errors import Refused, excuse, explain
@@ -32,11 +32,18 @@ from lanternfish.store import (
 )
 from lanternfish.swarm import Download, Seeding, store_queue
 
+if TYPE_CHECKING:
+    from lanternfish.archive.sharing import Condition, Offering
+
 T = TypeVar("T")
 ParcelReader = tuple[str, Callable[[int], bytes]]  # a job queue, and what to run on it
 
 # A stopped download is opened to be played, and let go of again so that other commands can have it.
 VISIT_TIME = 20
+
+# A share's files are looked over this often, and less often the more of them there are.
+SURVEY_INTERVAL = 5
+SURVEY_TIME_PER_FILE = 0.002
 
 # A download whose disk is away looks for it this often.
 LOOK_AGAIN = 3.0
@@ -145,6 +152,23 @@ class Share(Transfer):
         super().__init__(owner, intent)
         self._shelf: Shelf | None = None
         self._seeding: Seeding | None = None
+        self._earlier: list[Seeding] = []  # links that the same files had before others were added
+        self._afresh = False
+        self._remark: str | None = None  # the notice, for as long as nothing is wrong
+        self._trouble: str | None = None
+        self._survey_timer = self._host.timer(self._survey)
+
+    def read_again(self, now: float) -> None:
+        """Only its owner's asking gives a share a new link. A restart keeps to the old one."""
+        if not (self.is_reading and (self._afresh or not self.intent.link)):
+            self.stop(now)
+            self._afresh, self.intent.notice = True, None
+
+    def withdraw(self) -> None:
+        from lanternfish.archive.sharing import withdraw
+
+        home, path = self._owner.home, Path(self.intent.path)
+        self._host.run("hashing", lambda: withdraw(path, home.folder("hashes")), ignore, ignore)
 
     def start(self, now: float) -> None:
         super().start(now)
@@ -153,9 +177,14 @@ class Share(Transfer):
 
     def stop(self, now: float) -> None:
         super().stop(now)
-        if self._seeding:
-            self._seeding.close(now)
-            self._seeding = None
+        self._survey_timer.cancel()
+        for seeding in filter(None, [self._seeding, *self._earlier]):
+            seeding.close(now)
+        self._seeding, self._earlier = None, []
+
+    def _fail(self, message: str, now: float) -> None:
+        self._afresh = False  # so the next try goes back to the link that it had
+        super()._fail(message, now)
 
     @property
     def is_reading(self) -> bool:
@@ -172,27 +201,51 @@ class Share(Transfer):
     def reader(self, now: float) -> ParcelReader | None:
         return ("playback", self._shelf.read) if self._shelf else None
 
-    def _open(self) -> Shelf:
-        from lanternfish.archive.bags import open_shelf  # not above, where every download would wait for it
+    def _open(self) -> "Offering":
+        from lanternfish.archive import sharing  # not above, where every download would wait for it
 
-        return open_shelf(Path(self.intent.path), self._owner.home.folder("hashes"))
+        intent, cache = self.intent, self._owner.home.folder("hashes")
+        if intent.link and not self._afresh:
+            return sharing.resume(Path(intent.path), cache, intent.link, intent.public)
+        return sharing.offer(Path(intent.path), cache, intent.public)
 
-    def _on_open(self, shelf: Shelf, now: float) -> None:
-        intent, manifest = self.intent, shelf.manifest
+    def _on_open(self, offering: "Offering", now: float) -> None:
+        intent, shelf, manifest = self.intent, offering.shelf, offering.shelf.manifest
         if (twin := self._owner.with_link(str(manifest.link))) not in (None, self):
             assert twin
             self._fail(f"{intent.path} is the same collection as in {twin.intent.path}; keep only one", now)
             return
         self._shelf, self.manifest = shelf, manifest
-        if intent.link not in (None, str(manifest.link)):
-            intent.notice = (
-                f"{manifest.name} has changed, so it has a new link. The old one is no longer served."
-            )
-            self._host.report("changed", link=str(manifest.link), message=intent.notice)
-        intent.link, intent.name = str(manifest.link), manifest.name
+        self._afresh, self._remark, self._trouble = False, offering.notice, None
+        if intent.link not in (None, str(manifest.link)) and not self._remark:
+            self._remark = f"{manifest.name} has a new link. The old one is no longer served."
+        intent.link, intent.name, intent.notice = str(manifest.link), manifest.name, self._remark
+        if intent.notice:
+            self._host.report("changed", link=intent.link, message=intent.notice)
         intent.total_bytes = intent.verified_bytes = manifest.total_bytes
         self._seeding = self._owner.user.share(shelf, now, public=intent.public)
+        for earlier, public in offering.earlier:
+            if not self._owner.with_link(str(earlier.manifest.link)):
+                self._earlier.append(self._owner.user.share(earlier, now, public=public, quiet=True))
+        self._survey(now)
         self._owner.changed(now)
+
+    def _survey(self, now: float) -> None:
+        from lanternfish.archive.sharing import survey
+
+        assert self._shelf
+        self._run("survey", partial(survey, self._shelf), self._on_surveyed)
+
+    def _on_surveyed(self, condition: "Condition", now: float) -> None:
+        assert self.manifest
+        self._survey_timer.set(now + SURVEY_INTERVAL + SURVEY_TIME_PER_FILE * len(self.manifest.files))
+        self.intent.verified_bytes = condition.sound_bytes
+        if condition.notice != self._trouble:
+            self._trouble, self.intent.notice = condition.notice, condition.notice or self._remark
+            if self._trouble:
+                self._host.report("changed", link=self.intent.link, message=self._trouble)
+            for seeding in filter(None, [self._seeding, *self._earlier]):
+                seeding.recheck(now)
 
 
 class Get(Transfer):

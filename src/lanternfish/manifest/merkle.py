@@ -60,6 +60,10 @@ class Tree:
     def root(self) -> bytes:
         return self._rows[-1]
 
+    @property
+    def tops(self) -> bytes:
+        return self._rows[0]
+
     def proof(self, position: int) -> bytes:
         siblings = []
         for level, row in enumerate(self._rows[:-1]):

@@ -37,8 +37,9 @@ class UserNode:
             self._circuits[side] = Circuits(self.host, self.links, Paths(self.host, self.follower, side))
         return self._circuits[side]
 
-    def share(self, source: Source, now: float, *, public: bool = False) -> Seeding:
+    def share(self, source: Source, now: float, *, public: bool = False, quiet: bool = False) -> Seeding:
         seeding = self._seed(source, bits.first(source.manifest.piece_count), now, public=public)
+        seeding.quiet = quiet
         self._shares = [share for share in self._shares if not share.closed] + [seeding]
         return seeding
 

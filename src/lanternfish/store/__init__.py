@@ -11,13 +11,14 @@ from lanternfish.store.mounts import mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.saved import Holding, saved_at, saved_in, staging_name
-from lanternfish.store.shelf import Shelf
+from lanternfish.store.shelf import Changes, Shelf
 from lanternfish.store.source import REPLACED, STAGING, Damaged, Source, StoreError
 
 __all__ = [
     "LOCAL",
     "REPLACED",
     "STAGING",
+    "Changes",
     "Damaged",
     "Destination",
     "Disk",

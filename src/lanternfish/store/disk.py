@@ -33,6 +33,9 @@ class Disk(Protocol):
 
     def stat(self, path: Path) -> Stat | None: ...
 
+    def identity(self, path: Path) -> tuple[int, int]:
+        """A file's inode number, and when that inode last changed. Neither can be set, as a date can."""
+
     def names(self, folder: Path) -> list[str]:
         """In order."""
 
@@ -98,6 +101,10 @@ class LocalDisk:
         mode = found.st_mode
         kind = Kind.FILE if stat.S_ISREG(mode) else Kind.FOLDER if stat.S_ISDIR(mode) else Kind.OTHER
         return Stat(kind, found.st_size, found.st_mtime_ns)
+
+    def identity(self, path: Path) -> tuple[int, int]:
+        found = os.lstat(path)
+        return found.st_ino, found.st_ctime_ns
 
     def names(self, folder: Path) -> list[str]:
         return sorted(os.listdir(folder))

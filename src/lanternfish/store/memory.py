@@ -108,6 +108,9 @@ class MemoryDisk:
         inode = self._find(path)
         return Stat(inode.kind, len(inode.content), inode.modified) if inode else None
 
+    def identity(self, path: Path) -> tuple[int, int]:
+        return 0, self._get(path).modified  # which is different for every write, and so for every file
+
     def names(self, folder: Path) -> list[str]:
         return sorted(self._get(folder).children)
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lanternfish.manifest import LARGEST_MANIFEST, Manifest, ShareLink
-from lanternfish.store.disk import LOCAL, Disk
+from lanternfish.store.disk import LOCAL, Disk, Kind
 from lanternfish.store.source import STAGING, read_or_nothing
 
 
@@ -33,7 +33,7 @@ def staging_name(link: ShareLink) -> str:
 def note_saved(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[int]) -> None:
     """One byte for each file. They only ever turn from 0 to 1, so a torn write does no harm."""
     path, count = staging / "saved", len(manifest.files)
-    marks = bytearray(read_or_nothing(disk, path, 0, count).ljust(count, b"\0"))
+    marks = bytearray(map(bool, read_or_nothing(disk, path, 0, count).ljust(count, b"\0")))
     for file in files:
         marks[file] = 1
     disk.write(path, 0, bytes(marks), count)
@@ -48,12 +48,34 @@ def saved_at(path: Path, disk: Disk = LOCAL, *, since: int = 0) -> Holding | Non
 
 def saved_in(folder: Path, disk: Disk = LOCAL, since: int = 0) -> Iterator[Holding]:
     """The latest first."""
-    parent = folder / STAGING
-    names = disk.names(parent) if disk.stat(parent) else []
-    saved = [(entry.modified, name) for name in names if (entry := disk.stat(parent / name / "saved"))]
-    for _, name in sorted((each for each in saved if each[0] > since), reverse=True):
-        encoded = read_or_nothing(disk, parent / name / "manifest", 0, LARGEST_MANIFEST)
-        if staging_name(ShareLink.of(encoded)) == name:
-            manifest = Manifest(encoded)
-            marks = disk.read(parent / name / "saved", 0, len(manifest.files))
+    for record in records_in(folder, disk):
+        if record.saved and record.saved > since and (manifest := record.manifest()):
+            marks = record.marks(manifest)
             yield Holding(folder / manifest.name, manifest, [file for file, mark in enumerate(marks) if mark])
+
+
+@dataclass(frozen=True, slots=True)
+class Record:
+    """One download's staging folder, which may have been damaged like anything else."""
+
+    disk: Disk
+    path: Path
+    saved: int | None  # when, in ns
+
+    def manifest(self) -> Manifest | None:
+        """The folder is named after the link, so this is checked against the link."""
+        encoded = read_or_nothing(self.disk, self.path / "manifest", 0, LARGEST_MANIFEST)
+        return Manifest(encoded) if staging_name(ShareLink.of(encoded)) == self.path.name else None
+
+    def marks(self, manifest: Manifest) -> bytes:
+        return read_or_nothing(self.disk, self.path / "saved", 0, len(manifest.files))
+
+
+def records_in(folder: Path, disk: Disk = LOCAL) -> list[Record]:
+    """The latest to be saved first, and last those that never were."""
+    parent, records = folder / STAGING, []
+    entry = disk.stat(parent)
+    for name in disk.names(parent) if entry and entry.kind is not Kind.FILE else []:
+        saved = disk.stat(parent / name / "saved")
+        records.append(Record(disk, parent / name, saved and max(1, saved.modified)))
+    return sorted(records, key=lambda record: (record.saved or 0, record.path.name), reverse=True)

@@ -1,59 +1,70 @@
 """A file or folder that is shared in place, and never written to."""
 
-import contextlib
-import hashlib
+import errno
 import os
+from array import array
+from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
-
-from lanternfish.manifest import HASH, PIECE, BadManifest, File, Manifest, Tree, shown
+from lanternfish.manifest import PIECE, BadManifest, File, Manifest, Tree, shown
 from lanternfish.store.disk import LOCAL, Disk, Kind, Stat, walk
-from lanternfish.store.source import STAGING, Damaged, StoreError, hash_pieces, read_parcel, require
+from lanternfish.store.hashes import Hashed, Hashes, hash_files
+from lanternfish.store.source import DAMAGE, STAGING, Damaged, StoreError, hash_pieces, read_parcel, require
 
-# By a file's path: its size and time of modification, and the tops of its pieces.
-Hashes = dict[str, tuple[int, int, bytes]]
+
+@dataclass(frozen=True, slots=True)
+class Changes:
+    """Files that are not what the manifest says, by index."""
+
+    missing: tuple[int, ...] = ()
+    edited: tuple[int, ...] = ()
+    damaged: tuple[int, ...] = ()  # with the same size and date
+
+    @property
+    def files(self) -> tuple[int, ...]:
+        return self.missing + self.edited + self.damaged
 
 
 class Shelf:
-    def __init__(self, disk: Disk, root: Path, manifest: Manifest, trees: dict[bytes, Tree]) -> None:
-        self.manifest = manifest
+    def __init__(self, disk: Disk, root: Path, name: str, hashes: Hashes) -> None:
+        """Reads nothing."""
         self.path = root
         self._disk = disk
-        self._trees = trees  # by root, for files of more than one piece
+        self._trees: dict[bytes, Tree] = {}  # by root, for files of more than one piece
+        files = []
+        for key, hashed in hashes.items():
+            tree = Tree(hashed.tops)
+            files.append(File(tuple((key or name).split("/")), hashed.size, tree.root))
+            if hashed.size > PIECE:
+                self._trees[tree.root] = tree
+        self.manifest = _describe(root, name, files, "" not in hashes)
+        # When each file was last known to be sound, and the dates at which some were found not to be.
+        self._dates = array("q", (hashes[self._key(file)].modified for file in self.manifest.files))
+        self._edited: dict[int, int] = {}
+        self._failing: dict[int, list[int]] = {}  # the files to blame, by each piece whose last read failed
 
     @classmethod
     def open(cls, path: Path, cache: Path | None = None, *, disk: Disk = LOCAL) -> "Shelf":
-        """Hashes each file, unless the folder `cache` knows it by its size and time of modification.
+        """Hashes each file, unless the folder `cache` knows it.
 
-        So a file that was edited makes a new collection, while one that has rotted is found to be damaged.
+        A file that was edited makes a new collection, while one that has rotted is found to be damaged.
         """
         root, name = disk.resolve(path), os.path.basename(os.path.abspath(path))
         entries = _list_files(disk, root)
-        is_folder = () not in entries
         # Bad names are refused now, and not after hours of hashing.
-        _describe(root, name, [File(parts or (name,), 0, b"") for parts in entries], is_folder)
+        _describe(root, name, [File(parts or (name,), 0, b"") for parts in entries], () not in entries)
+        hashes = hash_files(disk, root, entries, cache)
+        del entries  # with 100,000 files, it would otherwise set the peak of memory
+        return cls(disk, root, name, hashes)
 
-        cached = cache / hashlib.sha256(bytes(root)).hexdigest()[:32] if cache else None
-        known = _load(disk, cached) if cached else {}
-        hashes: Hashes = {}
-        for parts, entry in entries.items():
-            key = "/".join(parts)
-            if key in known and known[key][:2] == (entry.size, entry.modified):
-                hashes[key] = known[key]
-            else:
-                hashes[key] = entry.size, entry.modified, _hash(disk, root.joinpath(*parts), entry)
-        if cached and hashes != known:
-            _save(disk, cached, hashes)
-
-        files, trees = [], {}
-        for parts, (size, _, tops) in zip(entries, hashes.values(), strict=True):
-            tree = Tree(tops)
-            files.append(File(parts or (name,), size, tree.root))
-            if size > PIECE:
-                trees[tree.root] = tree
-        del entries, known, hashes  # with 100,000 files, these would otherwise set the peak of memory
-        return cls(disk, root, _describe(root, name, files, is_folder), trees)
+    def hashes(self) -> Hashes:
+        """All that it takes to make this shelf again."""
+        return {
+            self._key(file): Hashed(
+                file.size, date, self._trees[file.root].tops if file.size > PIECE else file.root
+            )
+            for file, date in zip(self.manifest.files, self._dates, strict=True)
+        }
 
     def pieces(self) -> set[int]:
         return set(range(self.manifest.piece_count))
@@ -64,9 +75,54 @@ class Shelf:
         proof = self._trees[file.root].proof(first.offset // PIECE) if file.size > PIECE else b""
         parcel = read_parcel(self._disk, self.manifest, piece, proof, self._path_of)
         if parcel is None:
-            require(self._disk, self.path)
+            self._require_disk()
+            files = [span.file for span in self.manifest.spans(piece)]
+            self._failing[piece] = files if len(files) == 1 else [f for f in files if not self._is_sound(f)]
             raise Damaged([piece])
+        self._failing.pop(piece, None)
         return parcel
+
+    def changes(self) -> Changes:
+        """Reads only files whose dates have changed, and those once. Rot shows when a piece is asked for."""
+        self._require_disk()
+        missing, edited = [], []
+        for index, file in enumerate(self.manifest.files):
+            entry = self._disk.stat(self._path_of(index))
+            if not entry or entry.kind is not Kind.FILE:
+                missing.append(index)
+            elif entry.size != file.size or not self._is_unedited(index, entry.modified):
+                edited.append(index)
+        failing = {file for files in self._failing.copy().values() for file in files}
+        return Changes(tuple(missing), tuple(edited), tuple(sorted(failing.difference(missing, edited))))
+
+    def _is_unedited(self, file: int, date: int) -> bool:
+        if date not in (self._dates[file], self._edited.get(file)):
+            if self._is_sound(file):
+                self._dates[file] = date
+                for piece in self.manifest.pieces_of(file):
+                    self._failing.pop(piece, None)
+            else:
+                self._edited[file] = date
+        return date == self._dates[file]
+
+    def _is_sound(self, index: int) -> bool:
+        file = self.manifest.files[index]
+        try:
+            return Tree(hash_pieces(self._disk, self._path_of(index), file.size)).root == file.root
+        except OSError as error:
+            if error.errno not in DAMAGE:
+                raise
+            return False
+
+    def _require_disk(self) -> None:
+        require(self._disk, self.path)
+        entry = self._disk.stat(self.path)
+        # A disk that is unmounted leaves an empty folder behind.
+        if entry and entry.kind is Kind.FOLDER and not self._disk.names(self.path):
+            raise OSError(errno.ENODEV, "the folder is empty, as if its disk has gone", str(self.path))
+
+    def _key(self, file: File) -> str:
+        return "/".join(file.path) if self.manifest.is_folder else ""
 
     def _path_of(self, file: int) -> Path:
         return self.path.joinpath(*self.manifest.files[file].path) if self.manifest.is_folder else self.path
@@ -93,32 +149,3 @@ def _describe(root: Path, name: str, files: list[File], is_folder: bool) -> Mani
         return Manifest.build(name, files, is_folder=is_folder)
     except BadManifest as error:
         raise StoreError(f"{shown(root)} cannot be shared as it is: {error}; change that first") from None
-
-
-def _hash(disk: Disk, path: Path, entry: Stat) -> bytes:
-    tops = hash_pieces(disk, path, entry.size)
-    if disk.stat(path) != entry:
-        raise StoreError(f"{shown(path)} is still being written; share it when it is finished")
-    return tops
-
-
-def _load(disk: Disk, path: Path) -> Hashes:
-    entry = disk.stat(path)
-    stored = disk.read(path, 0, entry.size) if entry else b""
-    # A torn or rotted cache must not change the link, so it is ignored.
-    if stored[:HASH] != hashlib.sha256(stored[HASH:]).digest():
-        return {}
-    return msgspec.msgpack.decode(stored[HASH:], type=Hashes)
-
-
-def _save(disk: Disk, path: Path, hashes: Hashes) -> None:
-    body = msgspec.msgpack.encode(hashes)
-    # A full home costs only the hashing at the next start.
-    with contextlib.suppress(OSError):
-        for folder in reversed(path.parents):
-            if not disk.stat(folder):
-                disk.make_folder(folder)
-                disk.sync(folder.parent)
-        disk.write(path, 0, hashlib.sha256(body).digest() + body, HASH + len(body))
-        disk.sync(path)
-        disk.sync(path.parent)

@@ -1,0 +1,105 @@
+"""Which download a path is, or is near.
+
+A download that is not recognised would be taken for somebody's own work, recorded as it stands, and called
+intact. So any doubt is a refusal. Every call blocks.
+"""
+
+import contextlib
+import unicodedata
+from pathlib import Path
+
+from lanternfish.manifest import Manifest, shown
+from lanternfish.store import LOCAL, STAGING, Holding, Kind, StoreError, saved_at, saved_in, walk
+from lanternfish.store.saved import Record, records_in
+
+
+def spelled(path: Path) -> Path:
+    """As its folders list it. A disk that ignores case or the form of accents answers to other spellings."""
+    found = Path(path.anchor)
+    for part in path.parts[1:]:
+        listed = part
+        with contextlib.suppress(OSError):
+            if LOCAL.stat(found / part) and part not in (names := LOCAL.names(found)):
+                listed = next((name for name in names if _folded(name) == _folded(part)), part)
+        found /= listed
+    return found
+
+
+def _folded(name: str) -> str:
+    return unicodedata.normalize("NFD", name).casefold().rstrip(". ")
+
+
+def download_at(path: Path, *, since: int = 0) -> Holding | None:
+    """The one that was last saved under this path, unless that was before `since` (in ns)."""
+    for record in records_in(path.parent):
+        manifest = record.manifest() if (record.saved or 1) > since else None
+        if not (manifest and _is_same(path.parent / manifest.name, path)):
+            continue
+        # With no note that it was saved, a crash may have come just before that, or the note is lost.
+        if record.saved or _was_shown(record, path):
+            return _holding(path, record, manifest)
+    return None
+
+
+def _is_same(saved: Path, path: Path) -> bool:
+    return saved == path or (_folded(saved.name) == _folded(path.name) and spelled(saved) == spelled(path))
+
+
+def _was_shown(record: Record, path: Path) -> bool:
+    return bool(LOCAL.stat(path)) and not LOCAL.stat(record.path / "draft")
+
+
+def _holding(path: Path, record: Record, manifest: Manifest) -> Holding:
+    """Whatever is there is checked. The marks only tell a lost file from one that was never chosen."""
+    every, marks = Holding(path, manifest, range(len(manifest.files))), record.marks(manifest)
+    files = [f for f in every.files if any(marks[f : f + 1]) or LOCAL.stat(every.path_of(f))]
+    if len(files) < len(every.files) and (len(marks) < len(every.files) or max(marks) != 1):
+        raise StoreError(
+            "the record of which of its files were saved is damaged; run the same `lanternfish get` again"
+        )
+    return Holding(path, manifest, files)
+
+
+def refuse_near_downloads(path: Path) -> None:
+    """For a path that is not itself known as a download."""
+    for place in path, *path.parents:
+        with contextlib.suppress(PermissionError):
+            if saved_at(place):
+                raise StoreError(
+                    f"it belongs to a download; to check that against its link, name {shown(place)}"
+                )
+            _refuse_beside_damage(place)
+    with contextlib.suppress(PermissionError):
+        for holding in saved_in(path.parent):
+            if not LOCAL.stat(holding.path) and _looks_like(path, holding.manifest):
+                raise StoreError(
+                    f"it looks like the download {holding.manifest.name}, renamed; to check that against"
+                    " its link, give it that name again"
+                )
+    for parts, entry in walk(LOCAL, path, STAGING):
+        if entry.kind is Kind.FOLDER:
+            _refuse_to_hold(path.joinpath(*parts))
+
+
+def _refuse_beside_damage(place: Path) -> None:
+    for record in records_in(place.parent):
+        if record.saved and not record.manifest():
+            raise StoreError(
+                f"it may be a download whose record, {shown(record.path)}, is damaged, so it cannot be"
+                " checked; run `lanternfish get` with its link again, or if it is your own, use --accept"
+            )
+
+
+def _refuse_to_hold(folder: Path) -> None:
+    for record in records_in(folder):
+        manifest = record.manifest()
+        if LOCAL.stat(folder / manifest.name) if manifest else record.saved:
+            example = f", as in {shown(folder / manifest.name)}" if manifest else ""
+            raise StoreError(f"it holds downloads; to check those against their links, name each{example}")
+
+
+def _looks_like(path: Path, manifest: Manifest) -> bool:
+    renamed = Holding(path, manifest, ())
+    entries = ((LOCAL.stat(renamed.path_of(index)), file) for index, file in enumerate(manifest.files))
+    alike = sum(entry is not None and entry[:2] == (Kind.FILE, file.size) for entry, file in entries)
+    return 2 * alike > len(manifest.files)

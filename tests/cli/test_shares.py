@@ -1,0 +1,50 @@
+"""What happens to a link when its folder changes, on real processes."""
+
+import pytest
+
+from tests.store.rig import put, rot
+
+FILES = {"one": b"a first letter", "two": b"a second"}
+
+
+@pytest.mark.parametrize("with_daemon", [False, True])
+def test_a_link_survives_an_added_file_and_a_restart(reader, archivist, with_daemon):
+    folder = put(archivist.folder / "letters", files := FILES | {"three": bytes([with_daemon])})
+    if with_daemon:
+        running, link = archivist.daemon(), archivist.ask("share", folder)["link"]
+    else:
+        link = (running := archivist.start("share", folder)).wait_for("sharing")["link"]
+    running.kill()
+    (folder / ".DS_Store").write_bytes(b"icons")
+    again = archivist.daemon() if with_daemon else archivist.start("share", folder)
+    reader.ask("get", link)
+    assert reader.has("letters") == files
+    again.wait_for("sharing")
+    assert len(again.said("sharing")) == 1
+
+
+def test_an_edit_is_reported_and_undoing_it_lets_readers_finish(reader, archivist):
+    folder = put(archivist.folder / "drafts", FILES)
+    archivist.daemon()
+    link = archivist.ask("share", folder)["link"]
+    (folder / "two").write_bytes(b"second thoughts")
+    getting = reader.start("get", link, "--to", reader.folder)
+    archivist.transfer(link=link, notice=bool, verified_bytes=len(FILES["one"]))
+    listing = archivist.run("list").stdout
+    assert "two has changed" in listing
+    assert f"lanternfish share {folder}" in listing
+    assert "damaged two" in archivist.run("verify", folder, "--no-repair").stdout
+    put(folder, FILES)
+    getting.wait_for("saved")
+    archivist.transfer(link=link, notice=None)
+
+
+def test_a_first_check_claims_nothing_and_accepting_changes_nothing(newcomer):
+    folder = put(newcomer.folder / "letters", FILES)
+    assert newcomer.ask("verify", folder)["intact"] is None
+    assert newcomer.ask("verify", folder)["intact"] is True
+    rot(folder / "one")
+    before, done = newcomer.has("letters"), newcomer.run("verify", folder, "--accept")
+    assert done.returncode
+    assert "left alone" in done.stdout
+    assert newcomer.has("letters") == before
