@@ -13,7 +13,7 @@ from lanternfish.store import LOCAL, Damaged, Shelf, StoreError
 from lanternfish.store.hashes import record_of, save
 from tests.store.rig import put, rot
 
-FILES = {"a": b"first", "b": b"other", "reel/tape": Random(0).randbytes(2 * PIECE)}
+FILES = {"a": b"first", "b": b"other", "empty": b"", "reel/tape": Random(0).randbytes(2 * PIECE)}
 
 
 @pytest.fixture
