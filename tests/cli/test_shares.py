@@ -48,3 +48,15 @@ def test_a_first_check_claims_nothing_and_accepting_changes_nothing(newcomer):
     assert done.returncode
     assert "left alone" in done.stdout
     assert newcomer.has("letters") == before
+
+
+def test_an_earlier_link_can_also_be_shared_in_its_own_right(reader, archivist):
+    folder, copy = (put(archivist.folder / place / "notes", FILES) for place in ("here", "there"))
+    archivist.daemon()
+    link = archivist.ask("share", folder)["link"]
+    (folder / "three").write_bytes(b"a third")
+    assert archivist.ask("share", folder)["link"] != link
+    assert archivist.ask("share", copy)["link"] == link
+    archivist.ask("remove", link)
+    reader.ask("get", link)
+    assert reader.has("notes") == FILES

@@ -71,7 +71,7 @@ def publish(
 
     def begin(now: float) -> list[Part]:
         seedings = [work.user.share(shelf, now, public=public) for shelf in (edition, *shelves.values())]
-        older = [work.user.share(one.shelf, now, public=one.public, quiet=True) for one in earlier]
+        older = filter(None, (work.user.share_quietly(one.shelf, now, public=one.public) for one in earlier))
         return [Debut(work.user, pointer, now, partial(findable, seedings), outranked), *seedings, *older]
 
     def outranked(newer: "Pointer", now: float) -> None:

@@ -33,7 +33,7 @@ from lanternfish.store import (
 from lanternfish.swarm import Download, Seeding, store_queue
 
 if TYPE_CHECKING:
-    from lanternfish.archive.sharing import Condition, Offering
+    from lanternfish.archive.sharing import Condition, Given, Offering
 
 T = TypeVar("T")
 ParcelReader = tuple[str, Callable[[int], bytes]]  # a job queue, and what to run on it
@@ -152,7 +152,7 @@ class Share(Transfer):
         super().__init__(owner, intent)
         self._shelf: Shelf | None = None
         self._seeding: Seeding | None = None
-        self._earlier: list[Seeding] = []  # links that the same files had before others were added
+        self._earlier: dict[Given, Seeding | None] = {}  # links from before files were added
         self._afresh = False
         self._remark: str | None = None  # the notice, for as long as nothing is wrong
         self._trouble: str | None = None
@@ -178,9 +178,9 @@ class Share(Transfer):
     def stop(self, now: float) -> None:
         super().stop(now)
         self._survey_timer.cancel()
-        for seeding in filter(None, [self._seeding, *self._earlier]):
+        for seeding in filter(None, [self._seeding, *self._earlier.values()]):
             seeding.close(now)
-        self._seeding, self._earlier = None, []
+        self._seeding, self._earlier = None, {}
 
     def _fail(self, message: str, now: float) -> None:
         self._afresh = False  # so the next try goes back to the link that it had
@@ -224,9 +224,7 @@ class Share(Transfer):
             self._host.report("changed", link=intent.link, message=intent.notice)
         intent.total_bytes = intent.verified_bytes = manifest.total_bytes
         self._seeding = self._owner.user.share(shelf, now, public=intent.public)
-        for earlier, public in offering.earlier:
-            if not self._owner.with_link(str(earlier.manifest.link)):
-                self._earlier.append(self._owner.user.share(earlier, now, public=public, quiet=True))
+        self._earlier = dict.fromkeys(offering.earlier)
         self._survey(now)
         self._owner.changed(now)
 
@@ -234,6 +232,9 @@ class Share(Transfer):
         from lanternfish.archive.sharing import survey
 
         assert self._shelf
+        for given, seeding in self._earlier.items():
+            if not seeding or seeding.closed:  # another transfer had that link, and may have let go
+                self._earlier[given] = self._owner.user.share_quietly(given.shelf, now, public=given.public)
         self._run("survey", partial(survey, self._shelf), self._on_surveyed)
 
     def _on_surveyed(self, condition: "Condition", now: float) -> None:
@@ -244,7 +245,7 @@ class Share(Transfer):
             self._trouble, self.intent.notice = condition.notice, condition.notice or self._remark
             if self._trouble:
                 self._host.report("changed", link=self.intent.link, message=self._trouble)
-            for seeding in filter(None, [self._seeding, *self._earlier]):
+            for seeding in filter(None, [self._seeding, *self._earlier.values()]):
                 seeding.recheck(now)
 
 

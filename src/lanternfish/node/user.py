@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Collection
 from typing import Any
+from weakref import WeakValueDictionary
 
 from lanternfish.directory import Follower, Network, Paths, Relay, Side
 from lanternfish.host import Host
@@ -30,6 +31,7 @@ class UserNode:
         self._reserve: Reserve | None = None
         self._downloads: list[Download] = []
         self._shares: list[Seeding] = []
+        self._seedings: WeakValueDictionary[ShareLink, Seeding] = WeakValueDictionary()  # of downloads too
 
     def circuits(self, side: Side) -> Circuits:
         """Made on first use: someone who only downloads must never contact the other side's relays."""
@@ -37,10 +39,17 @@ class UserNode:
             self._circuits[side] = Circuits(self.host, self.links, Paths(self.host, self.follower, side))
         return self._circuits[side]
 
-    def share(self, source: Source, now: float, *, public: bool = False, quiet: bool = False) -> Seeding:
+    def share(self, source: Source, now: float, *, public: bool = False) -> Seeding:
         seeding = self._seed(source, bits.first(source.manifest.piece_count), now, public=public)
-        seeding.quiet = quiet
         self._shares = [share for share in self._shares if not share.closed] + [seeding]
+        return seeding
+
+    def share_quietly(self, source: Source, now: float, *, public: bool) -> Seeding | None:
+        """For a folder's earlier link. It gives way to any other seeding of that link, now or later."""
+        if (other := self._seedings.get(source.manifest.link)) and not other.closed:
+            return None
+        seeding = self.share(source, now, public=public)
+        seeding.quiet = True
         return seeding
 
     def get(
@@ -113,4 +122,9 @@ class UserNode:
             secret = self.host.secret(SECRET)
             circuits = self.circuits(Side.SEED)
             self._listeners[public] = Listener(self.host, circuits, self.follower, secret, public)
-        return Seeding(self._seeder, self._listeners[public], source, pieces, now, on_damage)
+        link = source.manifest.link
+        if (other := self._seedings.get(link)) and other.quiet and not other.closed:
+            other.close(now)
+        seeding = Seeding(self._seeder, self._listeners[public], source, pieces, now, on_damage)
+        self._seedings[link] = seeding
+        return seeding

@@ -175,6 +175,8 @@ class Seeding:
         }
 
     def close(self, now: float) -> None:
+        if self.closed:
+            return
         self.closed = True
         self._offer.close(now)
         self._stock.close()
