@@ -46,6 +46,7 @@ def test_no_flipped_bit_makes_a_node_remember_what_it_never_knew(tmp_path):
         assert values.items() <= VALUES.items(), at
         assert values == VALUES or list(tmp_path.glob("*.damaged-1")), at
         assert Memory(path).load() == values, at
+        assert remembered(path).load() == VALUES, at
 
 
 def test_entry_relays_outlast_damage_to_another_row(tmp_path, caplog):
@@ -68,6 +69,9 @@ def test_a_home_of_the_first_release_keeps_all_that_it_had(tmp_path, caplog):
     (tmp_path / "library.json").write_text(json.dumps([dataclasses.asdict(intent)]))
     assert Register(Home(tmp_path)).load() == [intent]
     assert not caplog.text
+    path = tmp_path / "user.db"
+    path.write_bytes(path.read_bytes().replace(b"defdef", b"defdeg"))
+    assert "entries-seed" not in memory.load()  # the old rows have been given checksums
 
 
 def test_a_flipped_bit_in_the_library_costs_one_record_at_most(tmp_path):

@@ -14,8 +14,9 @@ log = logging.getLogger(__name__)
 
 BUSY_TIMEOUT = 10
 
-# As the first release made it. Its rows have no checksum until they are next written.
+# As the first release made it. The column of checksums is added at the next save.
 _FIRST_TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
+_TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INTEGER)"
 
 
 class Memory:
@@ -49,11 +50,14 @@ class Memory:
 
     def _read(self, values: dict[str, bytes]) -> bool:
         """Adds each sound row to `values`, and says whether that was all."""
-        sound = True
+        with open(self._path, "rb") as file:
+            sound = file.read(19)[18:] <= b"\2"  # SQLite would read a later format, but never write to it
         with contextlib.closing(sqlite3.connect(self._path, timeout=BUSY_TIMEOUT)) as database:
             database.text_factory = bytes
+            tables = database.execute("SELECT sql FROM sqlite_master WHERE type = 'table'").fetchall()
             if not database.execute("SELECT 1 FROM sqlite_master").fetchall():
-                return True  # it has only just been made
+                return sound  # it has only just been made
+            sound &= tables in ([(f"CREATE TABLE {table}".encode(),)] for table in (_FIRST_TABLE, _TABLE))
             query = f"SELECT key, value, {'crc' if _has_checksums(database) else 'NULL'} FROM memory"
             for key, value, crc in database.execute(query):
                 readable = isinstance(key, bytes) and isinstance(value, bytes) and key.isascii()
@@ -105,6 +109,8 @@ class Memory:
                     database.execute(f"CREATE TABLE IF NOT EXISTS {_FIRST_TABLE}")
                     if not _has_checksums(database):
                         database.execute("ALTER TABLE memory ADD COLUMN crc INTEGER")
+                        database.create_function("crc", 2, _crc)
+                        database.execute("UPDATE memory SET crc = crc(CAST(key AS BLOB), value)")
         except DATABASE_ERRORS:
             database.close()
             raise

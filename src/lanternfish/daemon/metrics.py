@@ -4,6 +4,8 @@ They are totals for the whole relay. The only labels are our own fixed words for
 nothing here names a user, a neighbour or a circuit.
 """
 
+import contextlib
+import socket
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -15,7 +17,7 @@ from prometheus_client.registry import Collector
 
 from lanternfish.daemon.errors import Refused, explain
 
-SCRAPE_TIMEOUT = 2
+SCRAPE_TIMEOUT = 5
 
 # Each name's place in the relay's status, and its meaning.
 GAUGES = {
@@ -51,7 +53,19 @@ class _Server(WSGIServer):
 
 
 class _Handler(WSGIRequestHandler):
-    timeout = SCRAPE_TIMEOUT
+    def handle(self) -> None:
+        """The time is for the whole exchange, or a byte now and then would keep the port for ever."""
+        deadline = threading.Timer(SCRAPE_TIMEOUT, self._hang_up)
+        deadline.daemon = True
+        deadline.start()
+        try:
+            super().handle()
+        finally:
+            deadline.cancel()
+
+    def _hang_up(self) -> None:
+        with contextlib.suppress(OSError):
+            self.connection.shutdown(socket.SHUT_RDWR)
 
     def log_message(self, format: str, *args: object) -> None:
         pass
@@ -68,7 +82,7 @@ class Metrics(Collector):
             self._server = make_server("127.0.0.1", port, make_wsgi_app(registry), _Server, _Handler)
         except OSError as error:
             raise Refused(f"Cannot serve metrics on port {port}: {explain(error)}. Choose another.") from None
-        threading.Thread(target=self._server.serve_forever, daemon=True).start()
+        threading.Thread(target=self._serve, daemon=True).start()
 
     def collect(self) -> Iterator[Metric]:
         status = self._status()
@@ -83,8 +97,12 @@ class Metrics(Collector):
             yield counter
 
     def close(self) -> None:
-        self._server.shutdown()
-        self._server.server_close()
+        """Does not wait, since a scrape may be waiting in turn for a loop that has ended."""
+        threading.Thread(target=self._server.shutdown, daemon=True).start()
+
+    def _serve(self) -> None:
+        with self._server:
+            self._server.serve_forever()
 
 
 def _find(status: dict[str, Any], place: str) -> Any:
