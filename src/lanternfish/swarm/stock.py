@@ -95,7 +95,7 @@ class Stock:
 
     def _failed(self, number: int, error: Exception, now: float) -> None:
         if not isinstance(error, Damaged | OSError):
-            raise error
+            self._host.drops["unexpected read error"] += 1  # a fault of ours must cost no other collection
         if not self._closed and self.held >> number & 1:
             self.held &= ~(1 << number)
             if isinstance(error, Damaged):
