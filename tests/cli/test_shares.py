@@ -60,3 +60,12 @@ def test_an_earlier_link_can_also_be_shared_in_its_own_right(reader, archivist):
     archivist.ask("remove", link)
     reader.ask("get", link)
     assert reader.has("notes") == FILES
+
+
+def test_verify_does_not_undo_an_edit_that_has_been_published(archivist):
+    folder = put(archivist.folder / "minutes", FILES)
+    archivist.ask("verify", folder)
+    archivist.offer("minutes", {"two": b"corrected"})
+    assert "nothing was undone" in archivist.run("verify", folder, "--patience", "1s").stdout
+    assert "not repaired" in archivist.run("verify", folder, "--patience", "1s", "--repair").stdout
+    assert archivist.ask("verify", folder, "--accept")["intact"]

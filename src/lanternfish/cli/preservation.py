@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
+from click.core import ParameterSource
 
 from lanternfish.cli.options import DURATION, Common, common, limits
 from lanternfish.cli.output import describe_size, emit, remark, result
@@ -19,6 +20,7 @@ from lanternfish.daemon.units import show_duration
 
 if TYPE_CHECKING:
     from lanternfish.daemon.library import Limits
+    from lanternfish.manifest import Manifest
     from lanternfish.store import Holding
 
 NAMES_SHOWN = 10  # the log has them all
@@ -75,6 +77,9 @@ class _Inspector:
         self.log = Log(log)
         self._common = common
         self._repair = repair
+        self._insisted = (
+            click.get_current_context().get_parameter_source("repair") is ParameterSource.COMMANDLINE
+        )
         self._patience = patience
         self._accept = accept
         self._limits = limits
@@ -105,7 +110,7 @@ class _Inspector:
         try:
             baselines = self._common.home.folder("fixity")
             first = not (self._accept or is_known(path, baselines))
-            shared = last_shared(spelled(path), self._cache) if first else None
+            shared = last_shared(spelled(path), self._cache)
             holding = expected_at(path, baselines, self._cache, accept=self._accept, shared=shared)
             findings = check(holding)
             size = sum(holding.manifest.files[file].size for file in holding.files)
@@ -127,6 +132,11 @@ class _Inspector:
                     " alone; `touch` them and accept again, or mend them by verifying without --accept"
                 )
             if findings.unsound and self._repair:
+                if shared and not self._insisted and _published_since(holding, findings.unsound, shared):
+                    raise Refused(
+                        "it has been shared since with changes, so nothing was undone; keep them with"
+                        " --accept, or undo them with --repair"
+                    )
                 kept = self._mend(holding, findings.unsound)
                 note = f" What was replaced is in {kept}" if kept.exists() else ""
                 files = _names(holding, findings.unsound)
@@ -183,6 +193,11 @@ class _Inspector:
         else:
             for line in lines:
                 result(line)
+
+
+def _published_since(holding: "Holding", files: list[int], shared: "Manifest") -> bool:
+    """Whether mending these files would break the link that their owner gave out last."""
+    return not {holding.manifest.files[file] for file in files} <= set(shared.files)
 
 
 def _names(holding: "Holding", files: list[int]) -> list[str]:
