@@ -1,9 +1,7 @@
 """`catalogue`: publishing one, following one, and reading those that are followed."""
 
-import contextlib
 import math
 import os
-import resource
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from functools import partial
@@ -239,9 +237,6 @@ def mirror(common: Common, link: "CatalogueLink", to: Path, limits: "Limits") ->
         elif event["event"] != "sharing":
             show(event, now)
 
-    # Each collection keeps its lock and its ledger open, and the usual limit would be met at about 300.
-    with contextlib.suppress(ValueError, OSError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with Process(common, "mirror") as process:
         if not missing_disk(common.home, to):  # or else it is waited for
             to.mkdir(parents=True, exist_ok=True)

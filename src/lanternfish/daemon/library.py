@@ -16,7 +16,7 @@ from lanternfish.daemon.home import Home
 from lanternfish.daemon.meter import Meter
 from lanternfish.daemon.register import Register
 from lanternfish.daemon.transfers import Get, Intent, Share, Transfer
-from lanternfish.daemon.turns import Turns
+from lanternfish.daemon.turns import MOST_CHECKS_AT_ONCE, Turns
 from lanternfish.directory import Network, Side
 from lanternfish.host import Event, ignore
 from lanternfish.node.user import UserNode
@@ -56,6 +56,7 @@ class Library:
         self._closed = False
         self._held_back = False
         self._turns = Turns(Get.is_stuck)
+        self._checks = Turns(Get.has_disk_trouble, MOST_CHECKS_AT_ONCE)
         self._register = Register(home)
         self._timer = self._host.timer(self._review, now)
         driver.listeners.append(self._hear)
@@ -113,7 +114,8 @@ class Library:
         self._held_back = bool(wait)
         ready = [t for t in self.transfers.values() if not (wait or t.intent.paused or t.error or t.finished)]
         fetching = [transfer for transfer in ready if isinstance(transfer, Get) and transfer.needs_seeders]
-        wanted = set(ready) - self._turns.must_wait(fetching, now)
+        checking = [transfer for transfer in ready if isinstance(transfer, Get) and transfer.needs_checking]
+        wanted = set(ready) - self._turns.must_wait(fetching, now) - self._checks.must_wait(checking, now)
         for transfer in self.transfers.values():
             if (transfer in wanted) != transfer.running:
                 with transfer.contained(now):

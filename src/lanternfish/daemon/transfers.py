@@ -287,6 +287,15 @@ class Get(Transfer):
         choosing = self.manifest and self.intent.files == [] and not self.intent.only
         return not (self.intent.saved or choosing)
 
+    @property
+    def needs_checking(self) -> bool:
+        """It was saved, and has not been read back since it last started."""
+        return self.intent.saved is not None and not (self._download and self._download.saved)
+
+    def has_disk_trouble(self, now: float) -> bool:
+        waiting = self._download.status(now)["waiting"] if self._download else None
+        return waiting is not None and waiting["stage"] == "disk"
+
     def is_stuck(self, now: float) -> bool:
         """For want of a seeder or of its disk."""
         waiting = self._download.status(now)["waiting"] if self._download else self._absence

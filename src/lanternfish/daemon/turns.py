@@ -8,13 +8,15 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 MOST_AT_ONCE = 32
+MOST_CHECKS_AT_ONCE = 16  # of saved downloads, after a restart; each holds three descriptors until it is done
 PATIENCE = 60  # one that gets nothing for this long goes to the back of the line
 
 T = TypeVar("T")
 
 
 class Turns(Generic[T]):
-    def __init__(self, is_stuck: Callable[[T, float], bool]) -> None:
+    def __init__(self, is_stuck: Callable[[T, float], bool], most: int = MOST_AT_ONCE) -> None:
+        self._most = most
         self._is_stuck = is_stuck
         self._line: dict[T, float] = {}  # each with when it was last seen not to be stuck
 
@@ -24,10 +26,10 @@ class Turns(Generic[T]):
         line = {each: since for each, since in self._line.items() if each in asking}
         line |= {each: now for each in asking if each not in line}
         for each in list(line):
-            if len(line) <= MOST_AT_ONCE or not self._is_stuck(each, now):
+            if len(line) <= self._most or not self._is_stuck(each, now):
                 line[each] = now
             elif now > line[each] + PATIENCE:
                 del line[each]
                 line[each] = now
         self._line = line
-        return set(list(line)[MOST_AT_ONCE:])
+        return set(list(line)[self._most :])

@@ -51,6 +51,7 @@ class Destination:
         self._repair = repair
         self._staging = self.directory / STAGING / staging_name(link)
         self._ledger = Ledger(disk, self._staging)
+        self._rested_with: int | None = None  # while at rest, a hash of what the ledger lists
         self._patience = Patience(disk)
         if not begin:
             require(disk, self._staging)
@@ -98,16 +99,44 @@ class Destination:
         places.sync([path, self._staging])
         return store
 
+    def rest(self) -> None:
+        """Gives up the lock and every open file, so that a process can seed any number of saved collections.
+
+        The store may still be read, since reads are checked. Anything else must wait for `wake`.
+        """
+        if self._rested_with is None:
+            self._rested_with = hash(tuple(self._ledger.load()))
+            self._ledger.rest()
+            self._unlock()
+
+    def wake(self) -> None:
+        """Raises OSError while another command has the lock, and StoreError if the store is out of date."""
+        if self._rested_with is None:
+            return
+        with contextlib.ExitStack() as undo:
+            try:
+                unlock = self._disk.lock(self._staging / "lock")
+            except BlockingIOError:
+                raise OSError(errno.EBUSY, "another command is using this collection") from None
+            undo.callback(unlock)
+            undo.callback(self._ledger.rest)
+            if hash(tuple(self._ledger.load())) != self._rested_with:
+                where = shown(self.directory)
+                raise StoreError(f"the record of this collection in {where} has changed; get it again")
+            undo.pop_all()
+        self._unlock, self._rested_with = unlock, None
+
     def close(self) -> None:
         """Call it when no job is using the store. A download that never began leaves nothing behind."""
         self._ledger.close()
         with contextlib.suppress(OSError):
-            if self._fresh and not self._disk.stat(self._staging / "manifest"):
+            if self._fresh and self._rested_with is None and not self._disk.stat(self._staging / "manifest"):
                 self._clear()
         self._unlock()
 
     def discard(self) -> None:
         """Closes, and removes the records and whatever is unfinished. Saved files stay."""
+        self.wake()
         self._ledger.close()
         try:
             self._clear()

@@ -65,6 +65,9 @@ class Disk(Protocol):
     def connect(self, path: Path) -> sqlite3.Connection:
         """To a database whose commits are durable."""
 
+    def peek(self, path: Path) -> sqlite3.Connection:
+        """To a database as it was last closed. It takes no lock, and writes nothing."""
+
 
 def walk(disk: Disk, root: Path, skip: str | None = None) -> Iterator[tuple[tuple[str, ...], Stat]]:
     """The root, if it exists, and all below it. A folder comes before what it holds."""
@@ -167,6 +170,9 @@ class LocalDisk:
             database.close()  # or it would keep its lock
             raise
         return database
+
+    def peek(self, path: Path) -> sqlite3.Connection:
+        return sqlite3.connect(f"{path.as_uri()}?mode=ro&immutable=1", uri=True)
 
 
 @contextlib.contextmanager

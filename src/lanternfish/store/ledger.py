@@ -21,9 +21,10 @@ class Ledger:
         self._disk = disk
         self._path = folder / "pieces.sqlite"
         self._patience = Patience(disk, folder / "manifest")
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._database: sqlite3.Connection | None = None
         self._closed = False
+        self._resting = False
 
     def load(self) -> list[int]:
         """The pieces of earlier runs. A ledger that has itself been damaged is begun again."""
@@ -31,11 +32,11 @@ class Ledger:
             return [piece for (piece,) in database.execute("SELECT piece FROM pieces")]
 
     def proof(self, piece: int) -> bytes:
-        with self._transaction() as database:
-            row = database.execute(
-                "SELECT CAST(proof AS BLOB) FROM pieces WHERE piece = ?", [piece]
-            ).fetchone()
-        return (row and row[0]) or b""
+        with self._lock:
+            if self._resting:
+                return self._peek(piece)
+            with self._transaction() as database:
+                return _proof(database, piece)
 
     def add(self, proofs: Mapping[int, bytes]) -> None:
         with self._transaction() as database:
@@ -45,10 +46,26 @@ class Ledger:
         with self._transaction() as database:
             database.executemany("DELETE FROM pieces WHERE piece = ?", [(piece,) for piece in pieces])
 
+    def rest(self) -> None:
+        """Until it is next loaded or changed, it keeps no file open, and proofs are read without a lock."""
+        with self._lock:
+            self._resting = True
+            self._disconnect()
+
     def close(self) -> None:
         with self._lock:
-            self._closed = True
+            self._closed, self._resting = True, False
             self._disconnect()
+
+    def _peek(self, piece: int) -> bytes:
+        """Another command may be writing. At worst the proof is missing or wrong, and fails its check."""
+        try:
+            with contextlib.closing(self._disk.peek(self._path)) as database:
+                return _proof(database, piece)
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            if _is_damage(error) or not self._disk.stat(self._path):
+                return b""
+            raise OSError(errno.EIO, str(error), str(self._path)) from error
 
     @contextlib.contextmanager
     def _transaction(self) -> Iterator[sqlite3.Connection]:
@@ -57,7 +74,7 @@ class Ledger:
                 raise OSError(errno.EBADF, "the download has been closed")
             try:
                 require(self._disk, self._path.parent)
-                self._database = self._database or self._connect()
+                self._database, self._resting = self._database or self._connect(), False
                 yield self._database
                 self._database.commit()
             except (OSError, sqlite3.DatabaseError) as error:
@@ -93,11 +110,8 @@ class Ledger:
                 tables = database.execute("SELECT sql FROM sqlite_master").fetchall()
                 verdict = database.execute("PRAGMA quick_check").fetchall()
                 return tables == [(f"CREATE TABLE {_TABLE}",)] and verdict == [("ok",)]
-        except UnicodeDecodeError:
-            return False
-        except sqlite3.DatabaseError as error:
-            code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF
-            if code in _UNSOUND:
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            if _is_damage(error):
                 return False
             raise
 
@@ -105,3 +119,12 @@ class Ledger:
         if self._database:
             self._database.close()
             self._database = None
+
+
+def _proof(database: sqlite3.Connection, piece: int) -> bytes:
+    row = database.execute("SELECT CAST(proof AS BLOB) FROM pieces WHERE piece = ?", [piece]).fetchone()
+    return (row and row[0]) or b""
+
+
+def _is_damage(error: Exception) -> bool:
+    return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF in _UNSOUND

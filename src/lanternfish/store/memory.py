@@ -179,6 +179,9 @@ class MemoryDisk:
             self._databases.append(inode.database)
         return inode.database
 
+    def peek(self, path: Path) -> sqlite3.Connection:
+        return self.connect(path)
+
     def _change(self, operation: str, path: Path, needs_room: bool = False) -> None:
         self._clock += 1
         if self.before:

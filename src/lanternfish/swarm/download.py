@@ -153,7 +153,9 @@ class Download:
         self.total_bytes = self._size(self._wanted)
         self._progress(self._size(self.held))
         self._want(self._wanted - self.held, now)
-        self._keeper = Keeper(self._host, self._errand, self.store, self.held, self._wanted, self)
+        self._keeper = Keeper(
+            self._host, self._errand, self._destination, self.store, self.held, self._wanted, self
+        )
         if self._new_seeding:
             self.seeding = self._new_seeding(self.store, bits.of(self.held), now, self._keeper.forget)
             if self.fetch:

@@ -14,7 +14,7 @@ _ADVICE = {
     **dict.fromkeys([errno.EACCES, errno.EPERM, errno.EROFS], "make the folder writable"),
     **dict.fromkeys([errno.EINVAL, errno.EILSEQ, errno.ENAMETOOLONG], "save to a disk that takes such names"),
     errno.ENODEV: "reconnect the disk. If the folder was emptied on purpose, `get` it again",
-    errno.EAGAIN: "it will be tried again",
+    **dict.fromkeys([errno.EAGAIN, errno.EBUSY, errno.EMFILE, errno.ENFILE], "it will be tried again"),
     errno.EFBIG: "save to a disk that takes such large files",
 }
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Protocol
 
 from lanternfish.host import Host
-from lanternfish.store import Damaged, PieceSet, PieceStore
+from lanternfish.store import Damaged, Destination, PieceSet, PieceStore
 from lanternfish.swarm.errand import DiskErrand
 
 # A sync costs the same for one piece as for fifty.
@@ -43,12 +43,14 @@ class Keeper:
         self,
         host: Host,
         errand: DiskErrand,
+        destination: Destination,
         store: PieceStore,
         held: PieceSet,
         wanted: PieceSet,
         owner: Owner,
     ) -> None:
         self._errand = errand
+        self._destination = destination
         self._store = store
         self._wanted = wanted
         self._lacking = wanted - held
@@ -117,7 +119,11 @@ class Keeper:
 
     def _forget(self, suspects: list[int]) -> tuple[list[int], list[int]]:
         suspects = list(dict.fromkeys(suspects))
-        return self._store.forget(*suspects), self._store.pieces().among(suspects)
+        self._destination.wake()
+        damaged = self._store.forget(*suspects)
+        if self._saved and not damaged:
+            self._destination.rest()
+        return damaged, self._store.pieces().among(suspects)
 
     def _on_forgotten(self, result: tuple[list[int], list[int]], now: float) -> None:
         damaged, sound = result
@@ -147,6 +153,7 @@ class Keeper:
             self._store.publish()
         except Damaged as damage:
             return damage.pieces
+        self._destination.rest()
         return []
 
     def _on_published(self, damaged: list[int], now: float) -> None:

@@ -1,0 +1,95 @@
+"""A daemon within macOS's default limit on descriptors."""
+
+import contextlib
+import resource
+import socket
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from lanternfish.daemon.control import ask, daemon_socket
+from lanternfish.daemon.home import Home
+from lanternfish.store import Destination, Shelf
+
+DESCRIPTORS = 256
+
+pytestmark = pytest.mark.skipif(not hasattr(resource, "prlimit"), reason="limits another process")
+
+
+def start_daemon(person):
+    running = person.start("daemon")
+    resource.prlimit(running.process.pid, resource.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
+    running.wait_for("ready")
+    return running
+
+
+def call(person, method, **params):
+    return ask(daemon_socket(Home(person.home)), method, params)
+
+
+def states(person):
+    return Counter(one["state"] for one in call(person, "list")["transfers"])
+
+
+def descriptors(running):
+    return len(list(Path(f"/proc/{running.process.pid}/fd").iterdir()))
+
+
+def write(folder, number):
+    """Every hundredth needs proofs from the ledger to be served."""
+    folder.mkdir(parents=True)
+    (folder / "notes").write_bytes(b"%9d" % number * (1 if number % 100 else 100_000))
+    return folder
+
+
+def download_beforehand(original, folder):
+    shelf = Shelf.open(original)
+    with contextlib.closing(Destination(shelf.manifest.link, folder)) as destination:
+        store = destination.open(shelf.manifest)
+        store.commit({piece: shelf.read(piece) for piece in shelf.pieces()})
+        store.publish()
+    return str(shelf.manifest.link)
+
+
+@pytest.mark.parametrize(
+    ("downloads", "shares"), [(120, 10), pytest.param(1500, 500, marks=pytest.mark.slow)]
+)
+@pytest.mark.timeout(900)
+def test_collections_that_are_only_seeded_hold_no_descriptors(archivist, reader, downloads, shares):
+    root, links = archivist.folder, []
+    daemon = start_daemon(archivist)
+    for n in range(downloads):
+        links.append(download_beforehand(write(root / "originals" / f"box{n}", n), root / f"shelf{n}"))
+        call(archivist, "get", link=links[-1], to=str(root / f"shelf{n}"), seed=True)
+    for n in range(downloads, downloads + shares):
+        call(archivist, "share", path=str(write(root / "originals" / f"box{n}", n)))
+
+    for n in 0, 100:
+        archivist.wait_for(lambda: len(daemon.said("saved")) == downloads, 300)  # noqa: B023
+        archivist.wait_for(lambda: states(archivist) == {"seeding": downloads + shares}, 300)
+        assert descriptors(daemon) < 32
+        reader.ask("get", links[n], "--to", reader.folder)
+        assert reader.has(f"box{n}") == archivist.has(f"originals/box{n}")
+        assert not daemon.said("failed")
+        if n == 0:
+            daemon.kill()
+            daemon = start_daemon(archivist)
+
+
+def test_a_daemon_that_ran_out_of_descriptors_carries_on(archivist, reader):
+    link = archivist.offer("maps", {"coast": bytes(range(256)) * 4000})
+    daemon = start_daemon(reader)
+    call(reader, "get", link=link, to=str(reader.folder), seed=True)
+    reader.transfer(state="seeding")
+    second = archivist.offer("talks", {"first": b"words"})
+    with contextlib.ExitStack() as idlers:
+        while descriptors(daemon) < DESCRIPTORS - 1:  # `accept` sets one aside while it waits
+            idlers.enter_context(socket.socket(socket.AF_UNIX)).connect(str(daemon_socket(Home(reader.home))))
+        for _ in range(8):
+            idlers.enter_context(socket.socket(socket.AF_UNIX)).connect(str(daemon_socket(Home(reader.home))))
+        reader.wait_for(lambda: descriptors(daemon) == DESCRIPTORS)
+    reader.wait_for(lambda: descriptors(daemon) < 32)
+    call(reader, "get", link=second, to=str(reader.folder), seed=True)
+    reader.wait_for(lambda: states(reader) == {"seeding": 2})
+    assert reader.has("talks") == {"first": b"words"}
