@@ -149,3 +149,12 @@ def test_a_failing_run_names_its_seed():
     a.host.timer(lambda now: 1 / 0, 2)
     with pytest.raises(ZeroDivisionError, match="seed 41"):
         sim.run(5)
+
+
+def test_a_narrow_line_loses_larger_packets_in_both_directions():
+    sim, a, b = pair()
+    b.mtu = 1280
+    for size in 1252, 1253:
+        a.node.send(b, size=size), b.node.send(a, size=size)
+    sim.run(1)
+    assert [len(datagram) for datagram, _, _ in a.node.heard + b.node.heard] == [1252, 1252]

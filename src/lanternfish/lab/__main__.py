@@ -82,7 +82,10 @@ def playground(folder: Path) -> None:
 @click.option("--brief", is_flag=True, help="Print only the last line.")
 def simulate(workload: Path, seed: int | None, scale: float, brief: bool) -> None:
     """Play a workload in virtual time."""
-    rehearsal = Rehearsal(draw_cast(workload, seed, scale))
+    try:
+        rehearsal = Rehearsal(draw_cast(workload, seed, scale))
+    except TimeoutError as error:
+        raise click.ClickException(f"some relay or seeder never became ready: {error}") from None
     rehearsal.play()
     if not brief:
         show_table(rehearsal.uplinks())

@@ -31,6 +31,7 @@ class Rehearsal:
         self.users: dict[Member, User] = {}
         for member in cast.of("relay"):
             self.machines[member] = world.relay(side=Side(member.side), **_shape(member))
+            self.machines[member].mtu = member.mtu
         world.settle()
         for member in cast.of("seeder") + cast.of("idler"):
             shared = [self.originals[name] for name in member.collections]
@@ -133,6 +134,7 @@ class Rehearsal:
         return rounded(figures)
 
     def _enter(self, member: Member, user: User) -> None:
+        user.machine.mtu = member.mtu
         self.users[member], self.machines[member] = user, user.machine
 
     def _start(self, member: Member) -> None:

@@ -128,7 +128,7 @@ class Simulator:
             receiver = self._at_address.get(address)
             if sender.nat:
                 sender._spoke_to[address] = now
-            if receiver is None:
+            if receiver is None or size > sender.mtu or size > receiver.mtu:
                 continue
             route = sender._routes.get(receiver) or self.route(sender, receiver)
             arrival = route.carry(up.idle_at, chance)
@@ -155,6 +155,7 @@ class Machine:
         self.up = up
         self.down = down
         self.nat = nat  # hears only from addresses that it has lately sent to
+        self.mtu = math.inf  # larger packets are lost in silence, in both directions
         self.node = None
         self.memory: dict[str, bytes] = {}
         self.events: list[Event] = []  # all that its nodes have reported, each with the time as "at"

@@ -51,6 +51,7 @@ class Group(msgspec.Struct, frozen=True, omit_defaults=True):
     up_mbit: Range
     down_mbit: Range
     buffer_ms: float = 250
+    mtu: float = math.inf  # larger packets are lost in silence
     collections: list[str] = []  # seeders
     public: bool = False
     corrupt_pct: float = 0
@@ -123,6 +124,7 @@ class Member:
     corrupt_pct: float = 0
     start_s: float = 0
     stay: bool = False
+    mtu: float = math.inf
     outages: list[Outage] = field(default_factory=list)
 
     @property
@@ -188,7 +190,8 @@ class Cast:
     def _add(self, role: Role, group: Group) -> Member:
         start_s = draw(group.start_s, self.random)
         up, down = (draw(mbit, self.random) * self.scale for mbit in (group.up_mbit, group.down_mbit))
-        member = Member(f"{role}{self._counts[role]}", role, up, down, group.buffer_ms, start_s=start_s)
+        member = Member(f"{role}{self._counts[role]}", role, up, down, group.buffer_ms)
+        member.start_s, member.mtu = start_s, group.mtu
         member.public, member.corrupt_pct, member.stay = group.public, group.corrupt_pct, group.stay
         self._counts[role] += 1
         self.members.append(member)
