@@ -40,6 +40,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [archives](archives.md) | How are catalogues kept current, and damaged files repaired? |
 | **On a person's machine** | |
 | [daemon](daemon.md) | What makes a download start quickly, alone and in the daemon? |
+| [descriptors](descriptors.md) | How does a daemon seed 2,000 collections within 256 descriptors? |
 | [web-page](web-page.md) | How is the page built, and a recording played while it downloads? |
 | **At scale** | |
 | [many-machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |

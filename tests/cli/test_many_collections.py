@@ -1,6 +1,8 @@
 """A daemon within macOS's default limit on descriptors."""
 
 import contextlib
+import errno
+import os
 import resource
 import socket
 from collections import Counter
@@ -14,12 +16,16 @@ from lanternfish.store import Destination, Shelf
 
 DESCRIPTORS = 256
 
-pytestmark = pytest.mark.skipif(not hasattr(resource, "prlimit"), reason="limits another process")
+pytestmark = [pytest.mark.slow, pytest.mark.skipif(not hasattr(resource, "prlimit"), reason="needs prlimit")]
 
 
-def start_daemon(person):
-    running = person.start("daemon")
-    resource.prlimit(running.process.pid, resource.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
+def allow(running, most):
+    resource.prlimit(running.process.pid, resource.RLIMIT_NOFILE, (most, DESCRIPTORS))
+
+
+def start_daemon(person, *options):
+    running = person.start("daemon", *options)
+    allow(running, DESCRIPTORS)
     running.wait_for("ready")
     return running
 
@@ -52,11 +58,9 @@ def download_beforehand(original, folder):
     return str(shelf.manifest.link)
 
 
-@pytest.mark.parametrize(
-    ("downloads", "shares"), [(120, 10), pytest.param(1500, 500, marks=pytest.mark.slow)]
-)
 @pytest.mark.timeout(900)
-def test_collections_that_are_only_seeded_hold_no_descriptors(archivist, reader, downloads, shares):
+def test_collections_that_are_only_seeded_hold_no_descriptors(archivist, reader):
+    downloads, shares = 1500, 500
     root, links = archivist.folder, []
     daemon = start_daemon(archivist)
     for n in range(downloads):
@@ -78,18 +82,18 @@ def test_collections_that_are_only_seeded_hold_no_descriptors(archivist, reader,
 
 
 def test_a_daemon_that_ran_out_of_descriptors_carries_on(archivist, reader):
-    link = archivist.offer("maps", {"coast": bytes(range(256)) * 4000})
-    daemon = start_daemon(reader)
+    files = {"coast": bytes(range(256)) * 8000}
+    link = archivist.offer("maps", files)
+    daemon = start_daemon(reader, "--download-limit", "2Mbit")
     call(reader, "get", link=link, to=str(reader.folder), seed=True)
-    reader.transfer(state="seeding")
-    second = archivist.offer("talks", {"first": b"words"})
-    with contextlib.ExitStack() as idlers:
-        while descriptors(daemon) < DESCRIPTORS - 1:  # `accept` sets one aside while it waits
-            idlers.enter_context(socket.socket(socket.AF_UNIX)).connect(str(daemon_socket(Home(reader.home))))
-        for _ in range(8):
-            idlers.enter_context(socket.socket(socket.AF_UNIX)).connect(str(daemon_socket(Home(reader.home))))
-        reader.wait_for(lambda: descriptors(daemon) == DESCRIPTORS)
-    reader.wait_for(lambda: descriptors(daemon) < 32)
-    call(reader, "get", link=second, to=str(reader.folder), seed=True)
-    reader.wait_for(lambda: states(reader) == {"seeding": 2})
-    assert reader.has("talks") == {"first": b"words"}
+    daemon.wait_for("progress", lambda event: event["verified_bytes"])
+
+    allow(daemon, 4)  # fewer than it has open, so nothing more can be opened
+    with socket.socket(socket.AF_UNIX) as caller:
+        caller.connect(str(daemon_socket(Home(reader.home))))
+        daemon.wait_for("waiting", lambda event: os.strerror(errno.EMFILE) in event["cause"])
+    allow(daemon, DESCRIPTORS)
+
+    reader.wait_for(lambda: states(reader) == {"seeding": 1})
+    assert reader.has("maps") == files
+    assert not daemon.said("repairing")

@@ -143,7 +143,9 @@ class Views:
             return {"state": "paused"}
         queued = {
             "stage": "queue",
-            "cause": f"{MOST_AT_ONCE} downloads are running",
+            "cause": "other saved downloads are being checked first"
+            if transfer.intent.saved
+            else f"{MOST_AT_ONCE} downloads are running",
             "retry_s": None,
         }
         return {"state": "waiting", "waiting": self._library.limit_wait(now) or queued}

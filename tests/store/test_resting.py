@@ -1,0 +1,58 @@
+"""A saved download gives up its lock while it is only seeded."""
+
+import contextlib
+import errno
+
+import pytest
+
+from lanternfish.manifest import PIECE
+from lanternfish.store import Damaged, Destination, Shelf, StoreError
+
+
+@pytest.fixture
+def resting(tmp_path):
+    (tmp_path / "film").write_bytes(bytes(range(256)) * (3 * PIECE // 256))
+    shelf = Shelf.open(tmp_path / "film")
+    parcels = {piece: shelf.read(piece) for piece in shelf.pieces()}
+    with contextlib.closing(Destination(shelf.manifest.link, tmp_path / "50% ?#")) as destination:
+        store = destination.open(shelf.manifest)
+        store.commit(parcels)
+        store.publish()
+        destination.rest()
+        yield destination, store, parcels
+
+
+def another_command(destination):
+    return contextlib.closing(Destination(destination.link, destination.directory))
+
+
+def test_it_is_served_but_not_changed_while_another_command_has_the_lock(resting):
+    destination, store, parcels = resting
+    with another_command(destination) as other:
+        other.open(store.manifest)
+        assert {piece: store.read(piece) for piece in parcels} == parcels
+        with pytest.raises(OSError, match="another command") as refusal:
+            destination.wake()
+        assert refusal.value.errno == errno.EBUSY
+    destination.wake()
+    with pytest.raises(StoreError, match="already being fetched"):
+        another_command(destination)
+
+
+def test_it_does_not_wake_to_a_ledger_that_another_command_has_changed(resting):
+    destination, store, _ = resting
+    with another_command(destination) as other:
+        other.open(store.manifest).forget(1)
+    with pytest.raises(StoreError, match="has changed"):
+        destination.wake()
+    with another_command(destination):
+        pass
+
+
+@pytest.mark.parametrize("harm", [lambda path: path.unlink(), lambda path: path.write_bytes(b"junk" * 999)])
+def test_a_lost_ledger_is_damage_and_not_a_disk_to_wait_for(resting, harm):
+    destination, store, _ = resting
+    [ledger] = destination.directory.rglob("pieces.sqlite")
+    harm(ledger)
+    with pytest.raises(Damaged):
+        store.read(0)
