@@ -8,7 +8,7 @@ from lanternfish.archive import catalogue as documents
 from lanternfish.archive import subscriber as subscribers
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.herald import Herald, issue
-from lanternfish.archive.mirror import AT_ONCE, PATIENCE, CatalogueMirror
+from lanternfish.archive.mirror import AT_ONCE, CatalogueMirror
 from lanternfish.archive.pointer import LATEST_VERSION, TIME_BITS, CatalogueLink, Pointer
 from lanternfish.archive.signer import Signer
 from lanternfish.archive.subscriber import Subscriber, place_for
@@ -180,15 +180,22 @@ def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
     world.sim.run_until(lambda: reader.saved_at, 90)
 
 
-def test_on_a_thin_line_a_mirror_waits_for_a_long_manifest(world):
+@pytest.mark.parametrize("thin", ["line", "limit"])
+def test_a_slow_mirror_waits_for_long_manifests(world, monkeypatch, thin):
+    patience = 8
+    monkeypatch.setattr("lanternfish.archive.mirror.PATIENCE", patience)
     boxes = [Original.make(f"box {n}", [1] * 3000) for n in range(AT_ONCE + 1)]
     world.seeder(*boxes)
     Person(world).announce(*signed(100, listing(*boxes)))
     mirror = Person(world).mirror()
-    # The manifests that share the line take twice as long as the mirror's patience.
-    mirror.machine.node.limit(None, AT_ONCE * boxes[0].link.manifest_size / (2 * PATIENCE))
-    world.sim.run_until(lambda: mirror.machine.reported("mirrored"), 8 * PATIENCE)
+    rate = boxes[0].link.manifest_size / (2 * patience)
+    if thin == "line":
+        mirror.machine.down.rate = rate
+    else:
+        mirror.machine.node.limit(None, rate / 4)
+    world.sim.run_until(lambda: mirror.machine.reported("mirrored"), 900)
     assert all(map(mirror.has, boxes))
+    assert len(mirror.machine.reported("manifest")) == 1 + len(boxes)
 
 
 @pytest.mark.parametrize("content", [b"not JSON", b" " * 100_000 + listing(MAPS).encode()], ids=len)

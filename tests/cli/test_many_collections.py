@@ -6,6 +6,7 @@ import os
 import resource
 import socket
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -36,6 +37,10 @@ def call(person, method, **params):
 
 def states(person):
     return Counter(one["state"] for one in call(person, "list")["transfers"])
+
+
+def is_sharing(running, downloads, shares):
+    return len(running.said("saved")) == downloads and len(running.said("sharing")) == downloads + shares
 
 
 def descriptors(running):
@@ -70,8 +75,8 @@ def test_collections_that_are_only_seeded_hold_no_descriptors(archivist, reader)
         call(archivist, "share", path=str(write(root / "originals" / f"box{n}", n)))
 
     for n in 0, 100:
-        archivist.wait_for(lambda: len(daemon.said("saved")) == downloads, 300)  # noqa: B023
-        archivist.wait_for(lambda: states(archivist) == {"seeding": downloads + shares}, 300)
+        archivist.wait_for(partial(is_sharing, daemon, downloads, shares), 300)
+        assert states(archivist) == {"seeding": downloads + shares}
         assert descriptors(daemon) < 32
         reader.ask("get", links[n], "--to", reader.folder)
         assert reader.has(f"box{n}") == archivist.has(f"originals/box{n}")

@@ -73,10 +73,11 @@ class Order:
             self._on_end(None, now)
         else:
             # With every piece in hand it is only waiting for its own disk, which no seeder could hasten.
+            # Nor could one hasten a download that the user's limit holds back.
             checking = download.store is not None and download.verified_bytes == download.total_bytes
             # Chunks count too: on a thin line a manifest or a piece can take minutes to become whole.
             progress = download.verified_bytes, download.fetch.table.received_chunks if download.fetch else 0
-            if checking or progress != self._progress:
+            if checking or download.is_throttled(now) or progress != self._progress:
                 self._progress, self.moved_at = progress, now
             self._timer.set(now + WATCH_INTERVAL)
 

@@ -57,6 +57,7 @@ class Download:
         self._host = host
         self._destination = destination
         self._new_seeding = new_seeding
+        self._throttle = throttle
         self._files = files
         self._wanted = PieceSet()
         self._set_aside = 0  # how many of the store's copies have been reported
@@ -91,6 +92,10 @@ class Download:
         """These are fetched before any others, in order."""
         if self.fetch:
             self.fetch.prefer(pieces)
+
+    def is_throttled(self, now: float) -> bool:
+        """The user's own limit is why nothing more is being asked for."""
+        return self._throttle.left(now) <= 0
 
     def status(self, now: float) -> dict[str, Any]:
         feeds = self.fetch.fleet.feeds if self.fetch else []
