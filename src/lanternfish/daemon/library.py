@@ -56,7 +56,7 @@ class Library:
         self._closed = False
         self._held_back = False
         self._turns = Turns(Get.is_stuck)
-        self._checks = Turns(Get.has_disk_trouble, MOST_CHECKS_AT_ONCE)
+        self._checks = Turns(Get.is_stuck, MOST_CHECKS_AT_ONCE)
         self._register = Register(home)
         self._timer = self._host.timer(self._review, now)
         driver.listeners.append(self._hear)

@@ -261,7 +261,7 @@ class Get(Transfer):
         self._visit_timer = self._host.timer(self._release)
         self._absence: dict[str, Any] | None = None  # the wait for a disk or a folder that has gone
         self._insisted = False
-        self._claim_timer = self._host.timer(self._seek_claim)
+        self._claim_timer = self._host.timer(self._look_again)
         # These two belong to the queue: a destination that no download has charge of, and its store.
         self._claim: Destination | None = None
         self._store: PieceStore | None = None
@@ -289,12 +289,8 @@ class Get(Transfer):
 
     @property
     def needs_checking(self) -> bool:
-        """It was saved, and has not been read back since it last started."""
-        return self.intent.saved is not None and not (self._download and self._download.saved)
-
-    def has_disk_trouble(self, now: float) -> bool:
-        waiting = self._download.status(now)["waiting"] if self._download else None
-        return waiting is not None and waiting["stage"] == "disk"
+        """It was saved, and has not been read back since it last started. An absent disk needs no turn."""
+        return bool(self.intent.saved and not self._absence and not (self._download and self._download.saved))
 
     def is_stuck(self, now: float) -> bool:
         """For want of a seeder or of its disk."""
@@ -403,14 +399,25 @@ class Get(Transfer):
         insisted, self._insisted = self._insisted, False
         self._run(self._queue, partial(self._claim_or_explain, insisted), self._on_sought)
 
+    def _look_again(self, now: float) -> None:
+        def looked(staged: bool, now: float) -> None:
+            if staged and self.intent.saved:
+                self.stop(now)  # to wait its turn, as the disk may have brought back thousands
+                self._owner.changed(now)
+            else:
+                self._seek_claim(now)
+
+        self._run(self._queue, self._is_staged, looked)
+
     def _on_sought(self, found: tuple[Destination, str, bool] | str, now: float) -> None:
         intent = self.intent
         if isinstance(found, str):
             absence = {"stage": "disk", "cause": found, "retry_s": LOOK_AGAIN}
+            self._claim_timer.set(now + LOOK_AGAIN)
             if absence != self._absence:
                 self._absence = absence
                 self._host.report("waiting", link=intent.link, **absence)
-            self._claim_timer.set(now + LOOK_AGAIN)
+                self._owner.changed(now)
             return
         destination, intent.mount, staged = found
         self._absence, self._insisted = None, False
