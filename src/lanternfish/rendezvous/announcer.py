@@ -325,7 +325,9 @@ class _Placement:
     def _fail(self, its_fault: bool, now: float) -> None:
         self._failures += 1
         self.failing |= its_fault
-        patience = self._announcer.interval / SHORTEST_INTERVAL if self.failing else 1.0
+        # A large seeder's interval is hours, and a collection that nobody can find yet cannot wait that long.
+        dispensable = self.failing and self._notice.is_stored
+        patience = self._announcer.interval / SHORTEST_INTERVAL if dispensable else 1.0
         self._rest.set(now + patience * min(SHORTEST_INTERVAL / 2, FIRST_RETRY * 2 ** min(self._failures, 8)))
         self._notice.take_stock(now)
 
