@@ -11,6 +11,11 @@ served. To mend damage it takes the lock again, and if the ledger has changed me
 After a restart every saved download is opened and read back, so those take turns, 16 at a time, in a line of their own.
 With the 32 that may be fetching, that is 144 descriptors, and one more each for the file in hand.
 
+**What the full-size test found.** Descriptors were not the only wall. At a restart, 88% of the loop's time went on looking over
+and encoding the whole library after each download's news, and circuits timed out meanwhile. News is now gathered, and only
+changed records are encoded. Then 115 of the 2,000 stayed unannounced: a placement that had failed was retried at a pace scaled
+to the seeder's size, which is right only when the collection is stored elsewhere.
+
 **Considered, and not built.**
 
 | option | why not |

@@ -29,6 +29,9 @@ T = TypeVar("T")
 RETRY_AFTER = 120
 REVIEW_INTERVAL = 10
 
+# `changed` looks at every transfer, so for each hundred of them, news is gathered for this long first.
+GATHERING_TIME = 0.005
+
 
 @dataclass(frozen=True, slots=True)
 class Limits:
@@ -125,6 +128,13 @@ class Library:
             self._note_intents()
             if self._register.behind:
                 self._host.run("library", self.save, ignore, lambda error, _: log.warning("%s", error))
+
+    def advanced(self, now: float) -> None:
+        """`changed`, for news that nobody is waiting to have saved."""
+        if delay := len(self.transfers) // 100 * GATHERING_TIME:
+            self._timer.set_by(now + delay)
+        else:
+            self.changed(now)
 
     def save(self) -> None:
         """Blocks until the intents, as they last changed, are safely on disk."""

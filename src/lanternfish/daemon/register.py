@@ -4,7 +4,6 @@ The second is apart because it is written before any figure is shown, and the fi
 """
 
 import contextlib
-import dataclasses
 import json
 import os
 import re
@@ -31,6 +30,7 @@ class Register:
     def __init__(self, home: Home) -> None:
         self._home = home
         self._noted = self._written = {INTENTS: "", PROGRESS: ""}
+        self._lines: dict[str, tuple[dict[str, Any], str]] = {}  # by id: a record, and its text
         self._writing = threading.Lock()
 
     def load(self) -> list[Intent]:
@@ -54,8 +54,14 @@ class Register:
 
     def note(self, intents: Iterable[Intent]) -> None:
         intents = list(intents)
-        records = (dataclasses.asdict(intent) for intent in intents)
-        text = json.dumps([record | {"crc": _crc(record)} for record in records]) + "\n"
+        # Encoding thousands of records for a change to one would hold up the loop.
+        earlier, self._lines = self._lines, {}
+        for record in msgspec.to_builtins(intents):
+            line = earlier.get(record["id"])
+            if line is None or line[0] != record:
+                line = record, json.dumps(record | {"crc": _crc(record)})
+            self._lines[record["id"]] = line
+        text = f"[{', '.join(text for _, text in self._lines.values())}]\n"
         self._noted = {INTENTS: text, PROGRESS: _progress(intents)}
 
     def note_progress(self, intents: Iterable[Intent]) -> None:

@@ -77,6 +77,8 @@ class Owner(Protocol):
 
     def changed(self, now: float) -> None: ...
 
+    def advanced(self, now: float) -> None: ...
+
     def with_link(self, link: str) -> "Transfer | None": ...
 
 
@@ -226,7 +228,7 @@ class Share(Transfer):
         self._seeding = self._owner.user.share(shelf, now, public=intent.public)
         self._earlier = dict.fromkeys(offering.earlier)
         self._survey(now)
-        self._owner.changed(now)
+        self._owner.advanced(now)
 
     def _survey(self, now: float) -> None:
         from lanternfish.archive.sharing import survey
@@ -359,7 +361,7 @@ class Get(Transfer):
                     intent.total_bytes = download.manifest.total_bytes
                 if intent.only:
                     self._run(self._queue, partial(_match, download.manifest, intent.only), self._on_matched)
-                self._owner.changed(now)
+                self._owner.advanced(now)
             case "progress":
                 intent.verified_bytes, intent.total_bytes = event["verified_bytes"], event["total_bytes"]
                 if intent.verified_bytes < intent.total_bytes:
@@ -369,7 +371,7 @@ class Get(Transfer):
                 self._owner.changed(now)
             case "saved" if not intent.only:
                 intent.saved = event["path"]
-                self._owner.changed(now)
+                self._owner.advanced(now)
             case "failed":
                 self.stop(now)
                 self.error, self.failed_at = event["message"], now
@@ -403,7 +405,7 @@ class Get(Transfer):
         def looked(staged: bool, now: float) -> None:
             if staged and self.intent.saved:
                 self.stop(now)  # to wait its turn, as the disk may have brought back thousands
-                self._owner.changed(now)
+                self._owner.advanced(now)
             else:
                 self._seek_claim(now)
 
@@ -417,7 +419,7 @@ class Get(Transfer):
             if absence != self._absence:
                 self._absence = absence
                 self._host.report("waiting", link=intent.link, **absence)
-                self._owner.changed(now)
+                self._owner.advanced(now)
             return
         destination, intent.mount, staged = found
         self._absence, self._insisted = None, False
