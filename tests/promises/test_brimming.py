@@ -17,4 +17,4 @@ def test_a_relay_with_every_table_full_fits_in_what_its_service_file_allows():
         "queued": MOST_QUEUED_CELLS,
     }
     assert all(most[table] > 0.9 * limit for table, limit in limits.items()), most
-    assert most["peak_mib"] < 256
+    assert most["peak_mib"] < 200

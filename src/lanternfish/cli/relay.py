@@ -47,6 +47,7 @@ def relay(
     metrics_port: int | None,
 ) -> None:
     """Carry other people's encrypted cells. A relay never contacts the open internet for anyone."""
+    from lanternfish.daemon.scales import keep_weighing
     from lanternfish.daemon.upnp import PortMapping
     from lanternfish.daemon.volunteer import Volunteer
     from lanternfish.node.relay import RelayNode
@@ -74,6 +75,7 @@ def relay(
         )
         volunteer = Volunteer(driver, common.home, node, monthly_quota)
         process.callback(volunteer.close)
+        keep_weighing(node, now)
         if mapping:
             volunteer.keep_mapped(mapping, now)
         if not common.json:

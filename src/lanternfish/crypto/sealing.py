@@ -3,7 +3,11 @@
 A cell's number is its Noise nonce. Only the low 32 bits travel, shifted by a secret offset so that the
 counters of different layers and links have nothing in common. The opener restores the rest, as in QUIC,
 so a nonce cannot repeat however long a key lives.
+
+A cipher weighs 1.4 KB, so it is made when a cell needs it, and `rest` lets go of it.
 """
+
+from collections.abc import Callable
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -22,16 +26,19 @@ _WINDOW_MASK = (1 << REPLAY_WINDOW) - 1
 _COUNTER_MASK = (1 << 8 * COUNTER) - 1
 _HALF_RANGE = 1 << 8 * COUNTER - 1
 
+_Cipher = Callable[[bytes, bytes, None], bytes]
+
 
 def _offset(key: bytes) -> int:
     return int.from_bytes(derive(key, b"lanternfish counter", COUNTER))
 
 
 class Sealer:
-    __slots__ = ("_encrypt", "_offset", "count")
+    __slots__ = ("_encrypt", "_key", "_offset", "count")
 
     def __init__(self, key: bytes) -> None:
-        self._encrypt = AESGCM(key).encrypt
+        self._key = key
+        self._encrypt: _Cipher | None = None
         self._offset = _offset(key)
         self.count = 0  # the next cell's number
 
@@ -44,18 +51,26 @@ class Sealer:
         number = self.count
         self.count = number + 1
         counter = (number + self._offset & _COUNTER_MASK).to_bytes(COUNTER)
-        return counter + self._encrypt(number.to_bytes(12), plaintext, None)
+        return counter + (self._encrypt or self._wake)(number.to_bytes(12), plaintext, None)
 
     def skip(self) -> None:
         """Leaves a number unused, which to the other side looks like a lost cell."""
         self.count += 1
 
+    def rest(self) -> None:
+        self._encrypt = None
+
+    def _wake(self, nonce: bytes, plaintext: bytes, associated: None) -> bytes:
+        self._encrypt = AESGCM(self._key).encrypt
+        return self._encrypt(nonce, plaintext, associated)
+
 
 class Opener:
-    __slots__ = ("_counter", "_decrypt", "_missing", "_missing_from", "_next", "number")
+    __slots__ = ("_counter", "_decrypt", "_key", "_missing", "_missing_from", "_next", "number")
 
     def __init__(self, key: bytes) -> None:
-        self._decrypt = AESGCM(key).decrypt
+        self._key = key
+        self._decrypt: _Cipher | None = None
         self._next = 0  # one above the highest number opened
         self._counter = _offset(key)  # that cell's, but for wrapping
         # Bit i: cell `_missing_from - i` has yet to come. Cells that come in order leave both alone.
@@ -67,12 +82,21 @@ class Opener:
         if _read_integer(sealed[:COUNTER]) != self._counter:
             return self._open_out_of_order(sealed)
         try:
-            plaintext = self._decrypt(self._next.to_bytes(12), sealed[COUNTER:], None)
+            plaintext = (self._decrypt or self._wake)(self._next.to_bytes(12), sealed[COUNTER:], None)
         except InvalidTag:
             return None
         self.number = self._next
         self._next += 1
         self._counter += 1
+        return plaintext
+
+    def rest(self) -> None:
+        self._decrypt = None
+
+    def _wake(self, nonce: bytes, ciphertext: bytes, associated: None) -> bytes:
+        decrypt = AESGCM(self._key).decrypt
+        plaintext = decrypt(nonce, ciphertext, associated)
+        self._decrypt = decrypt  # only now, so that a forgery leaves nothing behind
         return plaintext
 
     def _open_out_of_order(self, sealed: bytes) -> bytes | None:
@@ -83,7 +107,7 @@ class Opener:
         if ahead < 0 and not (ahead >= -REPLAY_WINDOW and bit >= 0 and self._missing >> bit & 1):
             return None
         try:
-            plaintext = self._decrypt(number.to_bytes(12), sealed[COUNTER:], None)
+            plaintext = (self._decrypt or self._wake)(number.to_bytes(12), sealed[COUNTER:], None)
         except InvalidTag:
             return None
         if ahead < 0:

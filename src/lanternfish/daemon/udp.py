@@ -14,6 +14,7 @@ import sys
 from collections import Counter
 
 from lanternfish.daemon.errors import Refused, explain
+from lanternfish.host import budget
 from lanternfish.wire import Address, sizes
 
 try:
@@ -22,7 +23,7 @@ except ImportError:  # installed without a compiler, or not on Linux
     _batches = None  # type: ignore[assignment]
 
 # Carries a node over a pause of about 200 ms at 150 Mbit/s. The kernel may grant less.
-BUFFER_BYTES = 4 << 20
+BUFFER_BYTES = budget.SOCKET_BUFFERS.entries
 
 # The most that is read from a socket before timers get their turn: a few milliseconds of work.
 BATCH = 192

@@ -19,13 +19,14 @@ from lanternfish.directory.messages import (
     split,
 )
 from lanternfish.directory.records import Records
-from lanternfish.host import Host, trim
+from lanternfish.host import Host, budget, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Reader
 
 # Both tables forget their oldest. Editions share their records, so each costs 8 bytes a relay.
 KEPT_EDITIONS = 48
 KEPT_DOCUMENTS = KEPT_EDITIONS + 16  # more than strangers can make us build for one edition
+KEPT_PARTS = budget.LIST_BYTES.entries // PART_SIZE  # of all documents. The largest has fewer
 
 BUSY_ABOVE = 0.15  # of queue in the uplink. Well below an asker's patience, or it would ask for all twice
 
@@ -97,4 +98,6 @@ class Mirror:
             name = self._names[audience] = name_of(document)
             self._documents[name] = edition.serial, split(document, PART_SIZE)
             trim(self._documents, KEPT_DOCUMENTS)
+            while sum(len(parts) for _, parts in self._documents.values()) > KEPT_PARTS:
+                del self._documents[next(iter(self._documents))]
         return name

@@ -44,6 +44,7 @@ class Host:
         self.drops: Counter[str] = Counter()  # by reason
         self.load = 0.0  # the share of recent time in which the loop was busy, kept up by the driver
         self.lag = 0.0  # how much further apart its turns are than on an idle machine, likewise
+        self.room = 1.0  # the part of their limits that the large tables may use: see `budget.room`
         self.has_ipv4 = True  # if not, a user enters through the second addresses of those that have one
         self._memory = dict(memory or {})
 

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from lanternfish.crypto import PrivateKey, Responder, derive
-from lanternfish.host import Allowance, Host, trim
+from lanternfish.host import Allowance, Host, budget, trim
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, WIRE_BYTES
 from lanternfish.link.session import Session
@@ -39,8 +39,8 @@ COOKIE_PERIOD = 120
 TOKEN_PERIOD = 86_400
 
 # In both tables the oldest entry makes way.
-MOST_HALF_OPEN = 2048
-MOST_PARTIES = 4096
+MOST_HALF_OPEN = budget.HALF_OPEN_LINKS.entries
+MOST_PARTIES = 2 * MOST_HALF_OPEN
 
 
 def party_of(address: Address, testing: bool = False) -> str:

@@ -9,9 +9,9 @@ least seen means anything: that is time spent in queues.
 """
 
 import math
+import struct
 from random import Random
 
-from lanternfish.host import trim
 from lanternfish.link.cell import LOSS_MASK
 
 TICKS_PER_S = 1000
@@ -20,6 +20,7 @@ TAG_TICKS = 16  # a tag is a stamp's high bits
 ECHO_BITS = 20
 
 MOST_MARKS = 48  # awaiting an echo. Beyond it the oldest is forgotten
+_MARK = struct.Struct("dQ")  # when a stamp was sent, and the uplink's cells by then
 
 # The least delay is remembered for one to two of these, so that a new route or a drifting clock is learnt.
 BASE_PERIOD = 60
@@ -69,6 +70,7 @@ class DelayGauge:
         "_marks",
         "_outward",
         "_stamp",
+        "_tags",
         "_their_echo",
         "_zero",
         "inward_s",
@@ -80,22 +82,29 @@ class DelayGauge:
         self.inward_s = 0.0  # how long the last stamped cell queued on its way here
         self._zero = random.randrange(WRAP)
         self._stamp = self._echo = self._their_echo = 0
-        self._marks: dict[int, tuple[float, int]] = {}  # by tag: (when sent, the uplink's cells by then)
+        # Oldest first. They are packed, as a neighbour that never echoes keeps them full.
+        self._tags, self._marks = b"", b""
         self._inward, self._outward = Baseline(), Baseline()
 
     @property
     def is_behind(self) -> bool:
         """Stamps should be rare, or behind a deep queue each would be forgotten before its echo came."""
-        return len(self._marks) > MOST_MARKS // 2
+        return len(self._tags) > MOST_MARKS // 2
 
     def stamp(self, sent_cells: int, now: float) -> None:
         """Puts the time in `report`, for a cell that leaves now."""
         self._stamp = self._clock(now)
         self.report = self._stamp << ECHO_BITS | self._echo
         tag = self._stamp // TAG_TICKS
-        self._marks.pop(tag, None)
-        self._marks[tag] = now, sent_cells
-        trim(self._marks, MOST_MARKS)
+        tags, marks = self._tags, self._marks
+        at = tags.find(tag)
+        if at >= 0 or len(tags) == MOST_MARKS:
+            at = max(at, 0)
+            tags, marks = (
+                tags[:at] + tags[at + 1 :],
+                marks[: at * _MARK.size] + marks[(at + 1) * _MARK.size :],
+            )
+        self._tags, self._marks = tags + tag.to_bytes(), marks + _MARK.pack(now, sent_cells)
 
     def read(self, report: int, stamped: bool, now: float) -> tuple[float, int, float | None] | None:
         """For a new echo: when that cell left, the uplink's count then, and how long it queued."""
@@ -109,11 +118,11 @@ class DelayGauge:
             return None
         self._their_echo = echo
         tag, delay = divmod(echo, WRAP)
-        if tag not in self._marks:
+        if (at := self._tags.find(tag)) < 0:
             return None
-        while (oldest := next(iter(self._marks))) != tag:
-            del self._marks[oldest]
-        return *self._marks.pop(tag), self._outward.queued_s(delay, now)
+        sent_at, sent_cells = _MARK.unpack_from(self._marks, at * _MARK.size)
+        self._tags, self._marks = self._tags[at + 1 :], self._marks[(at + 1) * _MARK.size :]
+        return sent_at, sent_cells, self._outward.queued_s(delay, now)
 
     def _clock(self, now: float) -> int:
         return (int(now * TICKS_PER_S) + self._zero) % WRAP

@@ -74,6 +74,7 @@ class IncomingLink(SealedLink):
 
     def _expire(self, now: float) -> None:
         if self.circuits or now < self.heard_at + IDLE_TIMEOUT:
+            self._slim()
             self._expiry.set(now + IDLE_TIMEOUT / 4)
         else:
             self._end(now)

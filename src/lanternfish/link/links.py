@@ -2,11 +2,11 @@
 
 import itertools
 import math
-from collections.abc import Callable, Container
+from collections.abc import Callable, Collection, Container
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.host import Host
+from lanternfish.host import Host, budget
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
 from lanternfish.link.gate import Gate, party_of
@@ -21,8 +21,7 @@ from lanternfish.link.uplink import Uplink
 from lanternfish.wire import Address, sizes
 
 # At either limit an old link without circuits makes way, and failing that the newcomer is refused.
-# Outgoing links need no limit of their own, as they lead only to listed relays and directories.
-MOST_INCOMING = 5120  # about 8 KB each
+MOST_INCOMING = budget.INCOMING_LINKS.entries
 MOST_INCOMING_BY_PARTY = 128  # many users may share an address
 EVICTION_SEARCH = 128
 
@@ -44,8 +43,12 @@ class Links:
         ceiling: float | None = None,
         testing: bool = False,
         longest_backlog: float = math.inf,
+        most_outgoing: float = math.inf,
     ) -> None:
-        """While the uplink has more seconds than `longest_backlog` to send, strangers get no new links."""
+        """While the uplink has more seconds than `longest_backlog` to send, strangers get no new links.
+
+        Beyond `most_outgoing`, the oldest link without circuits makes way. Those with circuits all stay.
+        """
         self.host = host
         self.testing = testing  # many nodes may share an address
         self.uplink = Uplink(host, Governor(ceiling, self._ask_others))
@@ -60,6 +63,7 @@ class Links:
         self._outgoing: dict[tuple[Address, bytes], OutgoingLink] = {}
         self._incoming: dict[SealedLink, None] = {}  # ordered sets
         self._by_party: dict[str, dict[SealedLink, None]] = {}
+        self._most_outgoing = most_outgoing
         self._second_opinion_at = 0.0
         self._loop: Loop | None = None
         self._gate = identity and Gate(
@@ -102,6 +106,7 @@ class Links:
                 )
             return self._loop
         if (address, key) not in self._outgoing:
+            _close_idle(self._outgoing.values(), self._most_outgoing * self.host.room - 1, now)
             self._outgoing[address, key] = OutgoingLink(self, address, key, now, gently=gently)
         return self._outgoing[address, key]
 
@@ -135,6 +140,12 @@ class Links:
             "sent_bytes": uplink.sent_bytes,
         }
 
+    def fit(self, now: float) -> None:
+        """Follows a change in the host's room. Links that carry circuits stay."""
+        _close_idle(self._incoming, MOST_INCOMING * self.host.room, now)
+        _close_idle(self._outgoing.values(), self._most_outgoing * self.host.room, now)
+        self.uplink.fit()
+
     def new_index(self) -> bytes:
         tables = self.by_index, self.dialling, self._gate.half_open if self._gate else {}
         while True:
@@ -159,7 +170,7 @@ class Links:
         gate.forget(opened.session.index)
         siblings = self._by_party.get(party_of(opened.address, self.testing), {})
         fits = self.is_relay(opened.address) or _make_room(siblings, MOST_INCOMING_BY_PARTY, now)
-        if not fits or not _make_room(self._incoming, MOST_INCOMING, now):
+        if not fits or not _make_room(self._incoming, int(MOST_INCOMING * self.host.room), now):
             self.host.drops["too many links"] += 1
             return
         link = IncomingLink(self, gate, opened, now)
@@ -176,6 +187,13 @@ class Links:
 
     def _drop_stray(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
         self.host.drops["unknown circuit"] += 1
+
+
+def _close_idle(links: Collection[SealedLink], limit: float, now: float) -> None:
+    """Closes the oldest that carry no circuit, until no more than `limit` links are left."""
+    idle = (link for link in links if not link.circuits)
+    for link in list(itertools.islice(idle, math.ceil(max(0, len(links) - limit)))):
+        link.close(now)
 
 
 def _make_room(links: dict[SealedLink, None], limit: int, now: float) -> bool:

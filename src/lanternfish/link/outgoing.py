@@ -5,6 +5,7 @@ when the neighbour says that it has forgotten us.
 from typing import Protocol
 
 from lanternfish.crypto import Initiator
+from lanternfish.host import budget
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
 from lanternfish.link.gauge import DelayGauge
@@ -21,7 +22,7 @@ GENTLE_PING_ROUNDS, GENTLE_ROUND_TIME = (0, 1, 1), 1.5
 
 # Cells kept while links open. Beyond either limit new ones are dropped.
 MOST_HELD_BY_LINK = 256
-MOST_HELD = 4096
+MOST_HELD = budget.HELD_CELLS.entries
 
 UNMEASURED_RTT = 0.3
 IDLE_TIMEOUT = 300  # an open link saves the next circuit a round trip, and costs nothing on the wire
@@ -132,6 +133,7 @@ class OutgoingLink(SealedLink):
         if not self.circuits and now - self._sent_at >= IDLE_TIMEOUT:
             self.close(now)
             return
+        self._slim()
         self._timer.set(now + KEEPALIVE_INTERVAL)
         if self._initiator or (self.circuits and now - self._keyed_at >= REKEY_AFTER):
             self._initiator = self._initiator or self._initiate(handshake.REKEY_PROLOGUE)

@@ -263,10 +263,18 @@ class SealedLink(Link):
         self._table.by_index[session.index] = self, session
 
     def _use(self, session: Session, now: float) -> None:
+        if self.is_open:
+            self._session.rest()
         self._session = session
         self.is_open = True
         if len(self._sessions) > 1:
             self._retire.set(now + OLD_SESSION_GRACE)
+
+    def _slim(self) -> None:
+        """Lets go of what busier times have left behind."""
+        self.circuits = dict(self.circuits)  # a table keeps its size when its entries go
+        if self.is_open and not self.circuits:
+            self._session.rest()
 
     def _retire_old_session(self, now: float = 0) -> None:
         """Forgets every session but the one in use."""

@@ -11,3 +11,7 @@ class Session:
         self.their_index = their_index
         self.sealer = Sealer(keys.send)
         self.opener = Opener(keys.receive)
+
+    def rest(self) -> None:
+        self.sealer.rest()
+        self.opener.rest()

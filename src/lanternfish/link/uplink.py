@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Protocol
 
-from lanternfish.host import Host
+from lanternfish.host import Host, budget
 from lanternfish.link.cell import KIND_SHIFT, WIRE_BYTES, Kind
 from lanternfish.link.governor import Governor
 from lanternfish.wire import Address
@@ -28,7 +28,7 @@ HABIT_CENSUSES = 4
 STALE_AFTER = 1.5
 SPARED_CELLS = 8
 
-MOST_QUEUED_CELLS = 16384  # about 25 MB. Beyond it the longest lanes are halved
+MOST_QUEUED_CELLS = budget.QUEUED_CELLS.entries  # beyond it the longest lanes are halved
 MOST_QUEUED_HANDSHAKES = 256  # beyond it new ones are dropped
 
 WAKE_INTERVAL = 0.002  # a backlog is served in batches this long, to save wake-ups
@@ -82,7 +82,8 @@ class Lane:
         self._uplink = uplink
         self._link = link
         self._circuit = circuit_id
-        self._cells: deque[tuple[float, int, bytes]] = deque()  # (when queued, head, body)
+        # Not a deque, which weighs 800 bytes when new and keeps up to 8 KB of the blocks that it has used.
+        self._cells: list[tuple[float, int, bytes]] = []  # (when queued, head, body)
         self._tag = -math.inf
         self._scheduled = False
         self._recent = 0.0  # cells sent, halved at each census
@@ -123,6 +124,7 @@ class Uplink:
         self.queued = 0  # cells
         self.utilisation = 0.0  # of `rate`, lately
         self._host = host
+        self._most_queued: float = MOST_QUEUED_CELLS
         self._heap: list[tuple[float, int, Lane]] = []
         self._order = itertools.count()
         self._virtual = 0.0
@@ -180,26 +182,31 @@ class Uplink:
         self._handshakes.append((datagram, address))
         self._start(now)
 
+    def fit(self) -> None:
+        """Follows a change in the host's room."""
+        self._most_queued = MOST_QUEUED_CELLS * self._host.room
+        while self.queued > self._most_queued:
+            self._shed()
+
     def _enqueue(self, lane: Lane, head: int, body: bytes, now: float) -> None:
         cells = lane._cells
         while len(cells) > SPARED_CELLS and cells[0][0] < now - STALE_AFTER:
-            cells.popleft()
+            cells.pop(0)
             self.queued -= 1
             self._host.drops["stale in queue"] += 1
         cells.append((now, head, body))
         self.queued += 1
         if not lane._scheduled:
             self._schedule(lane, now)
-        if self.queued > MOST_QUEUED_CELLS:
+        if self.queued > self._most_queued:
             self._shed()
 
     def _shed(self) -> None:
         # A sixteenth at a time, or a flood would pay for a sort with every cell.
-        excess = MOST_QUEUED_CELLS // 16
+        excess = int(self._most_queued) // 16
         for _, _, lane in sorted(self._heap, key=lambda entry: -len(entry[2]._cells)):
             dropped = min(excess, (len(lane._cells) + 1) // 2)
-            for _ in range(dropped):
-                lane._cells.popleft()
+            del lane._cells[:dropped]
             self.queued -= dropped
             self._host.drops["queue full"] += dropped
             excess -= dropped
@@ -249,7 +256,7 @@ class Uplink:
             lane._scheduled = False
             return
         if lane._cells:
-            _, head, body = lane._cells.popleft()
+            _, head, body = lane._cells.pop(0)
             self.queued -= 1
             self._send(lane, head, body, now)
         elif lane.source and (made := lane.source(now)) is not None:

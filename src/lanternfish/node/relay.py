@@ -5,10 +5,12 @@ from typing import Any
 from lanternfish import rendezvous
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Follower, Mirror, Network, Registrar, Side
-from lanternfish.host import Host
+from lanternfish.host import Host, budget
 from lanternfish.link import WIRE_BYTES, Links
 from lanternfish.relay import Forwarder
 from lanternfish.wire import Address
+
+MOST_OUTGOING = budget.OUTGOING_LINKS.entries  # links: strangers can make it open one to every listed relay
 
 
 class RelayNode:
@@ -26,7 +28,9 @@ class RelayNode:
     ) -> None:
         self.host = host
         self.upload = upload
-        self.links = Links(host, identity=identity, ceiling=upload, testing=network.testing)
+        self.links = Links(
+            host, identity=identity, ceiling=upload, testing=network.testing, most_outgoing=MOST_OUTGOING
+        )
         self.links.is_relay = self._is_listed
         self.receive = self.links.receive
         self.follower = Follower(host, self.links, network, now, mirrors=None)
@@ -45,10 +49,18 @@ class RelayNode:
         self.registrar.resume(now)
         self.forwarder.resume()
 
+    def weighed(self, resident: int, now: float) -> None:
+        """The driver says how many bytes the process holds. As a last resort, that sheds load."""
+        if (room := budget.room(resident)) != self.host.room:
+            self.host.room = room
+            self.forwarder.fit(now)  # first, as it leaves links idle
+            self.links.fit(now)
+
     def status(self, now: float) -> dict[str, Any]:
         return {
             "role": "relay",
             **self.forwarder.status(),
+            "memory_room": self.host.room,
             "upload": self.upload,
             "share": round(self.links.uplink.share(now) * WIRE_BYTES),
             "links": self.links.status(now),

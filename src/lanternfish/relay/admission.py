@@ -8,13 +8,13 @@ import math
 from dataclasses import dataclass, field
 from enum import Enum
 
-from lanternfish.host import Host
+from lanternfish.host import Host, budget
 from lanternfish.link import WIRE_BYTES, Link, Links
 from lanternfish.link.gate import party_of
 from lanternfish.relay.hop import Hop
 from lanternfish.wire import Address
 
-MOST_HOPS = 6000  # benchmarks/circuit_flood.py measures what they weigh
+MOST_HOPS = budget.HOPS.entries  # benchmarks/circuit_flood.py measures what they weigh
 MOST_LOAD = 0.9  # beyond this, cells would wait for the processor, where nothing is fair
 
 # A source is forgotten once it holds nothing and its allowance is whole again. Beyond this, busy.
@@ -70,6 +70,10 @@ class Admission:
         self._drawing: set[Source] = set()  # not rested at the last sweep, or far from it since
         self._largest: Source | None = None  # exact after a sweep, and kept up as sources grow
 
+    @property
+    def _is_full(self) -> bool:
+        return len(self.hops) >= MOST_HOPS * self._host.room
+
     def consider(self, link: Link, now: float) -> Source | Refusal:
         """Decides before any cryptography, and charges the source for the handshake that follows."""
         if self.leaving:
@@ -79,7 +83,7 @@ class Admission:
         if self._links.uplink.crowded(now):
             return Refusal.UPLINK
         source = self._source_of(link, now)
-        if source is None or (len(self.hops) >= MOST_HOPS and self._who_yields_to(source) is None):
+        if source is None or (self._is_full and self._who_yields_to(source) is None):
             return Refusal.MEMORY
         ration = source.ration
         if len(source.hops) >= ration.hops:
@@ -100,7 +104,7 @@ class Admission:
         return True
 
     def add(self, hop: Hop, source: Source, now: float) -> None:
-        if len(self.hops) >= MOST_HOPS and (largest := self._who_yields_to(source)):
+        if self._is_full and (largest := self._who_yields_to(source)):
             # Its newest: a flood that comes through an honest relay must not push out that relay's users.
             next(reversed(largest.hops)).destroy(now)
             self._host.drops["circuit evicted"] += 1
@@ -112,8 +116,18 @@ class Admission:
     def remove(self, hop: Hop) -> None:
         del self.hops.pop(hop).hops[hop]
 
+    def fit(self, now: float) -> None:
+        """Follows a change in the host's room. Those who hold most give way, and their newest go first."""
+        ranked = [entry for source in self._sources.values() for entry in enumerate(source.hops)]
+        ranked.sort(key=lambda entry: entry[0])
+        while len(self.hops) > MOST_HOPS * self._host.room:
+            ranked.pop()[1].destroy(now)
+            self._host.drops["circuit evicted"] += 1
+
     def sweep(self, now: float) -> None:
         self._sources = {key: s for key, s in self._sources.items() if s.hops or s.rested_at > now}
+        for source in self._sources.values():
+            source.hops = dict(source.hops)  # a table keeps its size when its entries go
         self._drawing = {source for source in self._sources.values() if source.rested_at > now}
         self._largest = max(self._sources.values(), key=lambda source: len(source.hops), default=None)
 

@@ -65,6 +65,9 @@ class Forwarder:
         self._admission.leaving = False
         self._drainer.cancel()
 
+    def fit(self, now: float) -> None:
+        self._admission.fit(now)
+
     def status(self) -> dict[str, Any]:
         return {
             "circuits": self.circuit_count,

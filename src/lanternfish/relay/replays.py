@@ -4,7 +4,9 @@ A first message can be replayed. Without this, the hop before could make us exte
 serve the same request, again and again in a pattern that an accomplice might recognise.
 """
 
-GENERATION = 32_768  # two are kept, in about 6 MiB; when the newer fills, the older is forgotten
+from lanternfish.host import budget
+
+GENERATION = budget.REPLAY_MARKS.entries // 2  # two are kept; when the newer fills, the older is forgotten
 _MARK = 8  # bytes of the ephemeral key: nobody can aim for another user's, which they have not yet seen
 
 

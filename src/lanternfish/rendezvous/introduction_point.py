@@ -7,7 +7,7 @@ cell. That also limits what a flood can make a seeder do. There are no more mail
 from bisect import insort
 from functools import partial
 
-from lanternfish.host import Allowance, Host, trim
+from lanternfish.host import Allowance, Host, budget, trim
 from lanternfish.onion import Terminus
 from lanternfish.rendezvous import work
 from lanternfish.rendezvous.introduction import LARGEST_INTRODUCTION, SMALLEST_INTRODUCTION, weight
@@ -21,8 +21,9 @@ CELL_BURST = 4.0
 
 # At either limit, a newcomer displaces the mailbox's lowest bid if it bids more, and is refused otherwise.
 MOST_WAITING_PER_MAILBOX = 48
-MOST_WAITING = 8192  # a mailbox may always hold one, or filling other mailboxes would shut it
-SPENT_PROOFS_KEPT = 16_384  # the oldest are forgotten
+# A mailbox may always hold one, or filling other mailboxes would shut it.
+MOST_WAITING = budget.INTRODUCTIONS.entries
+SPENT_PROOFS_KEPT = budget.SPENT_PROOFS.entries  # the oldest are forgotten
 
 
 class _Mailbox:

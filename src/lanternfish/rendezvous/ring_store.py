@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 from statistics import median_low
 
-from lanternfish.host import Host
+from lanternfish.host import Host, budget
 from lanternfish.onion import Terminus
 from lanternfish.rendezvous import work
 from lanternfish.rendezvous.messages import (
@@ -29,7 +29,7 @@ from lanternfish.wire import Reader
 # At either limit, a newcomer displaces the lowest bid if it bids more, and is refused otherwise. Within a
 # topic, those who do not bid take turns, so that a reader comes to know all of a large swarm.
 MOST_SLOTS_PER_TOPIC = 64  # few enough for a downloader to try those of three relays within a minute
-MOST_SLOTS = 20_000
+MOST_SLOTS = budget.ANNOUNCEMENTS.entries
 SENIOR_SLOTS = 4  # a topic's longest held, which no latecomer to that topic can displace
 LONGEST_LIFETIME = 4 * 3600
 SWEEP_INTERVAL = 10.0
@@ -153,7 +153,7 @@ class RingStore:
         """The board that must give up a slot before this one can have another, if any."""
         if len(board.slots) >= MOST_SLOTS_PER_TOPIC:
             return board
-        if self.slot_count < MOST_SLOTS:
+        if self.slot_count < MOST_SLOTS * self._host.room:
             return None
         while True:  # the topics take turns
             position, other = next(iter(self._boards.items()))
@@ -199,6 +199,8 @@ class RingStore:
             for claim in [claim for claim, slot in board.slots.items() if slot.expires_at <= now]:
                 del board.slots[claim]
                 self.slot_count -= 1
+            # A table keeps its size when its entries go.
+            board.slots, board.readers = dict(board.slots), dict(board.readers)
             self._forget_if_unused(position)
         if self.slot_count:
             self._sweeper.set(now + SWEEP_INTERVAL)

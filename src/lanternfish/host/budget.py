@@ -1,0 +1,57 @@
+"""A relay's one memory budget. Every table that strangers can fill takes its limit from its share here.
+
+An entry's weight is the most that a stranger can make it weigh, with the allocator's rounding, and not what
+it usually does. journal/relay-memory.md has the measurements. In case a weight is wrong, or the allocator
+keeps more than its share, the driver weighs the process, and `room` shrinks the large tables to suit.
+"""
+
+from typing import NamedTuple
+
+KIB, MIB = 1 << 10, 1 << 20
+
+BUDGET = 256 * MIB
+
+
+class Share(NamedTuple):
+    size: int
+    weight: int  # of one entry
+
+    @property
+    def entries(self) -> int:
+        return self.size // self.weight
+
+
+PROGRAM = 42 * MIB  # the interpreter, our code and a list of 3,000 relays
+
+# Two sockets have a buffer each way, and Linux lets each hold twice what was asked for.
+SOCKET_BUFFERS = Share(32 * MIB, 2 * 2 * 2)  # so an entry is a byte to ask for
+
+TABLES = (
+    INCOMING_LINKS := Share(40 * MIB, 8 * KIB),
+    OUTGOING_LINKS := Share(24 * MIB, 8 * KIB),
+    HALF_OPEN_LINKS := Share(3 * MIB, 1536),  # with the allowances of two addresses
+    HOPS := Share(30 * MIB, 6 * KIB),  # with a mailbox, a reader or a meeting, and two sources
+    QUEUED_CELLS := Share(24 * MIB, 1536),
+    HELD_CELLS := Share(3 * MIB, 1536),
+    REPLAY_MARKS := Share(6 * MIB, 96),
+    ANNOUNCEMENTS := Share(18 * MIB, 1152),  # each in a topic of its own
+    INTRODUCTIONS := Share(6 * MIB, 768),
+    SPENT_PROOFS := Share(4 * MIB, 256),
+    LIST_BYTES := Share(4 * MIB, 2),  # in documents. As much again is for the editions behind them
+)
+
+# The process with every table full, and the most that it may weigh. Between them is the allocator's slack.
+FULL = PROGRAM + sum(share.size for share in TABLES)
+CEILING = BUDGET - SOCKET_BUFFERS.size
+
+ROOM_STEPS = 8
+
+
+def room(resident: int) -> float:
+    """The part of their limits that the large tables may use in a process of this size.
+
+    It depends on the size alone. An allocator seldom gives memory back, so a relay that shed load until
+    it was small again would never stop. What is freed is used again, and the process stops growing.
+    """
+    steps = ROOM_STEPS * (CEILING - resident) // (CEILING - FULL)
+    return min(max(steps, 1), ROOM_STEPS) / ROOM_STEPS

@@ -1,0 +1,169 @@
+"""The memory budget adds up, entries weigh no more than it says, and a relay that outgrows it sheds load."""
+
+import gc
+import re
+import sys
+import tracemalloc
+from pathlib import Path
+from random import Random
+
+import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from lanternfish.crypto import Opener, PrivateKey, Sealer
+from lanternfish.daemon import scales
+from lanternfish.directory import Mirror, Side, mirror
+from lanternfish.directory.messages import NO_NAME, Ask
+from lanternfish.host import Host, budget
+from lanternfish.host.budget import KIB, MIB
+from lanternfish.link import Kind, Links, links, uplink
+from lanternfish.link.gauge import DelayGauge
+from lanternfish.link.incoming import IDLE_TIMEOUT
+from lanternfish.node.relay import RelayNode
+from lanternfish.relay import admission
+from tests.directory.rig import NETWORK, Reader, edition_of, made_up
+from tests.link.rig import End, Rig
+from tests.onion.rig import Bed
+from tests.relay.test_forwarder import many, still_open
+
+
+def left_behind(action) -> int:
+    tracemalloc.start()
+    try:
+        kept = action()  # noqa: F841  # it must live to be weighed
+        gc.collect()
+        return tracemalloc.get_traced_memory()[0]
+    finally:
+        tracemalloc.stop()
+
+
+def holds_cipher(half: Sealer | Opener) -> bool:
+    return any(isinstance(getattr(each, "__self__", None), AESGCM) for each in gc.get_referents(half))
+
+
+def test_the_shares_leave_slack_within_what_the_service_file_allows():
+    service = (Path(__file__).parents[2] / "deploy/lanternfish-relay.service").read_text()
+    assert int(re.findall(r"MemoryMax=(\d+)M", service)[0]) * MIB == budget.BUDGET
+    assert budget.FULL + budget.SOCKET_BUFFERS.size + 16 * MIB <= budget.BUDGET
+
+
+def test_room_is_whole_until_the_tables_are_full_and_least_before_the_ceiling():
+    rooms = [budget.room(size) for size in range(budget.FULL, budget.CEILING, MIB)]
+    assert rooms == sorted(rooms, reverse=True)
+    assert budget.room(0) == rooms[0] == 1 > rooms[1]
+    assert 0 < budget.room(2 * budget.BUDGET) == rooms[-1] == 1 / budget.ROOM_STEPS
+
+
+def test_stamps_that_are_never_echoed_weigh_little():
+    gauge = DelayGauge(Random(1))
+    assert left_behind(lambda: [gauge.stamp(1000 + n, n / 10) for n in range(500)].clear()) < 1.25 * KIB
+
+
+def test_a_lane_keeps_nothing_of_a_burst():
+    rig = Rig()
+    end = rig.circuit(rig.relay(10), rig.relay())
+    rig.run(2)
+    for _ in range(1000):
+        end.lane.push(Kind.DATA, b"", rig.now)
+    rig.run(5)
+    assert sys.getsizeof(end.lane._cells) < 100
+
+
+def test_only_an_authentic_cell_makes_a_cipher():
+    sealer, opener = Sealer(bytes(32)), Opener(bytes(32))
+    assert not holds_cipher(sealer)
+    cell = sealer.seal(b"word")
+    assert opener.open(cell[:-1]) is None and not holds_cipher(opener)
+    assert opener.open(cell) == b"word" and holds_cipher(opener)
+    opener.rest()
+    assert opener.open(cell) is None
+
+
+def test_an_idle_link_lets_go_of_its_ciphers_and_its_table_and_still_works():
+    rig = Rig()
+    near, far = rig.relay(), rig.relay()
+    link = near.node.links.connect(far.address, far.key.public, rig.now)
+    link.circuits.update(dict.fromkeys(range(1000)))
+    for number in range(1000):
+        del link.circuits[number]
+    for _ in range(2):
+        rig.run(IDLE_TIMEOUT / 2 - 5)
+        link.ping(rig.now)
+    rig.run(40)
+    for each in link, *far.node.links._incoming:
+        assert not holds_cipher(each._session.sealer) and not holds_cipher(each._session.opener)
+        assert sys.getsizeof(each.circuits) < 300
+    end = End(link)
+    end.lane.push(Kind.CREATE, b"", rig.now)
+    rig.run(1)
+    assert end.cells
+
+
+def test_the_oldest_idle_outgoing_link_makes_way():
+    table, random = Links(Host(Random(1)), most_outgoing=3), Random(2)
+    opened = []
+    for number in range(5):
+        opened.append(table.connect(("20.0.0.1", number), random.randbytes(32), 0))
+        if not number:
+            End(opened[0])
+    assert [link.closed for link in opened] == [False, True, True, False, False]
+
+
+def test_a_mirror_keeps_documents_by_their_size(monkeypatch):
+    monkeypatch.setattr(mirror, "KEPT_PARTS", 30)
+    reader = Reader(relays := [made_up(number) for number in range(200)])
+    cache = Mirror(reader.host, Links(reader.host), reader.follower)
+    for serial in range(1, 20):
+        cache._keep(edition := edition_of(relays, serial), 0)
+        name = cache._prepare(edition, Ask(0, bytes(32), NO_NAME, ()))
+        assert name in cache._documents
+        assert sum(len(parts) for _, parts in cache._documents.values()) <= 30
+
+
+def test_with_less_room_the_largest_holder_gives_way_and_cannot_grow_back(monkeypatch):
+    monkeypatch.setattr(admission, "MOST_HOPS", 40)
+    bed = Bed()
+    relay = bed.machines[0].node
+    hog, modest = many(bed, 30), many(bed, 5, bed.add_user("modest"))
+    relay.host.room = 0.5
+    relay.forwarder.fit(bed.sim.now)
+    assert not still_open(many(bed, 5))
+    assert (still_open(hog[:15]), still_open(hog[15:]), still_open(modest)) == (15, 0, 5)
+    relay.host.room = 1
+    assert still_open(many(bed, 5)) == 5
+
+
+def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch):
+    monkeypatch.setattr(links, "MOST_INCOMING", 16)
+    monkeypatch.setattr(uplink, "MOST_QUEUED_CELLS", 800)
+    rig, size = Rig(), [budget.FULL]
+    relay = rig.machine("relay")
+    relay.key = PrivateKey.generate(rig.random)
+    node = relay.start(
+        lambda host, now: RelayNode(host, NETWORK, relay.key, relay.address, 1e5, Side.SEED, now)
+    )
+    scales.keep_weighing(node, rig.now, lambda: size[0])
+
+    def visit(count):
+        for _ in range(count):
+            rig.user().node.links.connect(relay.address, relay.key.public, rig.now)
+            rig.run(1)
+        return len(node.links._incoming)
+
+    assert visit(10) == 10
+    busy = End(next(iter(node.links._incoming)))
+    for _ in range(700):
+        busy.lane.push(Kind.DATA, b"", rig.now)
+    size[0] = budget.CEILING
+    rig.run(2 * scales.WEIGH_EVERY)
+    assert node.links.uplink.queued <= 100
+    assert len(node.links._incoming) == visit(3) == 2 and not busy.link.closed
+    size[0] = budget.FULL
+    assert visit(3) == 5
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="elsewhere only the peak is known")
+def test_the_scales_notice_growth():
+    before = scales.resident_bytes()
+    ballast = b"x" * 64 * MIB
+    assert scales.resident_bytes() - before > len(ballast) / 2
