@@ -248,6 +248,9 @@ def measure(home: Path, other_relays: int) -> float:
         status = victim.status()
         print({name: status[name] for name in ("circuits", "links", "circuits_refused", "memory_room")})
         print("peak MiB:", siege.peak)
+        # A relay that turned an attack away at the door would be light for the wrong reason.
+        assert status["circuits"] > 0.9 * CIRCUITS, "the circuits were not held"
+        assert status["links"]["links"] > 0.9 * (LINKS + min(other_relays, 3000)), "the links were not opened"
         return siege.peak[0]
 
 

@@ -28,13 +28,13 @@ SOCKET_BUFFERS = Share(32 * MIB, 2 * 2 * 2)  # so an entry is a byte to ask for
 
 TABLES = (
     INCOMING_LINKS := Share(40 * MIB, 8 * KIB),
-    OUTGOING_LINKS := Share(24 * MIB, 8 * KIB),
+    OUTGOING_LINKS := Share(21 * MIB, 7 * KIB),  # no stranger can offer them new keys
     HALF_OPEN_LINKS := Share(3 * MIB, 1536),  # with the allowances of two addresses
-    HOPS := Share(30 * MIB, 6 * KIB),  # with a mailbox, a reader or a meeting, and two sources
+    HOPS := Share(36 * MIB, 6 * KIB),  # with a mailbox, a reader or a meeting, and two sources
     QUEUED_CELLS := Share(24 * MIB, 1536),
     HELD_CELLS := Share(3 * MIB, 1536),
     REPLAY_MARKS := Share(6 * MIB, 96),
-    ANNOUNCEMENTS := Share(18 * MIB, 1152),  # each in a topic of its own
+    ANNOUNCEMENTS := Share(19 * MIB, 1216),  # each in a topic of its own
     INTRODUCTIONS := Share(6 * MIB, 768),
     SPENT_PROOFS := Share(4 * MIB, 256),
     LIST_BYTES := Share(4 * MIB, 2),  # in documents. As much again is for the editions behind them

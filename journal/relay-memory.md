@@ -1,0 +1,57 @@
+# What can strangers make a relay hold?
+
+**The problem.** Every table had a limit, and with all of them full a relay weighed 200 MiB. But each limit was
+chosen alone, from what an entry usually weighs. Strangers who made each entry as heavy as they could took a relay
+to 307 MiB, where 256 is promised. `python -m tests.promises.siege` is that attack.
+
+## Where it went
+
+Resident MiB after each phase, with 5,100 strangers and 3,000 honest relays:
+
+| phase | before | after | what was heavy |
+|---|---|---|---|
+| idle | 40 | @0 | |
+| 21,000 announcements | 69 | @1 | |
+| links and 5,800 mailboxes | 139 | @2 | each cipher is 1.4 KB, and each empty deque 0.8 |
+| new keys, never used | 158 | @3 | two more ciphers for each link |
+| stamps never echoed | 189 | @4 | 48 marks in a dict were 8.5 KB |
+| a link to each listed relay | 207 | @5 | |
+| half-open handshakes | 216 | @6 | two ciphers each |
+| the list, asked for 32 times at once | 293 | @7 | a deque keeps up to 16 blocks that it has used: 8 KB a lane |
+| peak in a flood, with the socket's queue | 307 | @8 | |
+
+## What we did
+
+**Entries are lighter.** A lane's queue is a list. Marks are packed, in 0.9 KB. A cipher is made by the first authentic
+cell that needs it, and a link without circuits lets go of its own. One end of an idle link was 8.0 KB, and is 3.9
+(300 links in the simulator, by `tracemalloc`, plus the ciphers that it cannot see), so 3,000 of them take 11 MiB.
+
+**There is one budget**, `host/budget.py`. Each table has a share and a weight, and its limit is their quotient. The
+program takes 42 MiB, the tables 166, the socket buffers 32, and 16 are left for the allocator. To fit, announcements
+fell from 20,000 to 16,384, and cells held for links that are opening from 4,096 to 2,048. Reading the code for more of
+the kind found three things, which no attack has yet been written for: outgoing links had no limit but the list's
+12,000, a mirror counted its documents and not their bytes, and a dict keeps its size when its entries go.
+
+**The relay weighs itself** twice a second (`daemon/scales.py`). From 208 MiB to 224, the limits on links, circuits,
+queued cells and announcements fall to an eighth. The largest holders lose circuits, idle links close, the longest lanes
+are cut, and announcements stop growing. The siege never gets that far, so only `relay/test_budget.py` exercises it.
+
+## What we did not do
+
+- **Shed until the process is small again.** Python seldom gives memory back, so that might never end. The room depends
+  on the size alone. The price is that a relay which has once grown may keep lower limits until it restarts.
+- **Allow 5,120 circuits.** It was tried, and the siege looked much better, for the wrong reason: the table was full, so
+  the circuits that would have opened 3,000 outgoing links were refused. The siege now checks that its links opened.
+- **Shorten the queue.** It is 24 MiB, but [2,000 circuits](crowd.md) may each have eight cells spared in it.
+
+## What it costs
+
+Nanoseconds, the best of 15 loops, in two runs on a shared machine:
+
+| | before | after |
+|---|---|---|
+| seal and open a cell | 2227, 1935 | 1894, 1998 |
+| queue and serve one, in a lane of 8 | 522, 496 | 476, 484 |
+| in a lane of 500 | 563, 566 | 649, 634 |
+| in a lane of 8,000, which only a flood makes | 574, 560 | 1232, 1307 |
+| a stamp and its echo, at most 50 a second on a link | 1980, 1901 | 2443, 2485 |
