@@ -10,15 +10,15 @@ Resident MiB after each phase, with 5,100 strangers and 3,000 honest relays:
 
 | phase | before | after | what was heavy |
 |---|---|---|---|
-| idle | 40 | @0 | |
-| 21,000 announcements | 69 | @1 | |
-| links and 5,800 mailboxes | 139 | @2 | each cipher is 1.4 KB, and each empty deque 0.8 |
-| new keys, never used | 158 | @3 | two more ciphers for each link |
-| stamps never echoed | 189 | @4 | 48 marks in a dict were 8.5 KB |
-| a link to each listed relay | 207 | @5 | |
-| half-open handshakes | 216 | @6 | two ciphers each |
-| the list, asked for 32 times at once | 293 | @7 | a deque keeps up to 16 blocks that it has used: 8 KB a lane |
-| peak in a flood, with the socket's queue | 307 | @8 | |
+| idle | 40 | 40 | |
+| 21,000 announcements | 69 | 63 | |
+| links and 5,800 mailboxes | 139 | 110 | each cipher is 1.4 KB, and each empty deque 0.8 |
+| new keys, never used | 158 | 119 | two more ciphers for each link |
+| stamps never echoed | 189 | 136 | 48 marks in a dict were 8.5 KB |
+| a link to each listed relay | 207 | 150 | |
+| half-open handshakes | 216 | 153 | two ciphers each |
+| the list, asked for 32 times at once | 293 | 175 | a deque keeps up to 16 blocks that it has used: 8 KB a lane |
+| peak in a flood, with the socket's queue | 307 | 184 | |
 
 ## What we did
 
