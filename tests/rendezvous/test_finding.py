@@ -10,7 +10,7 @@ from lanternfish.rendezvous import Peer, courier, ring_store
 from lanternfish.rendezvous.introduction import Invitation, label, prologue
 from lanternfish.rendezvous.messages import Page, Request
 from lanternfish.rendezvous.topic import DAY, day_of
-from lanternfish.wire import Reader
+from lanternfish.wire import Malformed, Reader
 from tests.rendezvous.counter import End
 from tests.rendezvous.rig import LINK, Downloader, Seeder, link_for, machine_of, ring_of, topic_of
 from tests.weather import ROUGH_WITHOUT_JITTER
@@ -222,3 +222,19 @@ def test_closing_leaves_no_circuit_behind():
     downloader.finder.close(world.sim.now)
     world.sim.run(40)
     assert not seeder.circuits.busy and not downloader.circuits.busy
+
+
+def test_a_large_seeder_soon_tries_again_for_a_collection_that_is_stored_nowhere(monkeypatch):
+    monkeypatch.setattr("lanternfish.rendezvous.announcer.Announcer.interval", 10_000)
+    world = World(1, relays=10)
+    seeder = Seeder(world)
+    with monkeypatch.context() as broken:
+        broken.setattr("lanternfish.rendezvous.announcer.Receipt.read", refuse_to_read)
+        seeder.offer()
+        world.sim.run(20)
+    assert not seeder.findable
+    world.sim.run_until(lambda: seeder.findable, 30)
+
+
+def refuse_to_read(reader):
+    raise Malformed("noise")
