@@ -33,7 +33,7 @@ UNSHARE = "unshare", "--mount"
 
 # Each reader suffers one of these as well as kills and a pause, so that a hang cannot hide another defect.
 READERS_HARMS = "rot", "rot_unheard", "unmount", "restart_without_disk", "clear", "spoil_home"
-OWNERS_HARMS = "unmount", "litter", "bad-bag", "crowd"
+OWNERS_HARMS = "unmount", "unmount-all", "litter", "bad-bag", "crowd"
 
 Scene = Callable[[Rig, str, Random], None]
 

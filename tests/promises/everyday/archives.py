@@ -63,7 +63,7 @@ def curator_repairs(rig: Rig, home: str, random: Random, link: str, scans: Files
         rig.claim(home, "repaired", folder, scans, how)
         kept = read(folder.parent)
         for path, content in replaced.items():
-            found = [name for name in kept if kept[name] == content]
+            found = [name for name in kept if kept[name] == content and not name.startswith("scans/")]
             rig.record.add(home, "sought", edit=f"{path} as it was after {how}", found=found)
 
 

@@ -14,7 +14,8 @@ from urllib.parse import urlsplit
 
 from tests.promises.everyday.rig import Command, Disk, Files, Rig, make, read, rot, until
 
-TAPES = {"notes.txt": 90_000, "empty": 0, "side-a.wav": 6_000_000, "side-b.wav": 2_100_000} | {
+# notes.txt is too large to share a piece with the labels, whose drafts would have it read back anyway.
+TAPES = {"notes.txt": 250_000, "empty": 0, "side-a.wav": 6_000_000, "side-b.wav": 2_100_000} | {
     f"labels/{n}.txt": 1 + 3000 * n for n in range(8)
 }
 CHUNK = 65_536
@@ -200,16 +201,17 @@ def owner_changes_what_is_playing(rig: Rig, home: str, random: Random) -> None:
 def owner_is_harmed(rig: Rig, home: str, random: Random, harm: str) -> None:
     """A published link is served for as long as its bytes exist."""
     disk, daemon, customer = Disk(rig, home), rig.daemon(home), f"{home}-customer"
-    files = make(disk.point / home, {"one.wav": 2_000_000, "two.wav": 1_500_000}, random)
-    link = rig.share(home, disk.point / home)[1]
+    folder = disk.point if harm == "unmount-all" else disk.point / "tapes"  # a bare mount point still exists
+    files = make(folder, {"one.wav": 2_000_000, "two.wav": 1_500_000}, random)
+    link = rig.share(home, folder)[1]
     get = fetch(rig, customer, link, "--download-limit=2Mbit")
     rig.expect(customer, "progress", get.verified, get)
-    if harm == "unmount":
+    if harm.startswith("unmount"):
         with disk.away():
             time.sleep(random.uniform(5, 10))
     elif harm == "litter":
         with daemon.killed():
-            make(disk.point / home, {".DS_Store": 6148}, random)
+            make(folder, {".DS_Store": 6148}, random)
     elif harm == "bad-bag":
         make(gift := rig.root / home / "gift", {"data/a.txt": 100}, random)
         (gift / "bagit.txt").write_text("BagIt-Version: 1.0\n" * 2 + "Tag-File-Character-Encoding: UTF-8\n")
@@ -221,9 +223,10 @@ def owner_is_harmed(rig: Rig, home: str, random: Random, harm: str) -> None:
                 for _ in range(300):
                     crowd.enter_context(socket.create_connection((url.hostname, url.port), timeout=3))
             rig.api(home, "list")
-    rig.record.add(home, "harmed", harm=harm)
+    if not harm.startswith("unmount"):
+        rig.record.add(home, "harmed", harm=harm)
     rig.expect(customer, f"saved after its seeder's {harm}", lambda: get.said("saved"), daemon)
-    rig.claim(customer, "saved", rig.root / customer / "out" / home, files, harm)
+    rig.claim(customer, "saved", rig.root / customer / "out" / folder.name, files, harm)
     rig.expect(home, f"the API answers after {harm}", lambda: rig.api(home, "list"), daemon)
 
 

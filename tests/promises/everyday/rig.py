@@ -48,7 +48,10 @@ class Command:
             if rig.closed:
                 raise Stuck
             argv, environment = [rig.command, *self.argv, "--json"], rig.environment(self.home)
-            self.process = subprocess.Popen(argv, env=environment, stdout=out, stderr=err)
+            # In our own session, one that is paused would be hung up on if our shell ended meanwhile.
+            self.process = subprocess.Popen(
+                argv, env=environment, stdout=out, stderr=err, start_new_session=True
+            )
             self._judged = False
         if self.argv[0] == "daemon":
             resource.prlimit(self.process.pid, resource.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
