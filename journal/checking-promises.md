@@ -118,6 +118,40 @@ Again **the storms found nothing**: not in 7 real and 56 simulated ones while th
 Reading back was planted with two bugs by hand: new pieces are never doubted, and every checksum matches. Two tests in
 `swarm/test_downloads.py` fail for each. The storms rot a disk only across a restart, so they do not test this.
 
+## Storms that can find something
+
+An outside check of 79e9ced broke three promises that every storm had upheld. The storms had three faults.
+
+**They counted looks that could not fail.** A download shows its files only at its last moment, so 20 of some 470 looks in a
+storm saw any. Now every other downloader starts with half of its files in view, and 4,487 of 10,752 looks see some (seeds 5 to 24).
+Only those count. Every check yields its trials, passed or failed, so that one which was never tried shows.
+
+**One check could not fail at all.** It allowed a user six entry relays, and the suite's storms had four or six on a side. A user who was never
+harmed has no need of a stand-in, and is now held to three. That catches the planted bug on seed 1. Seeds 2 to 4 have eight relays, most
+of them harmed, and give no evidence either way, so a storm of 30 relays runs too. Thirteen of those blamed nobody who was innocent.
+
+**They left out most of the product.** `tests/promises/everyday/` covers the daemon, the player, catalogues, mirrors, bags, `verify` and edits.
+
+| check | what it finds in 79e9ced |
+|---|---|
+| `saved_means_right` | A small file that rots in view is saved |
+| `streamed_bytes_are_right` | The player is sent another file's bytes when the folder is shared again |
+| `damage_is_never_called_intact` | `verify` passes a mirror's folder, and a download whose records are damaged or gone |
+| `edits_are_never_lost` | Restoring overwrites an edit through a hard link; `--accept` undoes a swap |
+| `links_follow_the_bytes` | A folder whose files swapped names keeps its link |
+| `verified_bytes_survive` | The daemon's figure falls after a kill |
+| `bare_mount_points_stay_empty` | A download starts again where its disk had been |
+| `nothing_crashes` | A bad `bagit.txt` ends the daemon |
+| `work_gets_done` | No end after an emptied destination, a stray `.DS_Store`, or a shared disk's return; no answer after a crowd at the page; no start with a damaged home |
+
+Six more checks were made to fail by a throwaway wrapper around the command that lied or did damage. `editions_never_go_back` has not been seen to fail.
+
+Our first version missed two known defects. Its small file shared a piece with unfinished ones, and was read back with them. And its owner shared a
+folder on a disk, whose absence is plain, where the defect needs the mount point itself. Each victim suffers one special harm, and that one last:
+a hang would hide later defects, and a restart reads everything again, which covers for earlier ones.
+
+It does not cover a mirror on a thin line, a relay's memory, disks that ignore case, or power cuts under a daemon.
+
 ## Noticed, and left
 
 - By our reading, a relay with an old disk, if every directory says that it is busy, uses and serves its old list until

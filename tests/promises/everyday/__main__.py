@@ -121,6 +121,8 @@ def main() -> int:
             with contextlib.suppress(Stuck):
                 blow(rig, Random(options.seed))
         finally:
+            for number in signal.SIGTERM, signal.SIGINT:  # a second one must not leave commands running
+                signal.signal(number, signal.SIG_IGN)
             rig.close()
             if options.record:
                 options.record.write_text("".join(json.dumps(line) + "\n" for line in record.lines))
