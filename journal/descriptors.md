@@ -14,7 +14,8 @@ With the 32 that may be fetching, that is 144 descriptors, and one more each for
 **What the full-size test found.** Descriptors were not the only wall. At a restart, 88% of the loop's time went on looking over
 and encoding the whole library after each download's news, and circuits timed out meanwhile. News is now gathered, and only
 changed records are encoded. Then 115 of the 2,000 stayed unannounced: a placement that had failed was retried at a pace scaled
-to the seeder's size, which is right only when the collection is stored elsewhere.
+to the seeder's size, which is right only when the collection is stored elsewhere. Lastly, one run listed 1,999: two random ids
+of three bytes had collided, as they will in one such library of nine, and the second transfer had replaced the first.
 
 **Considered, and not built.**
 

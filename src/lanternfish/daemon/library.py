@@ -15,7 +15,7 @@ from lanternfish.daemon.errors import Refused
 from lanternfish.daemon.home import Home
 from lanternfish.daemon.meter import Meter
 from lanternfish.daemon.register import Register
-from lanternfish.daemon.transfers import Get, Intent, Share, Transfer
+from lanternfish.daemon.transfers import Get, Intent, Share, Transfer, new_id
 from lanternfish.daemon.turns import MOST_CHECKS_AT_ONCE, Turns
 from lanternfish.directory import Network, Side
 from lanternfish.host import Event, ignore
@@ -169,6 +169,8 @@ class Library:
 
     def _admit(self, intent: Intent) -> Transfer:
         self._enter(Side.DOWNLOAD if intent.kind == "get" else Side.SEED)
+        while intent.id in self.transfers:
+            intent.id = new_id()
         self.transfers[intent.id] = transfer = (Get if intent.kind == "get" else Share)(self, intent)
         return transfer
 

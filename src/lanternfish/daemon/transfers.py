@@ -49,6 +49,11 @@ SURVEY_TIME_PER_FILE = 0.002
 LOOK_AGAIN = 3.0
 
 
+def new_id() -> str:
+    """Short enough to type, and so not certain to be unique."""
+    return os.urandom(3).hex()
+
+
 @dataclass(slots=True)
 class Intent:
     """What is kept of a transfer across restarts."""
@@ -56,7 +61,7 @@ class Intent:
     kind: str  # "get" or "share"
     path: str  # the folder to save in, or what is shared
     link: str | None = field(default=None, repr=False)  # a share has none until it has been read
-    id: str = field(default_factory=lambda: os.urandom(3).hex())
+    id: str = field(default_factory=new_id)
     public: bool = False
     seed: bool = False
     circuits: int | None = None
