@@ -34,7 +34,8 @@ the kind found three things, which no attack has yet been written for: outgoing 
 
 **The relay weighs itself** twice a second (`daemon/scales.py`). From 208 MiB to 224, the limits on links, circuits,
 queued cells and announcements fall to an eighth. The largest holders lose circuits, idle links close, the longest lanes
-are cut, and announcements stop growing. The siege never gets that far, so only `relay/test_budget.py` exercises it.
+are cut, and announcements stop growing. The siege never gets that far, so we ran it once with those marks lowered to 112 and 128.
+The process stopped at 123 MiB, where it would have reached 176, and still carried 1,536 circuits.
 
 ## What we did not do
 
