@@ -30,3 +30,6 @@ of three bytes had collided, as they will in one such library of nine, and the s
 seeded until its turn comes, so sixteen very large ones hold up the rest for as long as they take to read.
 
     pytest tests/cli/test_many_collections.py
+
+That is 1,500 small downloads and 500 shares on a real daemon. Sampled every 20 ms, it held at most 21 descriptors while they were
+added, and 72 while it started again after being killed.
