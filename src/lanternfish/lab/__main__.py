@@ -13,6 +13,7 @@ import msgspec
 
 from lanternfish.lab import demo as demonstration
 from lanternfish.lab import records
+from lanternfish.lab.fingerprint import fingerprint as take_fingerprint
 from lanternfish.lab.layout import Layout
 from lanternfish.lab.population import population as make_population
 from lanternfish.lab.rack import Rack
@@ -91,6 +92,13 @@ def simulate(workload: Path, seed: int | None, scale: float, brief: bool) -> Non
         show_table(rehearsal.uplinks())
         show_table(rehearsal.downloads())
     conclude(rehearsal.figures())
+
+
+@lab.command()
+@casting
+def fingerprint(workload: Path, seed: int | None, scale: float) -> None:
+    """Play a workload in virtual time, and print one hash of every datagram that was sent."""
+    click.echo(json.dumps(take_fingerprint(draw_cast(workload, seed, scale))))
 
 
 @lab.command()

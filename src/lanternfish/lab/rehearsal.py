@@ -10,7 +10,7 @@ from typing import Any
 from lanternfish.directory import Side
 from lanternfish.host import Event
 from lanternfish.lab.internet import MBIT
-from lanternfish.lab.simulator import Machine
+from lanternfish.lab.simulator import Machine, Tap
 from lanternfish.lab.workload import Cast, Fault, Harm, Member, Outage, percentile, rounded
 from lanternfish.lab.world import SHELF, Original, User, World
 from lanternfish.manifest import BLOCK
@@ -20,11 +20,13 @@ TRAFFIC_WINDOW = 3  # over which "busiest" is judged
 
 
 class Rehearsal:
-    def __init__(self, cast: Cast) -> None:
+    def __init__(self, cast: Cast, *taps: Tap) -> None:
         """Sets the network up, to the moment before the first download."""
         self.cast = cast
         weather = cast.workload.weather
-        self.world = world = World(cast.seed, dataclasses.replace(weather, garble=0, duplicate=0), relays=0)
+        self.world = world = World(
+            cast.seed, dataclasses.replace(weather, garble=0, duplicate=0), relays=0, taps=taps
+        )
         self.sim = world.sim
         self.originals = {name: Original.make(name, sizes) for name, sizes in cast.files.items()}
         self.machines = dict(zip(cast.of("directory"), world.directories, strict=True))

@@ -8,7 +8,7 @@ world.sim.run_until(lambda: reader.saved_at)
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -18,7 +18,7 @@ from lanternfish.directory import Network, Side, public_word, show_address
 from lanternfish.host import Event, Host, Node
 from lanternfish.lab import originals
 from lanternfish.lab.internet import MBIT, Weather
-from lanternfish.lab.simulator import CALM, Machine, Simulator
+from lanternfish.lab.simulator import CALM, Machine, Simulator, Tap
 from lanternfish.manifest import ShareLink
 from lanternfish.node.directory import DirectoryNode
 from lanternfish.node.relay import RelayNode
@@ -84,9 +84,18 @@ class User:
 class World:
     """Rates are bytes a second. Every machine can be killed, restarted, paused and so on: see `Machine`."""
 
-    def __init__(self, seed: int, weather: Weather = CALM, *, relays: int = 12, directories: int = 3) -> None:
+    def __init__(
+        self,
+        seed: int,
+        weather: Weather = CALM,
+        *,
+        relays: int = 12,
+        directories: int = 3,
+        taps: Iterable[Tap] = (),
+    ) -> None:
         """Returns once the relays are listed. For uneven relays ask for none, add them, and `settle`."""
         self.sim = Simulator(seed, weather)
+        self.sim.taps += taps
         self.sim.listeners.append(self._hear)
         self.relays: list[Machine] = []
         self.users: dict[Machine, User] = {}
