@@ -7,12 +7,12 @@ BIN := .venv/bin
 
 ## Download through a small network on this machine, and lose a relay on the way.
 demo: .venv/installed
-	@$(BIN)/python -m lanternfish.lab demo
+	@$(BIN)/python -m lab demo
 
 ## Leave such a network running, until Ctrl-C.
 playground: .venv/installed
 	@rm -rf runs/playground
-	@$(BIN)/python -m lanternfish.lab playground runs/playground
+	@$(BIN)/python -m lab playground runs/playground
 
 test: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --maxprocesses 16 --dist worksteal -m "not slow"

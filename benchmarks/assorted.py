@@ -16,10 +16,10 @@ from typing import Any
 
 import msgspec
 
-from benchmarks.options import new_parser
-from lanternfish.lab.internet import MBIT
-from lanternfish.lab.rehearsal import Rehearsal
-from lanternfish.lab.workload import Cast, Collection, Fault, Files, Group, Harm, Links, Role, Workload
+from lab.internet import MBIT
+from lab.options import new_parser
+from lab.rehearsal import Rehearsal
+from lab.workload import Cast, Collection, Fault, Files, Group, Harm, Links, Role, Workload
 
 MOST_BYTES = 150e6  # over all downloads, which is what a run costs
 COLUMNS = "ratio", "seconds", "ideal_s", "first_verified_s", "longest_stall_s"

@@ -15,12 +15,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from benchmarks.options import new_parser
-from lanternfish.lab import records
-from lanternfish.lab.layout import Layout
-from lanternfish.lab.population import population
-from lanternfish.lab.rack import Rack
-from lanternfish.lab.workload import Cast, Group, Workload
+from lab import records
+from lab.layout import Layout
+from lab.options import new_parser
+from lab.population import population
+from lab.rack import Rack
+from lab.workload import Cast, Group, Workload
 from lanternfish.link.cell import WIRE_BYTES
 
 SWARM = Path(__file__).parents[1] / "yardstick" / "workloads" / "swarm.json"

@@ -16,7 +16,7 @@ from random import Random
 
 from benchmarks.crowd import AMPLE
 from benchmarks.emulated import emulated, judge, mbit_until, resident_mib
-from benchmarks.options import new_parser
+from lab.options import new_parser
 from lanternfish.directory import Network, Side
 from lanternfish.host import Host, ignore
 from lanternfish.node.user import UserNode

@@ -7,9 +7,9 @@ import statistics
 from collections import defaultdict
 from pathlib import Path
 
-from benchmarks.options import new_parser
-from lanternfish.lab.rehearsal import Rehearsal
-from lanternfish.lab.workload import Cast, Workload
+from lab.options import new_parser
+from lab.rehearsal import Rehearsal
+from lab.workload import Cast, Workload
 
 STEPS = {
     "relay list": lambda user, fetch: user.machine.node.follower.current,

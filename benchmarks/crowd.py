@@ -16,7 +16,7 @@ from pathlib import Path
 
 from benchmarks.emulated import emulated, judge, resident_mib
 from benchmarks.instrumented import ARRIVAL
-from benchmarks.options import new_parser
+from lab.options import new_parser
 
 AMPLE = {"count": 1, "up_mbit": 200, "down_mbit": 200, "public": True}
 IDLE, JOINING, LOADED_FROM, IMPAIRED_TIME = (15, 60), [60, 90], 130, 70

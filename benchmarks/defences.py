@@ -8,12 +8,12 @@ from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from unittest.mock import patch
 
-from benchmarks.options import new_parser
-from lanternfish.directory import Paths
-from lanternfish.lab.rehearsal import Rehearsal
-from lanternfish.lab.workload import Cast, Workload
+from lab.options import new_parser
+from lab.rehearsal import Rehearsal
+from lab.rigs.one_relay import without_sides
+from lab.workload import Cast, Workload
+from lanternfish.directory.client import Paths
 from lanternfish.relay import admission
-from tests.attackers.one_relay import without_sides
 
 
 @contextmanager

@@ -15,7 +15,7 @@ import threading
 import time
 
 from benchmarks.emulated import emulated, judge
-from benchmarks.options import new_parser
+from lab.options import new_parser
 
 THIS_PROGRAM = (sys.executable, "-m", "benchmarks.household")
 PORT = 7500

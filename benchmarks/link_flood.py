@@ -17,7 +17,7 @@ import sys
 import time
 
 from benchmarks.emulated import emulated, judge, mbit_until
-from benchmarks.options import new_parser
+from lab.options import new_parser
 from lanternfish.crypto import Initiator, PrivateKey
 from lanternfish.host import Host
 from lanternfish.link import WIRE_BYTES, Links, handshake

@@ -11,7 +11,7 @@ import json
 import statistics
 
 from benchmarks.emulated import YARDSTICK, emulated, judge
-from benchmarks.options import new_parser
+from lab.options import new_parser
 from lanternfish.link import WIRE_BYTES
 from lanternfish.wire.sizes import CHUNK
 

@@ -6,10 +6,10 @@ Sixty downloaders seed it too. Hashing is modelled, at one core a seeder.
 With `--alarm`, a reader raises it for 30 s after the first minute.
 """
 
-from benchmarks.options import new_parser
 from benchmarks.population.sharing import share_lists
-from tests.attackers.floods import TRIES_PER_SECOND
-from tests.rendezvous.throng import Throng
+from lab.options import new_parser
+from lab.rigs.floods import TRIES_PER_SECOND
+from lab.rigs.throng import Throng
 
 
 def main() -> None:

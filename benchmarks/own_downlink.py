@@ -5,10 +5,10 @@ The whole system runs in the simulator. Each row is half a minute, so a queue th
 
 import statistics
 
-from benchmarks.options import new_parser
-from lanternfish.lab import MBIT
-from lanternfish.lab.world import Original, World
-from tests.weather import ROUGH
+from lab import MBIT
+from lab.options import new_parser
+from lab.weather import ROUGH
+from lab.world import Original, World
 
 ROW_TIME = 30
 

@@ -8,11 +8,11 @@ relays, which a testing network signs every few seconds; the row without a reser
 
 import statistics
 
-from benchmarks.options import new_parser
-from lanternfish.lab.world import OUT, Original, World
+from lab.options import new_parser
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import OUT, Original, World
+from lanternfish.rendezvous.client import preemptive_circuits
 from lanternfish.store import Destination
-from lanternfish.swarm import reserve
-from tests.weather import ROUGH_WITHOUT_JITTER
 
 IDLE_TIMEOUT = 120
 MONTH = 30 * 86400
@@ -28,7 +28,7 @@ def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
     if of_each_kind is None:
         user = world.downloader(TAPE)
     else:
-        reserve.OF_EACH_KIND = of_each_kind
+        preemptive_circuits.OF_EACH_KIND = of_each_kind
         user = world.seeder()  # of nothing: merely online
         user.wanted, machine = TAPE, user.machine
         machine.node.stand_by(True, sim.now)

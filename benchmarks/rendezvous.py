@@ -6,12 +6,12 @@ python -m benchmarks.rendezvous steps | faults | crowd | budget
 import statistics
 from collections import Counter, defaultdict
 
-from benchmarks.options import run_one_of
-from lanternfish.lab import MBIT
-from lanternfish.lab.world import World
+from lab import MBIT
+from lab.options import run_one_of
+from lab.rigs.rendezvous import Downloader, Seeder, link_for, machine_of, ring_of
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import World
 from lanternfish.manifest import ShareLink
-from tests.rendezvous.rig import Downloader, Seeder, link_for, machine_of, ring_of
-from tests.weather import ROUGH_WITHOUT_JITTER
 
 
 def show(times: dict[str, list[float]]) -> None:

@@ -11,15 +11,15 @@ machine with too much else to do.
 import time
 from functools import partial
 
-from benchmarks.options import new_parser
 from benchmarks.population.sharing import share_lists
+from lab import MBIT
+from lab.options import new_parser
+from lab.population import RELAY_KINDS
+from lab.simulator import Machine
+from lab.weather import ROUGH
+from lab.world import World
 from lanternfish.directory import Side
-from lanternfish.lab import MBIT
-from lanternfish.lab.population import RELAY_KINDS
-from lanternfish.lab.simulator import Machine
-from lanternfish.lab.world import World
 from lanternfish.node.user import UserNode
-from tests.weather import ROUGH
 
 TURN = 0.25
 REPORT_EVERY = 10

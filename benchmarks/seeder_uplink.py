@@ -8,7 +8,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from benchmarks.emulated import emulated, judge
-from benchmarks.options import new_parser
+from lab.options import new_parser
 
 SPANS = ((0, 2), (2, 5), (5, 10), (10, 30), (30, 1000))  # seconds from the first bulk traffic
 BULK_PACKETS = 40  # in a tenth of a second

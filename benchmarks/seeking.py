@@ -8,12 +8,12 @@ The wait ends when the two pieces at the new position are verified and on disk.
 
 import statistics
 
-from benchmarks.options import new_parser
+from lab import MBIT
+from lab.options import new_parser
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import Original, World
 from lanternfish.daemon.page.playback import READ_AHEAD
-from lanternfish.lab import MBIT
-from lanternfish.lab.world import Original, World
-from lanternfish.swarm import hurry
-from tests.weather import ROUGH_WITHOUT_JITTER
+from lanternfish.swarm.download import endgame
 
 POSITION = 300  # a piece
 
@@ -34,8 +34,8 @@ def main() -> None:
     parser = new_parser(__doc__, seeded=False)
     parser.add_argument("--trials", type=int, default=10)
     trials, tape = parser.parse_args().trials, Original.make("tape", [100_000_000])
-    for copies in 1, hurry.RUSH_COPIES:
-        hurry.RUSH_COPIES = copies
+    for copies in 1, endgame.RUSH_COPIES:
+        endgame.RUSH_COPIES = copies
         waits = [trial(tape, seed) for seed in range(trials)]
         print(
             f"{copies} copies: median {statistics.median(waits):.1f} s, worst {max(waits):.1f} s", flush=True

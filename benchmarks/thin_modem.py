@@ -5,10 +5,9 @@ python -m benchmarks.thin_modem
 
 from statistics import mean
 
-from benchmarks.options import new_parser
-from lanternfish.lab import MBIT
-from tests.link.rig import Rig
-from tests.link.test_governor import neighbours
+from lab import MBIT
+from lab.options import new_parser
+from lab.rigs.link import Rig, neighbours
 
 MODEMS = [  # Mbit/s, seconds of buffer, and the links' jitter
     (0.5, 0.25, 0.005),

@@ -8,7 +8,7 @@ There are three relays of 50 Mbit/s, so every circuit crosses the one that falls
 import json
 
 from benchmarks.emulated import emulated, judge
-from benchmarks.options import new_parser
+from lab.options import new_parser
 
 AMPLE = {"count": 1, "up_mbit": 200, "down_mbit": 200, "public": True}
 CROWD_AT, FALL_AT, RISE_AT, END = 30, 80, 140, 170

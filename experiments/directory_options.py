@@ -6,33 +6,36 @@ python -m experiments.directory_options
 from dataclasses import replace
 from unittest.mock import patch
 
-from benchmarks import directory as benchmarks
-from lanternfish.directory import follower, gauge, gossip, inquiry, periods, registrar, weights
+from lab.measurements import directory as benchmarks
+from lanternfish.directory import periods, trains
+from lanternfish.directory.authority import bandwidth, gossip
+from lanternfish.directory.client import client, request, weights
+from lanternfish.directory.relay import publisher
 
 
 def one_source_at_a_time():
-    begin = follower.Follower._begin_round
+    begin = client.Follower._begin_round
 
     def in_turn(self, now):
         begin(self, now)
         self._thorough &= self._mirrors is None
 
-    return patch.object(follower.Follower, "_begin_round", in_turn)
+    return patch.object(client.Follower, "_begin_round", in_turn)
 
 
 def single_asks():
-    ask = inquiry.Inquiry.ask
-    return patch.object(inquiry.Inquiry, "ask", lambda self, now, copies: ask(self, now))
+    ask = request.Inquiry.ask
+    return patch.object(request.Inquiry, "ask", lambda self, now, copies: ask(self, now))
 
 
 def fair_trains():
     def send_train(link, circuit_id, cells, now):
         lane = link.lane(circuit_id)
         with patch.object(link, "lane", lambda _: lane):
-            gauge.send_train(link, circuit_id, cells, now)
+            trains.send_train(link, circuit_id, cells, now)
         lane.weight = 1
 
-    return patch.object(registrar, "send_train", send_train)
+    return patch.object(publisher, "send_train", send_train)
 
 
 def even_entry_duty():
@@ -52,8 +55,11 @@ OPTIONS = {
     ),
     "two copies of votes and signatures": (patch.object(gossip, "COPIES", 2), benchmarks.liveness),
     "the train queues like any circuit": (fair_trains(), benchmarks.ratings),
-    "no allowance for the directory's own link": (patch.object(gauge, "OUR_LIMIT", 9), benchmarks.ratings),
-    "one attempt": (patch.object(gauge, "ATTEMPTS", 1), benchmarks.ratings),
+    "no allowance for the directory's own link": (
+        patch.object(bandwidth, "OUR_LIMIT", 9),
+        benchmarks.ratings,
+    ),
+    "one attempt": (patch.object(bandwidth, "ATTEMPTS", 1), benchmarks.ratings),
     "every position by plain capacity": (patch.object(weights, "ENTRY_DUTY", 0), benchmarks.filling),
     "entry duty in proportion to capacity": (even_entry_duty(), benchmarks.filling),
 }

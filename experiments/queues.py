@@ -8,10 +8,10 @@ quiet ones of one cell a second. With floods, a tenth of the bulk circuits offer
 
 from collections import deque
 
-from lanternfish.lab import MBIT
-from lanternfish.lab.workload import percentile
+from lab import MBIT
+from lab.rigs.link import Rig, arrivals, cells_per_second, delays
+from lab.workload import percentile
 from lanternfish.link import Kind, Uplink, links
-from tests.link.rig import Rig, arrivals, cells_per_second, delays
 
 MBITS = 50
 WARM_TIME, MEASURED_TIME = 30, 30

@@ -6,9 +6,9 @@ Telescoping is played by the production code: one hop, then two, then three. Tha
 the same links as a CREATE and two EXTENDs would, with the same repeats.
 """
 
-from benchmarks.circuit_build import one_pass, report
+from lab.measurements.circuit_build import one_pass, report
+from lab.rigs.onion import Bed
 from lanternfish.onion import circuit
-from tests.onion.rig import Bed
 
 
 def telescope(bed: Bed) -> bool:

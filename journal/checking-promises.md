@@ -35,7 +35,7 @@ building the case. Each was reproduced before it was fixed, and `tests/promises/
 | A seeder restarted with its clock 20 minutes back, as one without a battery does. A running download **ignored it until the clock caught up** | Record versions follow the clock | After four failed invitations, any record of that peer is accepted |
 | A seeder that claimed a round trip of a minute, and withheld chunks, stretched a 13 s download to as much as 64 s | A channel was not measured until one claimed round trip had passed | That grace is 5 s at most. The same twelve seeds then took 12.5 to 16 s |
 | `share` **never said why** it could not be found | Only downloads and relays explained their waits | It reports `waiting` too |
-| Two hundred downloads at once on a 1 Mbit/s uplink: **none finished** in 300 s. A hundred took 44 s | Their lookups and spare circuits alone fill the uplink, time out, and are built again | The daemon runs 32 at a time, and one that gets nothing for a minute goes to the back (`daemon/turns.py`) |
+| Two hundred downloads at once on a 1 Mbit/s uplink: **none finished** in 300 s. A hundred took 44 s | Their lookups and spare circuits alone fill the uplink, time out, and are built again | The daemon runs 32 at a time, and one that gets nothing for a minute goes to the back (`client/download_queue.py`) |
 | The volunteer's guide asked for 128 MB. With every table full, a relay weighs **202 MiB**, and 216 after five floods in 700 s | Each table had been flooded and weighed alone | The guide says 256 MB, as the service file already did |
 
 For the many downloads we first tried holding lookups back while the uplink is behind. That was worse: a hundred took 106 s, and
@@ -53,7 +53,7 @@ We read the history of every assertion, limit and seed under `tests/`, and ran t
 | a saturated relay is not under-rated (`directory/test_listing.py`) | 5 Mbit/s instead of 2, and no restart of the directories | A different case, not a stricter one. Both pass on seeds 1 to 8, and the old one is back beside the new |
 | a flooded relay (`attackers/flooded_relay.py`) | Compared with the same window of a calm run, not with an earlier one | The old measure passed too, at 51 to 85% against a limit of 50. It now takes the higher of the two baselines, which is stricter than either |
 | acknowledgements beside seeding (`link/test_uplink.py`) | The median instead of the maximum | **Loosened.** The old assertion fails, 352 ms against 215, while a thin uplink is first probed. The maximum is now asserted from 20 s on, and the first seconds are a [known limit](governor.md) |
-| damaged pieces are fetched again (`swarm/test_downloads.py`) | The case without a restart now has a 60 s outage | **Narrowed, with the code,** which read back only downloads of over 45 s. That broke the first promise, so [both have been put back](store.md#reading-back) |
+| damaged pieces are fetched again (`swarm/download/test_downloads.py`) | The case without a restart now has a 60 s outage | **Narrowed, with the code,** which read back only downloads of over 45 s. That broke the first promise, so [both have been put back](store.md#reading-back) |
 | the planted wrong bytes (`promises/bugs.py`) | The plant also blinds reading back | Otherwise nothing wrong is ever shown, and the check has nothing to catch |
 | power cuts (`store/test_crashes.py`) | `operator.eq` instead of `==` | The same comparison |
 | new keys lose no cell (`link/test_links.py`) | Gaps instead of a count | As strict, once the link is open |
@@ -62,7 +62,7 @@ We read the history of every assertion, limit and seed under `tests/`, and ran t
 
 Each was run with its fix taken out, and with other seeds.
 
-| `swarm/test_thin_uplink.py`: most cells queued (limit 500), seeds 1, 2, 3 | with the fix | without |
+| `swarm/upload/test_thin_uplink.py`: most cells queued (limit 500), seeds 1, 2, 3 | with the fix | without |
 |---|---|---|
 | cut off after 6 s, as first written | 222, 189, 237 | **363**, 1,034, 542 |
 | cut off after 15 s, when it knows the whole swarm (added) | 246, 200, 141 | 10,468 and never finishes, 718, 550 |
@@ -112,11 +112,11 @@ Again **the storms found nothing**: not in 7 real and 56 simulated ones while th
 
 | what happened | why | what we did |
 |---|---|---|
-| A publisher's home came back from a backup. `catalogue publish` said **published** of an edition that readers ignore | It signed with a key that had been replaced, or reused the backup's pointer because the holdings were the same | It reads the ring before it announces, which takes some five seconds, and stops if a newer pointer is there (`archive/debut.py`). If every copy of that has lapsed, it still cannot know |
+| A publisher's home came back from a backup. `catalogue publish` said **published** of an edition that readers ignore | It signed with a key that had been replaced, or reused the backup's pointer because the holdings were the same | It reads the ring before it announces, which takes some five seconds, and stops if a newer pointer is there (`archive/publisher_startup.py`). If every copy of that has lapsed, it still cannot know |
 | The test of a briefly unreadable piece failed on all eight seeds, though every download finished | Its second fault needed a read 27 to 30 s after the first, and the downloader had come to ask at other times | Replaced, with the same seeds and limit: the fault is now sure to happen, and the seeder's retry is moved to follow it. Without the fix it guards, 3 of 8 seeds hang, against 2 when it was first written |
 
 Reading back was planted with two bugs by hand: new pieces are never doubted, and every checksum matches. Two tests in
-`swarm/test_downloads.py` fail for each. The storms rot a disk only across a restart, so they do not test this.
+`swarm/download/test_downloads.py` fail for each. The storms rot a disk only across a restart, so they do not test this.
 
 ## Storms that can find something
 

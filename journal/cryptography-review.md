@@ -7,7 +7,7 @@ beside [protocol.md](../docs/protocol.md). It was one reading by one reviewer fr
 
 | | finding | now |
 |---|---|---|
-| 1 | **A peer could test whether two collections have one seeder.** A seeder remembered introductions by ephemeral key, in one table for all its collections. Send the same key to both: if only the first answers, they are one. That undid the separate keys for each collection | remembered for each collection (`rendezvous/test_finding.py`) |
+| 1 | **A peer could test whether two collections have one seeder.** A seeder remembered introductions by ephemeral key, in one table for all its collections. Send the same key to both: if only the first answers, they are one. That undid the separate keys for each collection | remembered for each collection (`rendezvous/client/test_finding.py`) |
 | 2 | **The meeting relay saw the greeting's length.** One byte meant a complete seeder; otherwise it counted the 64-piece words in which the seeder held something, which hints at progress and at the collection's size | always 502 bytes (`swarm/test_parts.py`) |
 | 3 | In a home folder that somebody had made by hand, the followed catalogues, the fixity log and the monthly totals took the umask. A key restored from a backup kept a loose mode | all private (`cli/test_traces.py`) |
 | 4 | The threat model said that injected cells die at the next honest hop. On the way back they are sealed and carried to the user, who drops them | corrected |

@@ -15,7 +15,7 @@ It is also work-conserving, because on idle relays four channels fill most lines
 ## What we tried
 
 `ratio_p95 / ratio_p100` on seeds 1, 2, 3, in the simulator with links and sizes scaled by 0.2:
-`python -m benchmarks.swarm yardstick/workloads/swarm.json --scale 0.2 --seed N --set swarm.sizing.NAME=VALUE`.
+`python -m benchmarks.swarm yardstick/workloads/swarm.json --scale 0.2 --seed N --set swarm.download.sizing.NAME=VALUE`.
 Setting `MOST_CIRCUITS` and `FEWEST_CIRCUITS` to one number gives the fixed fleets.
 
 | fleet | seed 1 | seed 2 | seed 3 |
@@ -117,7 +117,7 @@ The second and third rows lost on `three-swarms.json` because its crowd, once ha
 **A price did not work.** Dividing every claim by the measured crowding (`priced`) needs no reference size, and we expected most from it.
 On `scarce-relays.json` with its fault it gave 3.43, 2.72, 3.80, against 3.79, 2.90, 4.14 for `flat` with the same choice of relays. But
 on `three-swarms.json` with two relays killed it gave 4.21 and 1.08 against 3.65 and 1.06. The measure is noisy, so fleets grew and
-shrank, and each new channel overshoots and each closed one loses what it had in flight. `python -m experiments.fleet_options` runs both rules.
+shrank, and each new channel overshoots and each closed one loses what it had in flight. `python -m experiments.pool_options` runs both rules.
 The figures for `priced` also had surplus channels retired faster, which that script leaves out.
 
 **Weights at the relays** would act at once and need no extra channels. We did not build them. A weight that every hop can see marks

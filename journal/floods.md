@@ -4,7 +4,7 @@
 cores must not keep a newcomer from a real seeder for more than a minute. The results are in the
 [threat model](../docs/threat-model.md#floods); this is how we got there.
 
-    python -m tests.attackers.floods SEEDS [ATTACK ...]
+    python -m lab.rigs.floods SEEDS [ATTACK ...]
     python -m tests.attackers.flooded_relay SEED [FLOOD ...]
 
 ## Why a fixed proof of work cannot do it
@@ -25,7 +25,7 @@ first 96. Only four stay now, and that alone defeats an attacker who comes late.
 
 | attack | before | cause | change |
 |---|---|---|---|
-| silent fakes in every slot | never saved within 120 s, 4 seeds of 4 | the seeder won its slots, but a download invited a dozen of 192 peers at a time, and went back to those that had failed | `swarm/scouts.py`: while nothing arrives, try 80 at a time, each in turn |
+| silent fakes in every slot | never saved within 120 s, 4 seeds of 4 | the seeder won its slots, but a download invited a dozen of 192 peers at a time, and went back to those that had failed | `swarm/download/stall_recovery.py`: while nothing arrives, try 80 at a time, each in turn |
 | a replica that invents records | 1 seed of 4 never | the same | the same |
 | fakes that greet and send nothing | 36, 50, 97 s and never; with scouts, 1 of 4 never | the real seeder was reached, but fakes held all the requests | feeds that have delivered get work first, and each new one gets a trial |
 | introductions with high bids, at just the mailbox's rate | no channel after 24 s, when we stopped looking | the queue was never full, so the newcomer was "accepted", waited behind every bid and never learned to bid | every reply carries the price |
@@ -35,7 +35,7 @@ first 96. Only four stay now, and that alone defeats an attacker who comes late.
 | 400 readers polling a full topic | download at 13% | each reader had a circuit's fair share | all pages together get 100 cells a second |
 | crowding one relay with meetings | the seeder used it as entry for 0 of 30 circuits, instead of a third | it spread its circuits by how many it had through each relay, meetings included. That is a test for "is this your entry?" | a seeder does not count third hops |
 
-The first row was no attack at first. Three of 250 downloads in `tests/attackers/one_relay.py` never finished, because five to seven
+The first row was no attack at first. Three of 250 downloads in `lab/rigs/one_relay.py` never finished, because five to seven
 honest peers had left and were still announced.
 
 Two more came from reading. One ring relay could quote any price and keep a seeder's core busy; now two have to agree. And a mailbox

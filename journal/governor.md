@@ -4,7 +4,7 @@
 or the household may be using the line, and a user gives no figure at all. A seeder's uplink is usually what limits a download, so
 every per cent that it leaves idle is a per cent of the download's time.
 
-**The design** is in `link/governor.py`. Each link cell carries a four-byte delay report. When more than three quarters of the
+**The design** is in `link/uplink_estimator.py`. Each link cell carries a four-byte delay report. When more than three quarters of the
 neighbours see over 35 ms of queue, it is ours. The slope of that delay gives the modem's rate. The governor drains the queue, settles
 at 97.5% of that rate, and climbs until a queue forms again, about every five seconds.
 
@@ -113,7 +113,7 @@ Before the loss report we tried to do with delay alone, and kept none of this:
 Witnesses voted on *whether* to cut, but the latest three reports said *how far*, and those come from the busiest or nearest neighbour.
 One that reported heavy loss, truly or not, held a relay on a 4 Mbit/s line to 1.0-1.2 Mbit/s. One that invented a deep queue held it to 3.6.
 Now the loss is the median over witnesses, and a witness whose queue is over twice the median's is left out. Both cases use over 96%
-of the line (`pytest tests/link/test_governor.py -k deepen`). With only two witnesses, either can still exaggerate a queue.
+of the line (`pytest tests/link/test_uplink_estimator.py -k deepen`). With only two witnesses, either can still exaggerate a queue.
 
 ## Known limits
 

@@ -38,7 +38,7 @@ right sign. In an honest swarm of 41 origins and 120 downloaders on busy relays,
 30 s to try the fakes that it already knows. The old attacks bring the newcomer just after the seeder's first bids, so they would not
 have shown the delay. `siege` and `false crowd` were added for that:
 
-    python -m tests.attackers.floods 5 siege "siege, lying replica" "false crowd"
+    python -m lab.rigs.floods 5 siege "siege, lying replica" "false crowd"
 
 | seconds until saved, median / worst of five | before | after |
 |---|---|---|

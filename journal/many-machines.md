@@ -49,7 +49,7 @@ late, so they were repeated; requests for data waited behind them, so nothing ar
 In the simulator (130 seeders, 0.4 Mbit/s up, a 40 s cut) one seed of two did the same: 110 s after the cut it
 had verified nothing and had 10,926 cells queued. Now no scout or spare circuit is begun while the uplink is
 0.25 s behind, and a CREATE is not repeated while its last copy is still waiting. The same seed had verified
-24 MiB by then. `tests/swarm/test_thin_uplink.py` fails without the change.
+24 MiB by then. `tests/swarm/upload/test_thin_uplink.py` fails without the change.
 
 ## Still wrong then
 

@@ -42,7 +42,7 @@ It also left a quiet network to its fastest relays (`python -m tests.attackers.l
 part of all capacity, and those of 20 Mbit/s almost never, which is bad for anonymity and buys nothing. Now no share counts for more than 16 Mbit/s, and the
 figures are 0.7 and 1.9, as the list intends. The same thirty workloads gave 1.101 before that change and 1.082 after, and `fast-lines.json` 1.23, 1.76, 1.17
 and 1.24, 1.30, 1.17. But that limit also applied within a user's lasting sets, where it serves no purpose, and two of the hundred cases in
-`tests/swarm/test_trouble.py` then missed their bounds. It now applies only to challengers (0.7 and 1.8), and they pass. We did not trace the two misses,
+`tests/swarm/download/test_trouble.py` then missed their bounds. It now applies only to challengers (0.7 and 1.8), and they pass. We did not trace the two misses,
 so those bounds may simply have little slack. One cost remains: a liar among a hidden seeder's eight middles gets 73-83% of its circuits, where it got 42-61%.
 
 **Moving channels to an idle relay failed.** A large relay that returns to a full network is hardly used for half a minute, because no

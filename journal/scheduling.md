@@ -45,5 +45,5 @@ Measured in the simulator with six seeding downloaders, a 25 MB collection (96 p
 A parcel carries its own block hashes, so a wrong block is known at once. Slow feeds share blocks, and then the
 sender of the wrong bytes is not. Keeping blocks to one sender would have made the smallest request 14 chunks,
 seven seconds at a crowded relay. Instead the suspect chunks are kept, the block is fetched again from a single
-feed, and the comparison names the liar. `tests/swarm/test_liars.py` checks that an honest seeder who shared
+feed, and the comparison names the liar. `tests/swarm/download/test_liars.py` checks that an honest seeder who shared
 those blocks is not dropped.

@@ -79,11 +79,11 @@ The profile of a relay is flat: sockets 19%, sealing 17%, the loop 15%, the lab 
 | slots in links, and `host/copies.py` | 41.6 in the second |
 | the lab holds datagrams by the tick | 41.5 in the second: no gain that we could measure |
 
-`daemon/_batches.c` is 190 lines, and holds no protocol: it copies strangers' bytes without looking at them. The same tests, with random
+`runtime/_batches.c` is 190 lines, and holds no protocol: it copies strangers' bytes without looking at them. The same tests, with random
 sizes and neighbours, run it and its twin, and we ran them once under the address and undefined-behaviour sanitizers.
 
 **The collapse** had two causes that feed each other. Fewer cells a turn make each cell dearer. And late turns look like a queue in the
-modem, so governors cut their rates: 148 times in 30 s among 20 relays on one core. So `daemon/rhythm.py` watches how late the process
+modem, so governors cut their rates: 148 times in 30 s among 20 relays on one core. So `runtime/loop_pacer.py` watches how late the process
 wakes. From 0.4 ms on average to 2 ms, turns grow from 8 cells or 5 ms to 48 cells or 20 ms. The node is told its `lag`, which the shaper
 and the senders make up for, and which is not taken for a queue. An idle machine behaves as before. On two cores, seed 1:
 

@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
-FOLDERS = ("benchmarks", "docs", "experiments", "journal", "src", "tests", "yardstick")
+FOLDERS = ("benchmarks", "docs", "experiments", "journal", "lab", "src", "tests", "yardstick")
 DOCUMENTS = [*ROOT.glob("*.md"), *(path for name in FOLDERS for path in (ROOT / name).rglob("*.md"))]
 CODE = [path for name in FOLDERS if name != "yardstick" for path in (ROOT / name).rglob("*.py")]
 PACKAGES = [path.name for path in (ROOT / "src/lanternfish").iterdir() if path.is_dir()]
@@ -48,7 +48,7 @@ def test_cited_modules_can_be_run():
         return path.with_suffix(".py").exists() or (path / "__main__.py").exists()
 
     found = cited(
-        r"python3? -m ((?:benchmarks|experiments|lanternfish|tests)(?:\.[a-z_]+)*)", DOCUMENTS + CODE
+        r"python3? -m ((?:benchmarks|experiments|lab|lanternfish|tests)(?:\.[a-z_]+)*)", DOCUMENTS + CODE
     )
     assert [(path, name) for path, name in found if not runnable(name)] == []
 

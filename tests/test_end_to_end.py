@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from lanternfish.lab import originals
+from lab import originals
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(400)]
 
@@ -85,14 +85,14 @@ def test_a_download_that_is_killed_resumes_and_matches_the_original(shell, tmp_p
 
 
 def test_the_demo_succeeds():
-    demo = subprocess.run([sys.executable, "-m", "lanternfish.lab", "demo"], capture_output=True, text=True)
+    demo = subprocess.run([sys.executable, "-m", "lab", "demo"], capture_output=True, text=True)
     assert demo.returncode == 0, demo.stderr
     assert "Killed relay" in demo.stderr
 
 
 def test_two_machines_shares_merge_into_one_report(tmp_path):
     def lab(*argv):
-        return [sys.executable, "-m", "lanternfish.lab", *map(str, argv)]
+        return [sys.executable, "-m", "lab", *map(str, argv)]
 
     sizes = "--relays=10", "--users=12", "--downloads=3", "--megabytes=1", "--spread=1"
     workload = tmp_path / "workload.json"

@@ -4,9 +4,9 @@ import gc
 import json
 from pathlib import Path
 
-from benchmarks.options import new_parser
 from benchmarks.population import crowd, steady
 from benchmarks.population.sharing import share_lists
+from lab.options import new_parser
 
 
 def show(figures: dict) -> None:

@@ -3,16 +3,18 @@
 import itertools
 import time
 
+from lab import MBIT, Simulator
+from lab.simulator import Machine
+from lab.weather import ROUGH
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side, public_word, relay_id, show_address
-from lanternfish.lab import MBIT, Simulator
-from lanternfish.lab.simulator import Machine
 from lanternfish.manifest import ShareLink
-from lanternfish.node.directory import DirectoryNode
+from lanternfish.node.authority import DirectoryNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous import Finder, Listener, Offer, Peer
-from tests.weather import ROUGH
+from lanternfish.rendezvous import Peer
+from lanternfish.rendezvous.client import Finder
+from lanternfish.rendezvous.service import Listener, Offer
 
 SLOWEST, FASTEST, PARETO_SHAPE = 5 * MBIT, 150 * MBIT, 0.8
 

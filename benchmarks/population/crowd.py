@@ -9,10 +9,10 @@ from collections import Counter
 
 from benchmarks.population.cast import Population, User, offer
 from benchmarks.population.steady import Meter, spread
+from lab import MBIT
+from lab.rigs.rendezvous import link_for
 from lanternfish.directory import Side
-from lanternfish.lab import MBIT
-from lanternfish.rendezvous import Meeting
-from tests.rendezvous.rig import link_for
+from lanternfish.rendezvous.client import Meeting
 
 LINK = link_for("news")
 SEEDING = 0.1

@@ -7,9 +7,9 @@ indexing and weighing a list. Without this, 3,000 relays would hold nine million
 from collections.abc import Callable
 from functools import lru_cache
 
-from lanternfish.directory import follower, paths
-from lanternfish.directory.editions import Edition
-from lanternfish.directory.weights import Weights
+from lanternfish.directory.client import client, path_selection
+from lanternfish.directory.client.weights import Weights
+from lanternfish.directory.consensus import Edition
 from lanternfish.host import trim
 
 KEPT = 512
@@ -31,6 +31,6 @@ def _cached(function: Callable, key: Callable) -> Callable:
 def share_lists() -> None:
     Edition.read_next = _cached(Edition.read_next, lambda held, document: (held.rank, document))
     Edition.document = _cached(Edition.document, lambda held, since=0, base=None: (id(held), since, id(base)))
-    follower.decode_records = _cached(follower.decode_records, lambda records, known: id(records))
-    follower.RelayList = _cached(follower.RelayList, lambda serial, relays: serial)
-    paths._weigh = lru_cache(KEPT)(Weights)
+    client.decode_records = _cached(client.decode_records, lambda records, known: id(records))
+    client.RelayList = _cached(client.RelayList, lambda serial, relays: serial)
+    path_selection._weigh = lru_cache(KEPT)(Weights)

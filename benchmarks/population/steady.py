@@ -10,9 +10,9 @@ from collections.abc import Iterator
 from statistics import mean, quantiles
 
 from benchmarks.population.cast import Population, User, is_live, offer
-from lanternfish.lab import MBIT
-from lanternfish.lab.simulator import Machine
-from tests.rendezvous.rig import link_for
+from lab import MBIT
+from lab.rigs.rendezvous import link_for
+from lab.simulator import Machine
 
 HOUR = 3600
 TICK = 5

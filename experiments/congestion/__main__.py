@@ -6,9 +6,9 @@ python -m experiments.congestion mesh alone --controllers ours bbr
 import statistics
 from concurrent.futures import ProcessPoolExecutor
 
-from benchmarks.options import new_parser
 from experiments.congestion.controllers import CONTROLLERS
-from experiments.congestion.scenarios import SCENARIOS
+from lab.options import new_parser
+from lab.path_model.scenarios import SCENARIOS
 
 
 def main():

@@ -13,8 +13,8 @@ from collections import Counter
 from itertools import pairwise
 
 from experiments.congestion.controllers import Paced
-from experiments.congestion.model import MBIT, Channel, Lane, Station, World
-from experiments.congestion.scenarios import AMPLE, PATHS, between, quantile, wiring
+from lab.path_model.model import MBIT, Channel, Lane, Station, World
+from lab.path_model.scenarios import AMPLE, PATHS, between, quantile, wiring
 
 BULK = 20
 RELAY_RATE = 20 * MBIT

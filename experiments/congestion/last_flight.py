@@ -8,8 +8,8 @@ messages give them all, and coding takes no time. Lost ones are also resent, as 
 
 import math
 
-from experiments.congestion.model import MBIT, Channel, World
-from experiments.congestion.scenarios import line, quantile, wiring
+from lab.path_model.model import MBIT, Channel, World
+from lab.path_model.scenarios import line, quantile, wiring
 
 BLOCK = 160
 TRIALS = 100

@@ -4,22 +4,23 @@ from pathlib import Path
 
 import pytest
 
+from lab import MBIT
+from lab.memory_disk import MemoryDisk
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import Original, World
 from lanternfish.archive import catalogue as documents
 from lanternfish.archive import subscriber as subscribers
 from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.herald import Herald, issue
 from lanternfish.archive.mirror import AT_ONCE, CatalogueMirror
 from lanternfish.archive.pointer import LATEST_VERSION, TIME_BITS, CatalogueLink, Pointer
+from lanternfish.archive.publisher import Herald, issue
 from lanternfish.archive.signer import Signer
 from lanternfish.archive.subscriber import Subscriber, place_for
 from lanternfish.archive.subscriptions import Subscriptions
-from lanternfish.lab import MBIT
-from lanternfish.lab.world import Original, World
 from lanternfish.manifest import ShareLink
 from lanternfish.node.user import UserNode
-from lanternfish.store import MemoryDisk, Shelf, StoreError
+from lanternfish.store import Shelf, StoreError
 from lanternfish.wire import Malformed
-from tests.weather import ROUGH_WITHOUT_JITTER
 
 SECRET = bytes(range(32))
 LINK = CatalogueLink.of(SECRET)

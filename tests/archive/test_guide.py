@@ -65,7 +65,7 @@ def interrupt(process: subprocess.Popen) -> None:
 @pytest.fixture
 def desks(tmp_path):
     desks = Desks(tmp_path)
-    command = [sys.executable, "-m", "lanternfish.lab", "playground", tmp_path / "playground"]
+    command = [sys.executable, "-m", "lab", "playground", tmp_path / "playground"]
     network = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     try:
         until(network, "LANTERNFISH_NETWORK")

@@ -8,19 +8,19 @@ from collections import deque
 from collections.abc import Callable
 from functools import cache, partial
 
+from lab import MBIT
+from lab.rigs.floods import TALK, Attacker, lucky_score, modelled_work
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import Original, World
 from lanternfish.directory import Relay
-from lanternfish.lab import MBIT
-from lanternfish.lab.world import Original, World
 from lanternfish.link import Kind
 from lanternfish.onion import Circuit
-from lanternfish.rendezvous import work
+from lanternfish.rendezvous import proof_of_work
+from lanternfish.rendezvous.descriptors import mailbox_id
 from lanternfish.rendezvous.introduction import LARGEST_INTRODUCTION
 from lanternfish.rendezvous.messages import Announcement, Command, Request
-from lanternfish.rendezvous.peer import mailbox_id
 from lanternfish.rendezvous.topic import SEALED_SIZE
 from lanternfish.wire.reader import sized
-from tests.attackers.floods import TALK, Attacker, lucky_score, modelled_work
-from tests.weather import ROUGH_WITHOUT_JITTER
 
 UP, DOWN = 10 * MBIT, 40 * MBIT
 CELLS_PER_SECOND = DOWN / 2 / 1400
@@ -32,7 +32,7 @@ FULL_TOPIC = b"f" * 32
 
 def announcement(attacker: Attacker, position: bytes) -> bytes:
     random = attacker.random
-    proof = work.Proof(work.NO_SALT, lucky_score(16, random))
+    proof = proof_of_work.Proof(proof_of_work.NO_SALT, lucky_score(16, random))
     return Announcement(position, random.randbytes(16), 3600, proof, random.randbytes(SEALED_SIZE)).encode()
 
 
@@ -83,7 +83,7 @@ def introductions(attacker: Attacker, victim: Relay) -> None:
         attacker.ask(victim, Request.LISTEN, claim, hold=True)
 
     def introduce() -> Circuit:
-        body = mailbox_id(attacker.random.choice(claims)) + work.Proof().encode()
+        body = mailbox_id(attacker.random.choice(claims)) + proof_of_work.Proof().encode()
         return attacker.ask(victim, Request.INTRODUCE, body + sized(bytes(LARGEST_INTRODUCTION)))
 
     repeat(attacker, introduce)

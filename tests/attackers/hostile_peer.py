@@ -12,16 +12,18 @@ import statistics
 from random import Random
 from types import SimpleNamespace
 
-from lanternfish.directory import Paths, Relay, RelayList, Side
+from lab import MBIT
+from lab.rigs.recording import Auditor
+from lab.rigs.rendezvous import Downloader, Seeder
+from lab.simulator import Machine
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import World
+from lanternfish.directory import Relay, RelayList, Side
+from lanternfish.directory.client import Paths
 from lanternfish.directory.periods import HOUR, REAL
 from lanternfish.host import Host
-from lanternfish.lab import MBIT
-from lanternfish.lab.simulator import Machine
-from lanternfish.lab.world import World
-from lanternfish.rendezvous import Meeting, Peer
-from tests.attackers.recording import Auditor
-from tests.rendezvous.rig import Downloader, Seeder
-from tests.weather import ROUGH_WITHOUT_JITTER
+from lanternfish.rendezvous import Peer
+from lanternfish.rendezvous.client import Meeting
 
 CHURN = 0.05  # of relays, each hour
 SEEDERS = 300

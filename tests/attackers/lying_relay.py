@@ -7,10 +7,11 @@ from collections import Counter, deque
 from dataclasses import dataclass
 from random import Random
 
-from lanternfish.directory import Paths, Side
-from lanternfish.lab import MBIT
+from lab import MBIT
+from lab.rigs.directory import Reader, made_up
+from lanternfish.directory import Side
+from lanternfish.directory.client import Paths
 from lanternfish.wire import sizes
-from tests.directory.rig import Reader, made_up
 
 CIRCUITS = 100  # of each user
 BUSY_SHARE = 20  # cells a second

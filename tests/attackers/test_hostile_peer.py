@@ -4,14 +4,14 @@ from dataclasses import replace
 
 import pytest
 
+from lab.rigs.recording import Auditor
+from lab.rigs.rendezvous import LINK, Downloader, Seeder
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import World
 from lanternfish.directory import Relay, Side
-from lanternfish.lab.world import World
+from lanternfish.rendezvous.descriptors import Mailbox, Persona
 from lanternfish.rendezvous.messages import Request
-from lanternfish.rendezvous.peer import Mailbox, Persona
 from tests.attackers.hostile_peer import Stalker, listing
-from tests.attackers.recording import Auditor
-from tests.rendezvous.rig import LINK, Downloader, Seeder
-from tests.weather import ROUGH_WITHOUT_JITTER
 
 
 class Scene:

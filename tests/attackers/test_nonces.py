@@ -5,12 +5,12 @@ from random import SystemRandom
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from lab import MBIT, Weather
+from lab.world import Original, World
 from lanternfish.crypto import noise, sealing
-from lanternfish.daemon import Driver, Memory, Udp
-from lanternfish.lab import MBIT, Weather
-from lanternfish.lab.world import Original, World
 from lanternfish.link import incoming, outgoing
 from lanternfish.rendezvous import topic
+from lanternfish.runtime import Driver, Memory, Udp
 
 MANGLED = Weather(rtt=(0.05, 0.15), loss=0.03, garble=0.02, duplicate=0.05)
 TALK = Original.make("talk", [2_000_000])

@@ -4,12 +4,12 @@ import socket
 
 import pytest
 
+from lab.rigs.one_relay import audit, without_sides
+from lab.rigs.recording import Auditor
+from lab.rigs.rendezvous import Actor
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import World
 from lanternfish.directory import Side
-from lanternfish.lab.world import World
-from tests.attackers.one_relay import audit, without_sides
-from tests.attackers.recording import Auditor
-from tests.rendezvous.rig import Actor
-from tests.weather import ROUGH_WITHOUT_JITTER
 
 
 @pytest.mark.parametrize(("seed", "transfers"), [(101, 30), pytest.param(102, 250, marks=pytest.mark.slow)])

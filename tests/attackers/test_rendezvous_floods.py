@@ -7,19 +7,19 @@ from unittest.mock import patch
 
 import pytest
 
-from lanternfish.lab.world import World
+from lab.rigs.floods import ATTACKS, modelled_work, newcomer_waits
+from lab.rigs.rendezvous import Seeder, ring_of
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import World
 from lanternfish.relay import admission
-from lanternfish.rendezvous import introduction_point, ring_store
+from lanternfish.rendezvous.descriptors import mailbox_id
 from lanternfish.rendezvous.introduction import LARGEST_INTRODUCTION
 from lanternfish.rendezvous.messages import Receipt, Request
-from lanternfish.rendezvous.peer import mailbox_id
-from lanternfish.rendezvous.work import Price, Proof
+from lanternfish.rendezvous.proof_of_work import Price, Proof
+from lanternfish.rendezvous.relay import descriptor_store, introduction_point
 from lanternfish.wire.reader import sized
 from tests.attackers.flooded_relay import FLOODS, measure
-from tests.attackers.floods import ATTACKS, modelled_work, newcomer_waits
 from tests.rendezvous.counter import Counter
-from tests.rendezvous.rig import Seeder, ring_of
-from tests.weather import ROUGH_WITHOUT_JITTER
 
 QUICK = ("replica that names nobody", "replica that invents")
 
@@ -58,7 +58,7 @@ def test_full_tables_weigh_little():
     random, relay = Random(1), Counter()
     tracemalloc.start()
     with modelled_work():
-        for n in range(3 * ring_store.MOST_SLOTS):
+        for n in range(3 * descriptor_store.MOST_SLOTS):
             relay.announce(n, 16 << 32, position=random.randbytes(32))
         for _ in range(admission.MOST_HOPS):
             relay.ask(Request.LISTEN, claim := random.randbytes(16))

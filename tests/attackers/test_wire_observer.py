@@ -12,8 +12,8 @@ import numpy
 import pytest
 
 import lanternfish
-from lanternfish.lab import Weather
-from lanternfish.lab.world import Original, World
+from lab import Weather
+from lab.world import Original, World
 from lanternfish.manifest import ShareLink
 from lanternfish.wire import sizes
 

@@ -7,8 +7,8 @@ import socket
 
 import pytest
 
-from lanternfish.daemon import ask
 from lanternfish.daemon.page.door import MOST_CONNECTIONS
+from lanternfish.runtime import ask
 from tests.cli.test_page import Visitor
 
 pytestmark = pytest.mark.slow

@@ -6,12 +6,12 @@ import time
 
 import pytest
 
-from lanternfish.daemon import Refused, ask
-from lanternfish.daemon.disks import remember_disk
-from lanternfish.daemon.home import Home
-from lanternfish.daemon.transfers import LOOK_AGAIN
-from lanternfish.daemon.turns import MOST_AT_ONCE
+from lanternfish.client.download_queue import MOST_AT_ONCE
+from lanternfish.client.transfers import LOOK_AGAIN
 from lanternfish.manifest import ShareLink
+from lanternfish.runtime import Refused, ask
+from lanternfish.runtime.disks import remember_disk
+from lanternfish.runtime.home import Home
 from lanternfish.store import mount_point, mounts
 
 pytestmark = pytest.mark.slow

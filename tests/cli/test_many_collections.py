@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 
-from lanternfish.daemon.control import ask, daemon_socket
-from lanternfish.daemon.home import Home
+from lanternfish.runtime.control_socket import ask, daemon_socket
+from lanternfish.runtime.home import Home
 from lanternfish.store import Destination, Shelf
 
 DESCRIPTORS = 256

@@ -11,7 +11,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from rich.console import Console
 
 from lanternfish.cli.monitor import view
-from lanternfish.daemon.metrics import COUNTERS, GAUGES
+from lanternfish.operator.metrics import COUNTERS, GAUGES
 from tests.cli.conftest import free_addresses
 
 pytestmark = pytest.mark.slow

@@ -5,21 +5,21 @@ from dataclasses import replace
 
 import pytest
 
+from lab import MBIT, Weather
+from lab.rigs.directory import Federation, follower, key_of, listing, made_up, records_of
 from lanternfish.crypto import verify
 from lanternfish.directory import Network, Side
-from lanternfish.directory.editions import Subject, statement
+from lanternfish.directory.authority.bandwidth import SLACK, SLACK_BEYOND_OUR_LIMIT, Train
+from lanternfish.directory.authority.gossip import Testimony as Signed
+from lanternfish.directory.authority.known_relays import MOST_ADMISSIONS_PER_DAY, Roll
+from lanternfish.directory.consensus import Subject, statement
 from lanternfish.directory.enrolment import encode_any_address
-from lanternfish.directory.gauge import SLACK, SLACK_BEYOND_OUR_LIMIT, Train
-from lanternfish.directory.gossip import Testimony as Signed
 from lanternfish.directory.keys import DirectoryKey
 from lanternfish.directory.messages import NAME_SIZE, Ask, Heading, Part, name_of
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.directory.records import decode_relay
-from lanternfish.directory.roll import MOST_ADMISSIONS_PER_DAY, Roll
-from lanternfish.lab import MBIT, Weather
 from lanternfish.link import WIRE_BYTES, Kind
 from lanternfish.wire import Reader
-from tests.directory.rig import Federation, follower, key_of, listing, made_up, records_of
 
 
 def only_to(cheat, victim, testimony, now):

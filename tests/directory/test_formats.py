@@ -7,12 +7,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from lab.rigs.directory import NETWORK, edition_of, made_up, network_of, records_of, secret
 from lanternfish.directory import Network, Relay, RelayList, Side, parse_address, public_word, relay_id
-from lanternfish.directory.editions import Edition, Signed, decode_records
+from lanternfish.directory.consensus import Edition, Signed, decode_records
 from lanternfish.directory.enrolment import describe, read_description
 from lanternfish.directory.records import apply_difference, decode_relay, difference, encode_relay
 from lanternfish.wire import Malformed, Reader
-from tests.directory.rig import NETWORK, edition_of, made_up, network_of, records_of, secret
 
 RELAYS = [made_up(number) for number in range(5)]
 BLANK = Edition.blank(NETWORK)

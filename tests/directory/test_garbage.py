@@ -5,9 +5,9 @@ from random import Random
 
 import pytest
 
-from lanternfish.directory.editions import Subject
+from lab.rigs.directory import Federation, follower, listing
+from lanternfish.directory.consensus import Subject
 from lanternfish.link import LARGEST_MESSAGE, Link
-from tests.directory.rig import Federation, follower, listing
 
 
 def damage(data: bytes, random: Random) -> bytes:

@@ -2,12 +2,12 @@
 
 import pytest
 
+from lab import MBIT, Weather
+from lab.rigs.directory import Federation, follower, listing, saturate
+from lab.weather import ROUGH, WORST_IN_PAIRS
+from lab.world import Original, World
 from lanternfish.directory import Network, Side
-from lanternfish.directory.follower import MEMORY
-from lanternfish.lab import MBIT, Weather
-from lanternfish.lab.world import Original, World
-from tests.directory.rig import Federation, follower, listing, saturate
-from tests.weather import ROUGH, WORST_IN_PAIRS
+from lanternfish.directory.client.client import MEMORY
 
 
 def contacts(federation, machine):

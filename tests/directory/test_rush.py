@@ -5,14 +5,16 @@ from functools import partial
 
 import pytest
 
+from lab import MBIT
+from lab.rigs.directory import Federation, edition_of, follower, listing, made_up, secret
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import DirectorySecret, Follower, Mirror, periods
-from lanternfish.directory.editions import Edition
-from lanternfish.directory.follower import MEMORY
+from lanternfish.directory import DirectorySecret, periods
+from lanternfish.directory.client import Follower
+from lanternfish.directory.client.client import MEMORY
+from lanternfish.directory.consensus import Edition
 from lanternfish.directory.messages import MOST_PARTS_ASKED, NO_NAME, Ask, Heading
-from lanternfish.lab import MBIT
+from lanternfish.directory.relay import Mirror
 from lanternfish.link import Links
-from tests.directory.rig import Federation, edition_of, follower, listing, made_up, secret
 
 
 class Kiosk:

@@ -5,32 +5,32 @@ from contextlib import suppress
 from functools import partial
 from random import Random
 
+from lab.rigs.directory import NETWORK, edition_of, made_up, network_of, records_of
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.pointer import CatalogueLink, Pointer
 from lanternfish.crypto import Initiator, Opener, PrivateKey, Responder, Sealer
 from lanternfish.crypto.sealing import REPLAY_WINDOW
 from lanternfish.directory import Network, Relay, Side
 from lanternfish.directory.addresses import parse_address, show_address
-from lanternfish.directory.editions import Edition, Signed, decode_records
+from lanternfish.directory.authority.votes import Vote, merge
+from lanternfish.directory.consensus import Edition, Signed, decode_records
 from lanternfish.directory.enrolment import describe, read_description
 from lanternfish.directory.messages import Ask, Part
 from lanternfish.directory.records import decode_relay, encode_relay
-from lanternfish.directory.votes import Vote, merge
 from lanternfish.link import handshake
-from lanternfish.link.gauge import DelayGauge
+from lanternfish.link.meters import DelayGauge
 from lanternfish.manifest import BadManifest, Manifest, ShareLink
 from lanternfish.manifest.encoding import File, encode
 from lanternfish.manifest.names import shown
 from lanternfish.onion import handshake as onion
+from lanternfish.rendezvous.descriptors import Mailbox, Peer, Persona
 from lanternfish.rendezvous.introduction import Invitation
 from lanternfish.rendezvous.messages import Announcement, Page, Receipt
-from lanternfish.rendezvous.peer import Mailbox, Peer, Persona
+from lanternfish.rendezvous.proof_of_work import Price, Proof
 from lanternfish.rendezvous.topic import SEALED_SIZE, Topic
-from lanternfish.rendezvous.work import Price, Proof
 from lanternfish.swarm import bits, messages
 from lanternfish.transport.frames import Ack
 from lanternfish.wire import Malformed, Reader, sizes
-from tests.directory.rig import NETWORK, edition_of, made_up, network_of, records_of
 from tests.fuzz.script import Script
 
 KEY = PrivateKey(b"k" * 32)

@@ -4,25 +4,25 @@ import hashlib
 from dataclasses import replace
 from random import Random
 
+from lab.rigs.directory import edition_of, network_of, records_of, secret
 from lanternfish.crypto import Initiator, PrivateKey, Sealer
 from lanternfish.directory import DirectorySecret, Network, Relay, Side
-from lanternfish.directory import follower as following
-from lanternfish.directory.editions import Subject, statement
+from lanternfish.directory.authority.gossip import _addressed
+from lanternfish.directory.authority.votes import Vote
+from lanternfish.directory.client import client as following
+from lanternfish.directory.consensus import Subject, statement
 from lanternfish.directory.enrolment import credential, describe, encode_any_address
-from lanternfish.directory.gossip import _addressed
 from lanternfish.directory.messages import NO_NAME, Ask, Heading, Part, name_of
-from lanternfish.directory.votes import Vote
 from lanternfish.host import Host
 from lanternfish.link import LARGEST_MESSAGE, Kind, Link, Links, handshake
 from lanternfish.link.cell import KIND_SHIFT, STAMPED
-from lanternfish.node.directory import DirectoryNode
+from lanternfish.node.authority import DirectoryNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
 from lanternfish.onion.handshake import LARGEST_REQUEST, Proposal
 from lanternfish.onion.layers import core
 from lanternfish.rendezvous.messages import Request
 from lanternfish.wire import Address, Malformed, sizes
-from tests.directory.rig import edition_of, network_of, records_of, secret
 from tests.fuzz.decoders import nested_answer
 from tests.fuzz.script import PAUSES, Loop, Script
 from tests.fuzz.services import cheap_work, request

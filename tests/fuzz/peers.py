@@ -8,24 +8,25 @@ from contextlib import suppress
 from functools import partial
 from random import Random
 
+from lab.memory_disk import MemoryDisk
+from lab.rigs.directory import NETWORK, edition_of, made_up
+from lab.world import OUT, SHELF, Original
 from lanternfish.crypto import Initiator, Keys, Opener, Responder, Sealer
-from lanternfish.directory import follower as following
+from lanternfish.directory.client import client as following
 from lanternfish.host import Host
-from lanternfish.lab.world import OUT, SHELF, Original
 from lanternfish.node.user import UserNode
 from lanternfish.onion import CARRY, Circuit, Closed, circuits
+from lanternfish.rendezvous.descriptors import Mailbox, Persona
 from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, label, prologue
 from lanternfish.rendezvous.messages import Command, Page, Receipt, Request
-from lanternfish.rendezvous.peer import Mailbox, Persona
+from lanternfish.rendezvous.proof_of_work import Price
 from lanternfish.rendezvous.topic import Topic, day_of
-from lanternfish.rendezvous.work import Price
-from lanternfish.store import Destination, MemoryDisk, Shelf
+from lanternfish.store import Destination, Shelf
 from lanternfish.swarm import messages
 from lanternfish.swarm.messages import Down, Hello, Up
 from lanternfish.transport import Receiver, Sender, frames
 from lanternfish.wire import Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
-from tests.directory.rig import NETWORK, edition_of, made_up
 from tests.fuzz.script import PAUSES, Loop, Script
 from tests.fuzz.services import changed, cheap_work
 

@@ -6,10 +6,11 @@ from random import Random
 
 from lanternfish.host import Host
 from lanternfish.onion import LARGEST_REPLY
-from lanternfish.rendezvous import introduction_point, ring_store, services, work
+from lanternfish.rendezvous import proof_of_work
+from lanternfish.rendezvous.descriptors import mailbox_id
 from lanternfish.rendezvous.introduction import SMALLEST_INTRODUCTION
 from lanternfish.rendezvous.messages import Announcement, Command, Request
-from lanternfish.rendezvous.peer import mailbox_id
+from lanternfish.rendezvous.relay import descriptor_store, introduction_point, services
 from lanternfish.rendezvous.topic import SEALED_SIZE
 from lanternfish.wire import sizes
 from lanternfish.wire.reader import sized
@@ -28,15 +29,18 @@ def changed(module: object, **values: object) -> Iterator[None]:
 
 def cheap_work():
     """A proof's nonce says its score."""
-    return changed(work, score=lambda subject, salt, nonce: min(int.from_bytes(nonce), work.HIGHEST_SCORE))
+    return changed(
+        proof_of_work,
+        score=lambda subject, salt, nonce: min(int.from_bytes(nonce), proof_of_work.HIGHEST_SCORE),
+    )
 
 
-def request(script: Script, salts: tuple[bytes, ...] = (work.NO_SALT,)) -> bytes:
+def request(script: Script, salts: tuple[bytes, ...] = (proof_of_work.NO_SALT,)) -> bytes:
     def name(size: int) -> bytes:
         return bytes([script.byte() % 6]) * size
 
-    def proof() -> work.Proof:
-        return work.Proof(script.pick(salts), script.number(8, 20).to_bytes(8))
+    def proof() -> proof_of_work.Proof:
+        return proof_of_work.Proof(script.pick(salts), script.number(8, 20).to_bytes(8))
 
     match kind := script.pick([Request.ANNOUNCE, Request.INTRODUCE, *Request]):
         case Request.ANNOUNCE:
@@ -64,7 +68,7 @@ class End:
 def ring(script: Script) -> None:
     host = Host(Random(1))
     loop, served, ends = Loop(host), services(host), []
-    salts = [work.NO_SALT]
+    salts = [proof_of_work.NO_SALT]
 
     def ask() -> None:
         asked, end = request(script, tuple(salts[-3:]))[:1100], End()
@@ -85,7 +89,12 @@ def ring(script: Script) -> None:
     with (
         cheap_work(),
         changed(
-            ring_store, MOST_SLOTS=7, MOST_SLOTS_PER_TOPIC=3, SENIOR_SLOTS=1, HOT_READERS=3, PAGE_BURST=1
+            descriptor_store,
+            MOST_SLOTS=7,
+            MOST_SLOTS_PER_TOPIC=3,
+            SENIOR_SLOTS=1,
+            HOT_READERS=3,
+            PAGE_BURST=1,
         ),
         changed(introduction_point, MOST_WAITING=4, MOST_WAITING_PER_MAILBOX=3, SPENT_PROOFS_KEPT=2),
     ):

@@ -3,9 +3,9 @@ from random import Random
 
 import pytest
 
+from lab import Weather, access
+from lab.workload import Member
 from lanternfish.host import Host
-from lanternfish.lab import Weather, access
-from lanternfish.lab.workload import Member
 
 
 class Recorder:

@@ -1,7 +1,7 @@
 from pathlib import Path
 
-from lanternfish.lab.fingerprint import fingerprint
-from lanternfish.lab.workload import Cast, Workload
+from lab.fingerprint import fingerprint
+from lab.workload import Cast, Workload
 
 SMOKE = Workload.load(Path(__file__).parents[2] / "yardstick" / "workloads" / "smoke.json")
 

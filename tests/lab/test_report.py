@@ -5,10 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from lanternfish.lab import originals, records
-from lanternfish.lab.layout import Layout
-from lanternfish.lab.report import MachineFault, Report
-from lanternfish.lab.workload import Cast, Workload
+from lab import originals, records
+from lab.layout import Layout
+from lab.report import MachineFault, Report
+from lab.workload import Cast, Workload
 
 WORKLOAD = Workload.load(Path(__file__).parents[2] / "yardstick" / "workloads" / "single-hidden.json")
 STARTED, SAVED = {"event": "started"}, {"event": "saved"}

@@ -2,7 +2,7 @@ from itertools import pairwise
 
 import pytest
 
-from lanternfish.lab import MBIT, Simulator, Weather
+from lab import MBIT, Simulator, Weather
 
 
 class Recorder:

@@ -3,9 +3,9 @@ from pathlib import Path
 
 import pytest
 
-from lanternfish.lab.layout import Layout
-from lanternfish.lab.population import population
-from lanternfish.lab.workload import Cast, Workload
+from lab.layout import Layout
+from lab.population import population
+from lab.workload import Cast, Workload
 
 WORKLOADS = Path(__file__).parents[2] / "yardstick" / "workloads"
 

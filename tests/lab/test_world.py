@@ -2,11 +2,11 @@ from pathlib import Path
 
 import pytest
 
-from lanternfish.lab import originals
-from lanternfish.lab.rehearsal import Rehearsal
-from lanternfish.lab.workload import Cast, Workload
-from lanternfish.lab.world import OUT, Original, World
-from tests.weather import ROUGH
+from lab import originals
+from lab.rehearsal import Rehearsal
+from lab.weather import ROUGH
+from lab.workload import Cast, Workload
+from lab.world import OUT, Original, World
 
 SMOKE = Path(__file__).parents[2] / "yardstick" / "workloads" / "smoke.json"
 

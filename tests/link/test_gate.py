@@ -1,11 +1,11 @@
 from random import Random
 
+from lab import MBIT
+from lab.rigs.link import End, Rig, arrivals, cells_per_second
 from lanternfish.crypto import Initiator
-from lanternfish.lab import MBIT
 from lanternfish.link import Kind, gate, handshake, links
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.wire import sizes
-from tests.link.rig import End, Rig, arrivals, cells_per_second
 
 
 def hello(key, random):

@@ -2,9 +2,9 @@ from itertools import pairwise
 
 import pytest
 
+from lab.rigs.link import Rig, arrivals
 from lanternfish.link import LARGEST_MESSAGE, Kind, incoming, outgoing
 from lanternfish.wire import sizes
-from tests.link.rig import Rig, arrivals
 
 
 def pair(**weather):

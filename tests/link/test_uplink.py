@@ -3,9 +3,9 @@ from statistics import median
 
 import pytest
 
-from lanternfish.lab import MBIT
+from lab import MBIT
+from lab.rigs.link import Rig, arrivals, cells_per_second, delays
 from lanternfish.link import Kind, uplink
-from tests.link.rig import Rig, arrivals, cells_per_second, delays
 
 
 def pair(mbit=5):

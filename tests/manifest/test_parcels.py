@@ -4,8 +4,9 @@ from random import Random
 
 import pytest
 
+from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import BLOCK, LARGEST_MANIFEST, PIECE, File, Manifest, ShareLink
-from lanternfish.store import MemoryDisk, Shelf
+from lanternfish.store import Shelf
 from lanternfish.wire.sizes import LARGEST_PARCEL
 
 SIZES = [0, 1, BLOCK, 0, BLOCK + 1, 5 * BLOCK, PIECE, PIECE + 1, 3, 5 * PIECE - 1, 0]

@@ -2,6 +2,8 @@ import statistics
 
 import pytest
 
+from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, Bed
+from lab.weather import WORST
 from lanternfish.directory import RelayList
 from lanternfish.link import Kind
 from lanternfish.onion import LARGEST_REQUEST, Closed
@@ -10,8 +12,6 @@ from lanternfish.relay.hop import IDLE_LIMIT
 from lanternfish.relay.last_hop import LastHop
 from lanternfish.relay.transit import Transit
 from lanternfish.wire import sizes
-from tests.onion.rig import ECHO, MEET, ONCE, REFUSE, SAY, Bed
-from tests.weather import WORST
 
 
 @pytest.mark.parametrize("path", [(0, 1, 2), (2,), (0, 1, 1), (0, 1, 0)])

@@ -18,7 +18,6 @@ from random import Random
 from types import SimpleNamespace
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.daemon.driver import GC_THRESHOLDS
 from lanternfish.directory import Network, Relay, RelayList, Side, public_word
 from lanternfish.host import Host, ignore
 from lanternfish.link import Links
@@ -27,10 +26,11 @@ from lanternfish.node.relay import RelayNode
 from lanternfish.onion import Circuit
 from lanternfish.onion.layers import PING
 from lanternfish.relay.admission import MOST_HOPS
-from lanternfish.rendezvous import work
+from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import CLAIM_SIZE, Announcement, Request
-from lanternfish.rendezvous.ring_store import RingStore
+from lanternfish.rendezvous.relay.descriptor_store import RingStore
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
+from lanternfish.runtime.driver import GC_THRESHOLDS
 
 UPLOAD = 50e6 / 8
 KEY = PrivateKey(bytes(range(32)))
@@ -44,7 +44,7 @@ NOBODY = SimpleNamespace(opened=ignore, ended=ignore)
 def serve(pipe: Connection, listed: list[Relay]) -> None:
     import lanternfish.cli  # noqa: F401  # as much code as the real command holds
 
-    work.score = lambda *_: work.HIGHEST_SCORE
+    proof_of_work.score = lambda *_: proof_of_work.HIGHEST_SCORE
     host = Host(Random(1))
     network = Network.create([f"{public_word(bytes(32))}@21.0.0.1:7400"], testing=False)
     node = RelayNode(host, network, KEY, VICTIM.address, UPLOAD, VICTIM.side, 0)
@@ -104,7 +104,9 @@ class Attackers:
 
     def _announce(self, now: float) -> None:
         position, claim, sealed = map(self.random.randbytes, (POSITION_SIZE, CLAIM_SIZE, SEALED_SIZE))
-        body = Announcement(position, claim, 3600, work.Proof(work.NO_SALT, bytes(8)), sealed).encode()
+        body = Announcement(
+            position, claim, 3600, proof_of_work.Proof(proof_of_work.NO_SALT, bytes(8)), sealed
+        ).encode()
         circuit = self._build([VICTIM], Request.ANNOUNCE, body, now)
         circuit._on_open = lambda reply, now: circuit.close(now)
 

@@ -7,17 +7,19 @@ from collections.abc import Callable
 from typing import Any
 from unittest.mock import patch
 
-from lanternfish.daemon.udp import Udp
-from lanternfish.directory import Paths, Side, paths
-from lanternfish.directory.council import Council
-from lanternfish.directory.editions import Subject
-from lanternfish.directory.entries import Entries
+from lanternfish.directory import Side
+from lanternfish.directory.authority.voting import Council
+from lanternfish.directory.client import Paths, path_selection
+from lanternfish.directory.client.guards import Entries
+from lanternfish.directory.consensus import Subject
 from lanternfish.link import uplink
 from lanternfish.manifest import ShareLink
+from lanternfish.runtime.udp import Udp
 from lanternfish.store import LocalDisk, PieceStore, Shelf
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.places import Places
-from lanternfish.swarm import Download, Fleet, Seeding
+from lanternfish.swarm.download import Download, Fleet
+from lanternfish.swarm.upload import Seeding
 
 Patch = contextlib.AbstractContextManager[Any]
 
@@ -106,7 +108,7 @@ def enters_on_the_wrong_side() -> Patch:
 
 def keeps_no_entries() -> Patch:
     stack = contextlib.ExitStack()
-    stack.enter_context(patch.object(paths, "ENTRIES", 99))
+    stack.enter_context(patch.object(path_selection, "ENTRIES", 99))
     stack.enter_context(patch.object(Entries, "in_use", lambda entries, now: entries._members))
     return stack
 

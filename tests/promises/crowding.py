@@ -11,8 +11,8 @@ import sys
 from collections import defaultdict
 from itertools import pairwise
 
-from lanternfish.lab import MBIT, Weather
-from lanternfish.lab.world import Original, World
+from lab import MBIT, Weather
+from lab.world import Original, World
 from lanternfish.transport import Receiver
 from tests.promises.bugs import around
 from tests.promises.record import percentile

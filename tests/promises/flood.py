@@ -4,9 +4,6 @@ import json
 import os
 from pathlib import Path
 
-from lanternfish.daemon.driver import Driver
-from lanternfish.daemon.memory import Memory
-from lanternfish.daemon.udp import Udp
 from lanternfish.directory import Network, Relay, Side
 from lanternfish.host import ignore
 from lanternfish.link import Links
@@ -14,6 +11,9 @@ from lanternfish.link.cell import KIND_SHIFT, Kind
 from lanternfish.node.user import UserNode
 from lanternfish.onion import CARRY, Circuit
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
+from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.saved_state import Memory
+from lanternfish.runtime.udp import Udp
 from lanternfish.wire import Address, sizes
 
 TURN_TIME = 0.02

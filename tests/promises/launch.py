@@ -11,14 +11,14 @@ import os
 import sys
 from pathlib import Path
 
+from lab.access import EmulatedUdp
+from lab.internet import Weather
+from lab.layout import PORTS
+from lab.workload import Member
 from lanternfish import cli
 from lanternfish.cli import process
-from lanternfish.daemon.driver import Driver
-from lanternfish.daemon.udp import Udp
-from lanternfish.lab.access import EmulatedUdp
-from lanternfish.lab.internet import Weather
-from lanternfish.lab.layout import PORTS
-from lanternfish.lab.workload import Member
+from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.udp import Udp
 from tests.promises import bugs, flood
 
 WEATHER = Weather(rtt=(0.08, 0.2), loss=(0.01, 0.03))

@@ -19,9 +19,9 @@ from dataclasses import asdict
 from pathlib import Path
 from random import Random
 
-from lanternfish.lab import originals
-from lanternfish.lab.layout import FIRST_PORT
-from lanternfish.lab.world import Original
+from lab import originals
+from lab.layout import FIRST_PORT
+from lab.world import Original
 from tests.promises.record import Part, Record
 from tests.promises.storm import Storm, figures, head_start, look, usual_cast
 

@@ -29,18 +29,18 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from lanternfish.crypto import Initiator, PrivateKey
-from lanternfish.daemon.memory import Memory
-from lanternfish.directory import Network, Relay, Side, editions, keys, records
+from lanternfish.directory import Network, Relay, Side, consensus, keys, records
 from lanternfish.directory.messages import Ask, Heading, name_of
 from lanternfish.host import Host, ignore
 from lanternfish.link import Kind, Links, handshake
-from lanternfish.link.gauge import DelayGauge
+from lanternfish.link.meters import DelayGauge
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.onion import Circuit
 from lanternfish.onion.layers import PING
-from lanternfish.rendezvous import work
+from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import ADMISSION_SCORE, CLAIM_SIZE, Announcement, Request
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
+from lanternfish.runtime.saved_state import Memory
 from lanternfish.wire import sizes
 from tests.promises.brimming import NOBODY
 
@@ -57,9 +57,11 @@ while time.time() < end:
 
 def announcement(_: int) -> bytes:
     position, claim = os.urandom(POSITION_SIZE), os.urandom(CLAIM_SIZE)
-    while work.score(position + claim, work.NO_SALT, nonce := os.urandom(8)) < ADMISSION_SCORE:
+    while (
+        proof_of_work.score(position + claim, proof_of_work.NO_SALT, nonce := os.urandom(8)) < ADMISSION_SCORE
+    ):
         pass
-    proof = work.Proof(work.NO_SALT, nonce)
+    proof = proof_of_work.Proof(proof_of_work.NO_SALT, nonce)
     return Announcement(position, claim, 3600, proof, os.urandom(SEALED_SIZE)).encode()
 
 
@@ -99,9 +101,11 @@ class Victim:
     def _sign(self, network: Network, relays: list[Relay]) -> bytes:
         rows = tuple(sorted(map(records.encode_relay, relays)))
         digest = records.digest_records(rows)
-        header = editions.Header(int(time.time()), network, None, (editions.NO_COMMITMENT,), digest)
+        header = consensus.Header(int(time.time()), network, None, (consensus.NO_COMMITMENT,), digest)
         signer = keys.DirectorySecret(bytes.fromhex((self._home / "directory.key").read_text()))
-        return editions.Edition(editions.Signed(header, {0: signer.sign(header.statement)}), rows).document()
+        return consensus.Edition(
+            consensus.Signed(header, {0: signer.sign(header.statement)}), rows
+        ).document()
 
     def _command(self, *words: str) -> dict:
         env = {name: value for name, value in os.environ.items() if not name.startswith("LANTERNFISH")}

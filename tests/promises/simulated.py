@@ -9,11 +9,12 @@ import sqlite3
 import sys
 from random import Random
 
+from lab import MBIT, Machine, Weather
+from lab.memory_disk import MemoryDisk
+from lab.world import OUT, Original, User, World
 from lanternfish.directory import Side
 from lanternfish.host import Event
-from lanternfish.lab import MBIT, Machine, Weather
-from lanternfish.lab.world import OUT, Original, User, World
-from lanternfish.store import STAGING, MemoryDisk
+from lanternfish.store import STAGING
 from lanternfish.wire import Address
 from tests.promises import bugs
 from tests.promises.record import Part, Record

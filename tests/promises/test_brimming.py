@@ -3,7 +3,7 @@ import pytest
 from lanternfish.link.links import MOST_INCOMING
 from lanternfish.link.uplink import MOST_QUEUED_CELLS
 from lanternfish.relay.admission import MOST_HOPS
-from lanternfish.rendezvous.ring_store import MOST_SLOTS
+from lanternfish.rendezvous.relay.descriptor_store import MOST_SLOTS
 from tests.promises import brimming
 
 

@@ -4,10 +4,10 @@ from collections.abc import Callable
 
 import pytest
 
+from lab import MBIT, Machine, Weather
+from lab.world import Original, World
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Side
-from lanternfish.lab import MBIT, Machine, Weather
-from lanternfish.lab.world import Original, World
 from lanternfish.node.relay import RelayNode
 
 pytestmark = pytest.mark.slow

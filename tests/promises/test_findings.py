@@ -4,11 +4,12 @@ import errno
 
 import pytest
 
-from lanternfish.lab import MBIT, Weather
-from lanternfish.lab.world import OUT, SHELF, Original, World
-from lanternfish.store import Damaged, Destination, MemoryDisk, Shelf, StoreError
+from lab import MBIT, Weather
+from lab.memory_disk import MemoryDisk
+from lab.world import OUT, SHELF, Original, World
+from lanternfish.store import Damaged, Destination, Shelf, StoreError
 from lanternfish.swarm.messages import Down
-from lanternfish.swarm.outlet import Outlet
+from lanternfish.swarm.upload.connection import Outlet
 from lanternfish.transport import Receiver
 from tests.promises.bugs import around
 

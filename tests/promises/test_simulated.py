@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from lanternfish.lab import Weather
+from lab import Weather
 from tests.promises import bugs, crowding
 from tests.promises.record import Part
 from tests.promises.simulated import PATIENCE, Simulated, weather_a_storm

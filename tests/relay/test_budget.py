@@ -10,20 +10,21 @@ from random import Random
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from lab.rigs.directory import NETWORK, Reader, edition_of, made_up
+from lab.rigs.link import End, Rig
+from lab.rigs.onion import Bed
 from lanternfish.crypto import Opener, PrivateKey, Sealer
-from lanternfish.daemon import scales
-from lanternfish.directory import Mirror, Side, mirror
+from lanternfish.directory import Side
 from lanternfish.directory.messages import NO_NAME, Ask
+from lanternfish.directory.relay import Mirror, cache
 from lanternfish.host import Host, budget
 from lanternfish.host.budget import KIB, MIB
 from lanternfish.link import Kind, Links, links, uplink
-from lanternfish.link.gauge import DelayGauge
 from lanternfish.link.incoming import IDLE_TIMEOUT
+from lanternfish.link.meters import DelayGauge
 from lanternfish.node.relay import RelayNode
+from lanternfish.operator import memory_usage
 from lanternfish.relay import admission
-from tests.directory.rig import NETWORK, Reader, edition_of, made_up
-from tests.link.rig import End, Rig
-from tests.onion.rig import Bed
 from tests.relay.test_forwarder import many, still_open
 
 
@@ -110,14 +111,14 @@ def test_the_oldest_idle_outgoing_link_makes_way():
 
 
 def test_a_mirror_keeps_documents_by_their_size(monkeypatch):
-    monkeypatch.setattr(mirror, "KEPT_PARTS", 30)
+    monkeypatch.setattr(cache, "KEPT_PARTS", 30)
     reader = Reader(relays := [made_up(number) for number in range(200)])
-    cache = Mirror(reader.host, Links(reader.host), reader.follower)
+    directory_cache = Mirror(reader.host, Links(reader.host), reader.follower)
     for serial in range(1, 20):
-        cache._keep(edition := edition_of(relays, serial), 0)
-        name = cache._prepare(edition, Ask(0, bytes(32), NO_NAME, ()))
-        assert name in cache._documents
-        assert sum(len(parts) for _, parts in cache._documents.values()) <= 30
+        directory_cache._keep(edition := edition_of(relays, serial), 0)
+        name = directory_cache._prepare(edition, Ask(0, bytes(32), NO_NAME, ()))
+        assert name in directory_cache._documents
+        assert sum(len(parts) for _, parts in directory_cache._documents.values()) <= 30
 
 
 def test_with_less_room_the_largest_holder_gives_way_and_cannot_grow_back(monkeypatch):
@@ -142,7 +143,7 @@ def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch
     node = relay.start(
         lambda host, now: RelayNode(host, NETWORK, relay.key, relay.address, 1e5, Side.SEED, now)
     )
-    scales.keep_weighing(node, rig.now, lambda: size[0])
+    memory_usage.keep_weighing(node, rig.now, lambda: size[0])
 
     def visit(count):
         for _ in range(count):
@@ -155,7 +156,7 @@ def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch
     for _ in range(700):
         busy.lane.push(Kind.DATA, b"", rig.now)
     size[0] = budget.CEILING
-    rig.run(2 * scales.WEIGH_EVERY)
+    rig.run(2 * memory_usage.WEIGH_EVERY)
     assert node.links.uplink.queued <= 100
     assert len(node.links._incoming) == visit(3) == 2 and not busy.link.closed
     size[0] = budget.FULL
@@ -164,6 +165,6 @@ def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch
 
 @pytest.mark.skipif(sys.platform != "linux", reason="elsewhere only the peak is known")
 def test_the_scales_notice_growth():
-    before = scales.resident_bytes()
+    before = memory_usage.resident_bytes()
     ballast = b"x" * 64 * MIB
-    assert scales.resident_bytes() - before > len(ballast) / 2
+    assert memory_usage.resident_bytes() - before > len(ballast) / 2

@@ -3,6 +3,7 @@ from functools import partial
 
 import pytest
 
+from lab.rigs.onion import SAY, Bed
 from lanternfish.host import ignore
 from lanternfish.link import Kind
 from lanternfish.onion import Closed
@@ -11,7 +12,6 @@ from lanternfish.relay import admission, replays
 from lanternfish.relay.forwarder import DRAIN_TIME
 from lanternfish.relay.hop import IDLE_LIMIT, Hop
 from lanternfish.relay.transit import Transit
-from tests.onion.rig import SAY, Bed
 
 
 def many(bed, count, user=None, path=(0,)):

@@ -1,7 +1,7 @@
 """A relay that leaves, rests or moves, in a whole simulated network."""
 
-from lanternfish.lab import MBIT, Weather
-from lanternfish.lab.world import Original, World
+from lab import MBIT, Weather
+from lab.world import Original, World
 from lanternfish.relay import DRAIN_TIME
 
 

@@ -2,10 +2,10 @@
 
 import pytest
 
-from lanternfish.lab import Weather
+from lab import Weather
+from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, Bed
 from lanternfish.link import Kind
 from lanternfish.relay.hop import IDLE_LIMIT
-from tests.onion.rig import ECHO, MEET, ONCE, REFUSE, SAY, Bed
 
 KINDS = (Kind.CREATE, Kind.CREATED, Kind.DATA, Kind.DESTROY)
 

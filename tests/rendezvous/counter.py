@@ -3,10 +3,11 @@
 from random import Random
 
 from lanternfish.host import Host
-from lanternfish.rendezvous import services, work
+from lanternfish.rendezvous import proof_of_work
+from lanternfish.rendezvous.descriptors import mailbox_id
 from lanternfish.rendezvous.introduction import SMALLEST_INTRODUCTION
 from lanternfish.rendezvous.messages import Announcement, Command, Page, Receipt, Request
-from lanternfish.rendezvous.peer import mailbox_id
+from lanternfish.rendezvous.relay import services
 from lanternfish.rendezvous.topic import SEALED_SIZE
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
@@ -46,9 +47,9 @@ class Counter:
             self.host.timers.expire(self.now)
         self.now = until
 
-    def announce(self, who, score=16, salt=work.NO_SALT, position=HERE, lifetime=900, text=None):
+    def announce(self, who, score=16, salt=proof_of_work.NO_SALT, position=HERE, lifetime=900, text=None):
         sealed = (who if text is None else text).to_bytes(SEALED_SIZE)
-        proof = work.Proof(salt, score.to_bytes(8))
+        proof = proof_of_work.Proof(salt, score.to_bytes(8))
         reply = self.ask(
             Request.ANNOUNCE, Announcement(position, who.to_bytes(16), lifetime, proof, sealed).encode()
         )
@@ -68,7 +69,7 @@ class Counter:
         end.on_close(self.now)
         return [int.from_bytes(record) for record in found]
 
-    def introduce(self, number, score=0, salt=work.NO_SALT):
-        proof = work.Proof(salt, score.to_bytes(8))
+    def introduce(self, number, score=0, salt=proof_of_work.NO_SALT):
+        proof = proof_of_work.Proof(salt, score.to_bytes(8))
         body = mailbox_id(CLAIM) + proof.encode() + sized(number.to_bytes(SMALLEST_INTRODUCTION))
         return self.ask(Request.INTRODUCE, body)

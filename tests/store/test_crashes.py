@@ -12,8 +12,9 @@ from random import Random
 
 import pytest
 
+from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE
-from lanternfish.store import Damaged, Destination, MemoryDisk, Shelf
+from lanternfish.store import Damaged, Destination, Shelf
 
 OUT = Path("/home/out")
 FINAL = OUT / "maps"

@@ -4,9 +4,10 @@ from pathlib import Path
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE, File, Manifest
 from lanternfish.manifest.manifest import MOST_PIECES
-from lanternfish.store import Destination, MemoryDisk, PieceSet
+from lanternfish.store import Destination, PieceSet
 
 pieces = st.lists(st.integers(0, 40))
 

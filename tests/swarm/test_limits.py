@@ -1,7 +1,7 @@
 """The limits that a user sets hold, and are also used: the lines here are many times faster."""
 
-from lanternfish.lab import MBIT, Weather
-from lanternfish.lab.world import OUT, Original, World
+from lab import MBIT, Weather
+from lab.world import OUT, Original, World
 from lanternfish.store import Destination
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)

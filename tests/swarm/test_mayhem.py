@@ -11,8 +11,8 @@ from random import Random
 
 import pytest
 
-from lanternfish.lab import MBIT, Machine, Weather
-from lanternfish.lab.world import SHELF, Original, User, World
+from lab import MBIT, Machine, Weather
+from lab.world import SHELF, Original, User, World
 
 FAULTS_END = 40.0
 LONGEST_FAULT = 30.0

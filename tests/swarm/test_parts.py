@@ -7,10 +7,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfish.swarm import bits, messages, sizing
-from lanternfish.swarm.assembly import Assembly
+from lanternfish.swarm import bits, messages
+from lanternfish.swarm.download import sizing
+from lanternfish.swarm.download.partial_piece import Assembly
+from lanternfish.swarm.download.picker import Picker
 from lanternfish.swarm.messages import Hello, Up
-from lanternfish.swarm.picker import Picker
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.sizes import CHUNK
 

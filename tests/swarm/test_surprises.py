@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 from lanternfish.host import Host, ignore
 from lanternfish.manifest import File, Manifest
-from lanternfish.swarm.errand import DiskErrand
-from lanternfish.swarm.stock import Stock
+from lanternfish.swarm.disk_queue import DiskErrand
+from lanternfish.swarm.upload.piece_reader import Stock
 
 
 def test_a_download_fails_and_says_why():

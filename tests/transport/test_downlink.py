@@ -4,8 +4,8 @@ import functools
 import math
 import statistics
 
-from experiments.congestion.model import Channel, Fifo, Station, Wire, World
-from experiments.congestion.scenarios import AMPLE, between, watch
+from lab.path_model.model import Channel, Fifo, Station, Wire, World
+from lab.path_model.scenarios import AMPLE, between, watch
 from lanternfish.transport import Downlink
 
 LINE = 600

@@ -8,9 +8,9 @@ from functools import partial
 from pathlib import Path
 
 from lanternfish.archive.catalogue import Catalogue
-from lanternfish.archive.herald import Herald
 from lanternfish.archive.order import Order
 from lanternfish.archive.pointer import CatalogueLink, Pointer, time_of
+from lanternfish.archive.publisher import Herald
 from lanternfish.archive.subscriber import Subscriber, place_for
 from lanternfish.archive.subscriptions import Subscriptions
 from lanternfish.host import ignore

@@ -7,7 +7,7 @@ from lanternfish.host import ignore
 from lanternfish.manifest import ShareLink
 from lanternfish.node.user import UserNode
 from lanternfish.store import Destination, StoreError
-from lanternfish.swarm import Download
+from lanternfish.swarm.download import Download
 
 QUEUE = "orders"
 WATCH_INTERVAL = 0.2

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, derive, verify
 from lanternfish.manifest import LARGEST_MANIFEST, ShareLink
-from lanternfish.manifest.sharelink import read_link, write_link
+from lanternfish.manifest.share_uri import read_link, write_link
 from lanternfish.rendezvous import RECORD_SIZE
 from lanternfish.wire import Malformed, Reader
 

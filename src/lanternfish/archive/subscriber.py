@@ -11,7 +11,7 @@ from lanternfish.archive.subscriptions import Subscription, Subscriptions
 from lanternfish.directory import Side
 from lanternfish.manifest import ShareLink
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous import Lookup
+from lanternfish.rendezvous.client import Lookup
 from lanternfish.store import Destination, Kind, StoreError, staging_name
 from lanternfish.swarm import DiskErrand
 from lanternfish.wire import Malformed

@@ -26,7 +26,7 @@ from lanternfish.cli import (
     transfers,
 )
 from lanternfish.cli.output import printable
-from lanternfish.daemon import Refused, explain
+from lanternfish.runtime import Refused, explain
 
 FAILED = 1
 MISUSED = 2

@@ -8,8 +8,8 @@ from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn
 from rich.table import Column
 
 from lanternfish.cli.output import Narrator, describe_wait, printable, remark
-from lanternfish.daemon.units import show_duration, show_size
 from lanternfish.host import Event
+from lanternfish.runtime.units import show_duration, show_size
 
 RATE_WINDOW = 5
 LOG_PERIOD = 10  # when stderr is not a terminal

@@ -14,14 +14,14 @@ from lanternfish.cli.options import DURATION, Common, Parsed, common, limits, li
 from lanternfish.cli.output import describe_size, emit, printable, remark, result
 from lanternfish.cli.process import Process
 from lanternfish.cli.work import Part, Work
-from lanternfish.daemon import Refused
 from lanternfish.host import Event, ignore
+from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
     from lanternfish.archive.catalogue import Item
     from lanternfish.archive.pointer import CatalogueLink, Pointer
     from lanternfish.archive.subscriptions import Subscription, Subscriptions
-    from lanternfish.daemon.library import Limits
+    from lanternfish.client.client import Limits
 
 WATCH_INTERVAL = 0.25
 EXPLAIN_INTERVAL = 6
@@ -61,11 +61,11 @@ def publish(
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
     from lanternfish.archive import bags, sharing
     from lanternfish.archive.catalogue import Catalogue, Item
-    from lanternfish.archive.debut import Debut
-    from lanternfish.archive.herald import issue
-    from lanternfish.daemon.catalogue_keys import signer_of
+    from lanternfish.archive.publisher import issue
+    from lanternfish.archive.publisher_startup import Debut
+    from lanternfish.client.catalogue_keys import signer_of
     from lanternfish.store import StoreError
-    from lanternfish.swarm import Seeding
+    from lanternfish.swarm.upload import Seeding
 
     def begin(now: float) -> list[Part]:
         seedings = [work.user.share(shelf, now, public=public) for shelf in (edition, *shelves.values())]
@@ -149,7 +149,7 @@ def rekey(common: Common, lasting: Path) -> None:
     FILE holds the catalogue's lasting key, and belongs on a disk that you can lock away. The first time,
     that key is moved there from the home.
     """
-    from lanternfish.daemon.catalogue_keys import replace_key
+    from lanternfish.client.catalogue_keys import replace_key
 
     with common.home.exclusive("catalogue"):
         link = replace_key(common.home, lasting, _subscriptions(common), datetime.now(UTC).timestamp())
@@ -229,7 +229,7 @@ def unsubscribe(common: Common, which: str) -> None:
 def mirror(common: Common, link: "CatalogueLink", to: Path, limits: "Limits") -> None:
     """Download and seed all that a catalogue lists, and follow its new editions, until stopped."""
     from lanternfish.archive.mirror import CatalogueMirror
-    from lanternfish.daemon.disks import missing_disk, remember_disk
+    from lanternfish.runtime.disks import missing_disk, remember_disk
 
     def narrate(event: Event, now: float) -> None:
         if event["event"] == "failed":
@@ -298,7 +298,7 @@ def _refresh(common: Common, links: list["CatalogueLink"], patience: float, limi
 
 def _subscriptions(common: Common) -> "Subscriptions":
     from lanternfish.archive.subscriptions import Subscriptions
-    from lanternfish.daemon.disks import WaryDisk
+    from lanternfish.runtime.disks import WaryDisk
 
     (common.home.folder() / "catalogues.db").touch(0o600)  # the home may be older than we are, and open
     return Subscriptions(common.home.folder(), WaryDisk(common.home))

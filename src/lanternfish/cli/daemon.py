@@ -10,13 +10,13 @@ from lanternfish.cli.options import Common, common, limits, setting
 from lanternfish.cli.output import describe_wait, emit, printable, remark, result
 from lanternfish.cli.process import Process
 from lanternfish.cli.remote import Remote
-from lanternfish.daemon import Home, Refused, ask
-from lanternfish.daemon.control import daemon_socket
-from lanternfish.daemon.units import show_duration, show_size
 from lanternfish.host import Event
+from lanternfish.runtime import Home, Refused, ask
+from lanternfish.runtime.control_socket import daemon_socket
+from lanternfish.runtime.units import show_duration, show_size
 
 if TYPE_CHECKING:
-    from lanternfish.daemon.library import Limits
+    from lanternfish.client.client import Limits
 
 log = logging.getLogger(__name__)
 
@@ -36,8 +36,8 @@ def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, l
     """
     import platformdirs
 
+    from lanternfish.client.client import Library
     from lanternfish.daemon.api import Api
-    from lanternfish.daemon.library import Library
 
     def stop(now: float) -> None:
         library.stop(now)

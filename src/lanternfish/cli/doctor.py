@@ -16,10 +16,10 @@ import click
 from lanternfish.cli.options import SECONDS, Common, common
 from lanternfish.cli.output import emit, remark, result
 from lanternfish.cli.process import Process
-from lanternfish.daemon import Refused, Udp, explain
-from lanternfish.daemon.units import show_duration, show_size
 from lanternfish.directory import RelayList, Side
 from lanternfish.host import ignore
+from lanternfish.runtime import Refused, Udp, explain
+from lanternfish.runtime.units import show_duration, show_size
 
 LOOK_INTERVAL = 0.1
 LITTLE_SPACE = 1_000_000_000

@@ -5,8 +5,8 @@ import click
 from lanternfish.cli.options import ADDRESS, RATE, Common, common, setting
 from lanternfish.cli.output import emit, result
 from lanternfish.cli.process import Process
-from lanternfish.daemon import Refused
 from lanternfish.directory import Network, public_word
+from lanternfish.runtime import Refused
 from lanternfish.wire import Address
 
 
@@ -39,7 +39,7 @@ def keygen(common: Common) -> None:
 @common
 def run(common: Common, listen: Address, listen6: Address | None, bandwidth: float) -> None:
     """Check relays, and sign the list of them with the other directories."""
-    from lanternfish.node.directory import DirectoryNode
+    from lanternfish.node.authority import DirectoryNode
 
     members = [member.key.word for member in common.network().directories]
     if not (common.home.path / "directory.key").exists():

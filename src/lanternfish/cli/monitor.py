@@ -9,8 +9,8 @@ import click
 
 from lanternfish.cli.options import Common, common
 from lanternfish.cli.output import emit, result
-from lanternfish.daemon import Refused, survey
-from lanternfish.daemon.units import show_duration, show_size
+from lanternfish.runtime import Refused, survey
+from lanternfish.runtime.units import show_duration, show_size
 
 if TYPE_CHECKING:
     from rich.table import Table

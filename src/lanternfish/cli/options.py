@@ -16,8 +16,8 @@ from typing import TYPE_CHECKING, Any
 import click
 from click.core import ParameterSource
 
-from lanternfish.daemon import Home, Refused, explain, units
 from lanternfish.directory import Network, parse_address
+from lanternfish.runtime import Home, Refused, explain, units
 
 if TYPE_CHECKING:
     from lanternfish.manifest import ShareLink
@@ -151,7 +151,7 @@ def limits(function: Function) -> Function:
         monthly_limit: int | None,
         **rest: Any,
     ) -> Any:
-        from lanternfish.daemon.library import Limits
+        from lanternfish.client.client import Limits
 
         return function(*first, limits=Limits(upload_limit, download_limit, monthly_limit), **rest)
 

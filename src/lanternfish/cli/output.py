@@ -5,8 +5,8 @@ import sys
 import unicodedata
 from typing import Any
 
-from lanternfish.daemon.units import show_duration, show_size
 from lanternfish.host import Event
+from lanternfish.runtime.units import show_duration, show_size
 
 
 def emit(value: Any) -> None:

@@ -15,11 +15,11 @@ from lanternfish.cli.options import DURATION, Common, common, limits
 from lanternfish.cli.output import describe_size, emit, remark, result
 from lanternfish.cli.process import Process
 from lanternfish.cli.work import Work
-from lanternfish.daemon import Refused, explain
-from lanternfish.daemon.units import show_duration
+from lanternfish.runtime import Refused, explain
+from lanternfish.runtime.units import show_duration
 
 if TYPE_CHECKING:
-    from lanternfish.daemon.library import Limits
+    from lanternfish.client.client import Limits
     from lanternfish.manifest import Manifest
     from lanternfish.store import Holding
 

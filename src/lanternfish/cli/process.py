@@ -9,10 +9,10 @@ from typing import Any
 
 from lanternfish.cli.options import Common
 from lanternfish.cli.output import Narrator, emit_event
-from lanternfish.daemon import ControlServer, Driver, Refused, Udp
-from lanternfish.daemon.control import Answerer
-from lanternfish.daemon.udp import has_route
 from lanternfish.host import Event, Node, ignore
+from lanternfish.runtime import ControlServer, Driver, Refused, Udp
+from lanternfish.runtime.control_socket import Answerer
+from lanternfish.runtime.udp import has_route
 from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)

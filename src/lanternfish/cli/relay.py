@@ -8,10 +8,10 @@ from lanternfish.cli.options import ADDRESS, RATE, SIZE, Common, common, setting
 from lanternfish.cli.output import remark
 from lanternfish.cli.process import Process
 from lanternfish.crypto import PrivateKey
-from lanternfish.daemon import Refused
 from lanternfish.directory import Side
 from lanternfish.directory.addresses import show_address
 from lanternfish.host import Host
+from lanternfish.runtime import Refused
 from lanternfish.wire import Address
 
 
@@ -47,10 +47,10 @@ def relay(
     metrics_port: int | None,
 ) -> None:
     """Carry other people's encrypted cells. A relay never contacts the open internet for anyone."""
-    from lanternfish.daemon.scales import keep_weighing
-    from lanternfish.daemon.upnp import PortMapping
-    from lanternfish.daemon.volunteer import Volunteer
     from lanternfish.node.relay import RelayNode
+    from lanternfish.operator.memory_usage import keep_weighing
+    from lanternfish.operator.upnp import PortMapping
+    from lanternfish.operator.volunteer import Volunteer
 
     if upnp and announce:
         raise Refused("With --upnp the router says what the public address is. Leave out --announce.")
@@ -61,7 +61,7 @@ def relay(
     with Process(common, "relay", "relay", listen, listen6) as process:
         host, driver = process.host, process.driver
         if metrics_port:
-            from lanternfish.daemon.metrics import Metrics
+            from lanternfish.operator.metrics import Metrics
 
             metrics = Metrics(metrics_port, lambda: driver.call(lambda now: process.status(volunteer, now)))
             process.callback(metrics.close)

@@ -9,12 +9,12 @@ import click
 from click.core import ParameterSource
 
 from lanternfish.cli.options import Common
-from lanternfish.daemon import Refused, ask
-from lanternfish.daemon.control import daemon_socket
 from lanternfish.host import Event
+from lanternfish.runtime import Refused, ask
+from lanternfish.runtime.control_socket import daemon_socket
 
 if TYPE_CHECKING:
-    from lanternfish.daemon.library import Limits
+    from lanternfish.client.client import Limits
 
 POLL_INTERVAL = 0.2
 ABSENT_POLL_INTERVAL = 1

@@ -7,7 +7,7 @@ import click
 
 from lanternfish.cli.options import Common, common
 from lanternfish.cli.output import emit, result
-from lanternfish.daemon import survey
+from lanternfish.runtime import survey
 
 # When several commands run in a home, the fields of the first of these stand at the top of the answer.
 PRECEDENCE = ("relay", "directory", "daemon")

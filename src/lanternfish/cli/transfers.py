@@ -12,14 +12,14 @@ from lanternfish.cli.options import LINK, SECONDS, Common, common, limits
 from lanternfish.cli.output import Narrator, emit, emit_event, remark, result
 from lanternfish.cli.process import Process
 from lanternfish.cli.remote import Remote
-from lanternfish.daemon import Refused
-from lanternfish.daemon.control import MOST_FIXED_CIRCUITS
-from lanternfish.daemon.units import show_size
 from lanternfish.host import Event
+from lanternfish.runtime import Refused
+from lanternfish.runtime.control_socket import MOST_FIXED_CIRCUITS
+from lanternfish.runtime.units import show_size
 
 if TYPE_CHECKING:
-    from lanternfish.daemon.library import Limits
-    from lanternfish.daemon.transfers import Intent, Transfer
+    from lanternfish.client.client import Limits
+    from lanternfish.client.transfers import Intent, Transfer
     from lanternfish.manifest import ShareLink
 
 Show = Callable[[Event, float], object]
@@ -57,7 +57,7 @@ def get(
 
     Give - as the LINK to read it from stdin, where other users of this machine cannot see it.
     """
-    from lanternfish.daemon.transfers import Intent
+    from lanternfish.client.transfers import Intent
 
     daemon, to = Remote(common), os.path.abspath(to)
     if daemon.takes_over() or detach:
@@ -90,7 +90,7 @@ def share(common: Common, paths: tuple[str, ...], public: bool, limits: "Limits"
 
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
     """
-    from lanternfish.daemon.transfers import Intent
+    from lanternfish.client.transfers import Intent
 
     daemon, show = Remote(common), emit_event if common.json else Narrator()
     intents = [Intent("share", os.path.abspath(path), public=public) for path in paths]
@@ -110,7 +110,7 @@ def share(common: Common, paths: tuple[str, ...], public: bool, limits: "Limits"
 @limits
 def files(common: Common, link: "ShareLink", limits: "Limits") -> None:
     """List a collection's files without fetching them."""
-    from lanternfish.daemon.transfers import Intent
+    from lanternfish.client.transfers import Intent
 
     intent = Intent("get", str(common.home.path), str(link), files=[])
     limits = Remote(common).completes(limits)
@@ -152,7 +152,7 @@ def _alone(
     until: str | None = None,
 ) -> "list[Transfer]":
     """Runs transfers in this process, until that event, a failure or a signal."""
-    from lanternfish.daemon.library import Library
+    from lanternfish.client.client import Library
 
     failures = []
 

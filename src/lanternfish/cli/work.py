@@ -6,10 +6,10 @@ from typing import TYPE_CHECKING, Protocol
 from lanternfish.cli.options import Common
 from lanternfish.cli.process import Process
 from lanternfish.cli.remote import Remote
-from lanternfish.daemon import Refused
+from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
-    from lanternfish.daemon.library import Limits
+    from lanternfish.client.client import Limits
 
 
 class Part(Protocol):
@@ -18,8 +18,8 @@ class Part(Protocol):
 
 class Work:
     def __init__(self, common: Common, process: Process, limits: "Limits") -> None:
-        from lanternfish.daemon.meter import Meter
         from lanternfish.node.user import UserNode
+        from lanternfish.runtime.traffic_meter import Meter
 
         limits = Remote(common).completes(limits)
         self.user = UserNode(process.host, process.network, process.driver.now())

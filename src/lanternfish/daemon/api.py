@@ -14,15 +14,15 @@ from typing import Annotated, Any
 
 import msgspec
 
-from lanternfish.daemon.control import MOST_FIXED_CIRCUITS
-from lanternfish.daemon.disks import missing_disk
-from lanternfish.daemon.driver import Driver
-from lanternfish.daemon.errors import Refused, explain
-from lanternfish.daemon.library import Library
-from lanternfish.daemon.transfers import Get, Intent, Transfer
+from lanternfish.client.client import Library
+from lanternfish.client.transfers import Get, Intent, Transfer
 from lanternfish.daemon.views import Views, list_files
 from lanternfish.directory import Network
 from lanternfish.manifest import ShareLink
+from lanternfish.runtime.control_socket import MOST_FIXED_CIRCUITS
+from lanternfish.runtime.disks import missing_disk
+from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.errors import Refused, explain
 from lanternfish.store import Destination, StoreError, mount_point
 
 MOST_SUGGESTIONS = 50

@@ -5,12 +5,12 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import Any
 
-from lanternfish.daemon.driver import Driver
-from lanternfish.daemon.library import RETRY_AFTER, Library
-from lanternfish.daemon.meter import DATAGRAM_BYTES
-from lanternfish.daemon.transfers import Get, Transfer
-from lanternfish.daemon.turns import MOST_AT_ONCE
+from lanternfish.client.client import RETRY_AFTER, Library
+from lanternfish.client.download_queue import MOST_AT_ONCE
+from lanternfish.client.transfers import Get, Transfer
 from lanternfish.manifest import PIECE, Manifest
+from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.traffic_meter import DATAGRAM_BYTES
 from lanternfish.store import PieceSet
 
 HISTORY_SPAN = 120

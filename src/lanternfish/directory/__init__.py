@@ -1,29 +1,22 @@
-"""Who the relays are: how directories agree on one list, how it travels, and how paths are drawn from it.
+"""Who the relays are: how the authorities agree on one consensus, how it travels, and how paths are drawn.
 
-Everybody runs a `Follower`. A user adds `Paths` for each role, a relay a `Mirror` and a `Registrar`, and a
-directory is an `Office`.
+client      everybody keeps the consensus fresh, and users choose guards and paths from it
+relay       a relay also gets itself listed, and caches the consensus for its neighbours
+authority   an authority also tests relays, and votes
+
+The modules here are the formats that all three share.
 """
 
 from lanternfish.directory.addresses import parse_address, show_address
-from lanternfish.directory.follower import Follower
 from lanternfish.directory.keys import DirectorySecret, public_word
-from lanternfish.directory.mirror import Mirror
 from lanternfish.directory.network import Directory, Network
-from lanternfish.directory.office import Office
-from lanternfish.directory.paths import Paths
-from lanternfish.directory.registrar import Registrar
 from lanternfish.directory.relays import ID_SIZE, Relay, RelayList, Side, relay_id
 
 __all__ = [
     "ID_SIZE",
     "Directory",
     "DirectorySecret",
-    "Follower",
-    "Mirror",
     "Network",
-    "Office",
-    "Paths",
-    "Registrar",
     "Relay",
     "RelayList",
     "Side",

@@ -10,14 +10,14 @@ from lanternfish.host import Host, budget
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
 from lanternfish.link.gate import Gate, party_of
-from lanternfish.link.gauge import LAGS_IN_A_DELAY
-from lanternfish.link.governor import LEAST_QUEUE, Governor
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, Loop
+from lanternfish.link.meters import LAGS_IN_A_DELAY
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.link.sealed import SealedLink
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import Uplink
+from lanternfish.link.uplink_estimator import LEAST_QUEUE, Governor
 from lanternfish.wire import Address, sizes
 
 # At either limit an old link without circuits makes way, and failing that the newcomer is refused.

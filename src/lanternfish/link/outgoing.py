@@ -8,7 +8,7 @@ from lanternfish.crypto import Initiator
 from lanternfish.host import budget
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
-from lanternfish.link.gauge import DelayGauge
+from lanternfish.link.meters import DelayGauge
 from lanternfish.link.sealed import SealedLink, Table
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import Held, Lane

@@ -21,11 +21,11 @@ from lanternfish.link.cell import (
     Kind,
 )
 from lanternfish.link.gate import party_of
-from lanternfish.link.gauge import LAGS_IN_A_DELAY, DelayGauge, LossGauge
-from lanternfish.link.governor import DEEP_QUEUE, HEAVY_LOSS, Reading
 from lanternfish.link.link import Link, Switchboard
+from lanternfish.link.meters import LAGS_IN_A_DELAY, DelayGauge, LossGauge
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import CREDIT, Uplink
+from lanternfish.link.uplink_estimator import DEEP_QUEUE, HEAVY_LOSS, Reading
 from lanternfish.wire import Address
 from lanternfish.wire.sizes import BODY
 

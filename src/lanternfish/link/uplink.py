@@ -14,7 +14,7 @@ from typing import Protocol
 
 from lanternfish.host import Host, budget
 from lanternfish.link.cell import KIND_SHIFT, WIRE_BYTES, Kind
-from lanternfish.link.governor import Governor
+from lanternfish.link.uplink_estimator import Governor
 from lanternfish.wire import Address
 
 # Cells that a lane may send ahead of the bulk: more, the less of its share it usually takes. With one figure

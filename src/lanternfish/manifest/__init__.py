@@ -4,7 +4,7 @@ from lanternfish.manifest.encoding import BadManifest, File
 from lanternfish.manifest.manifest import Manifest, Span
 from lanternfish.manifest.merkle import BLOCK, HASH, PIECE, Tree
 from lanternfish.manifest.names import shown
-from lanternfish.manifest.sharelink import LARGEST_MANIFEST, ShareLink
+from lanternfish.manifest.share_uri import LARGEST_MANIFEST, ShareLink
 
 __all__ = [
     "BLOCK",

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from lanternfish.manifest import merkle
 from lanternfish.manifest.encoding import BadManifest, File, decode, encode
 from lanternfish.manifest.merkle import BLOCK, HASH, PIECE, count
-from lanternfish.manifest.sharelink import LARGEST_MANIFEST, ShareLink
+from lanternfish.manifest.share_uri import LARGEST_MANIFEST, ShareLink
 
 MOST_PIECES = 1 << 20  # 256 GiB; a downloader keeps a few bytes for every piece, whether or not it exists
 MOST_FILES_IN_PIECE = 256  # bounds the files that one read opens

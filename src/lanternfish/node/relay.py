@@ -2,12 +2,14 @@
 
 from typing import Any
 
-from lanternfish import rendezvous
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import Follower, Mirror, Network, Registrar, Side
+from lanternfish.directory import Network, Side
+from lanternfish.directory.client import Follower
+from lanternfish.directory.relay import Mirror, Registrar
 from lanternfish.host import Host, budget
 from lanternfish.link import WIRE_BYTES, Links
 from lanternfish.relay import Forwarder
+from lanternfish.rendezvous.relay import services
 from lanternfish.wire import Address
 
 MOST_OUTGOING = budget.OUTGOING_LINKS.entries  # links: strangers can make it open one to every listed relay
@@ -38,7 +40,7 @@ class RelayNode:
         self.registrar = Registrar(
             host, self.links, self.follower, identity, address, side, upload, family, now, address6
         )
-        self.forwarder = Forwarder(host, self.links, identity, self.follower, rendezvous.services(host))
+        self.forwarder = Forwarder(host, self.links, identity, self.follower, services(host))
 
     def leave(self, now: float) -> None:
         """Asks to be unlisted, refuses new circuits, and has the others move away."""

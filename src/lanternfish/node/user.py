@@ -4,14 +4,18 @@ from collections.abc import Callable, Collection
 from typing import Any
 from weakref import WeakValueDictionary
 
-from lanternfish.directory import Follower, Network, Paths, Relay, Side
+from lanternfish.directory import Network, Relay, Side
+from lanternfish.directory.client import Follower, Paths
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import ShareLink
 from lanternfish.onion import Circuits
-from lanternfish.rendezvous import Listener
+from lanternfish.rendezvous.client import Reserve
+from lanternfish.rendezvous.service import Listener
 from lanternfish.store import Destination, Source
-from lanternfish.swarm import Customer, Download, Fleet, Pinger, Reserve, Seeder, Seeding, Throttle, bits
+from lanternfish.swarm import bits
+from lanternfish.swarm.download import Customer, Download, Fleet, Pinger, Throttle
+from lanternfish.swarm.upload import Seeder, Seeding
 from lanternfish.transport import Downlink
 
 SECRET = "seeder secret"

@@ -5,10 +5,10 @@ here repairs loss, except that the originator repeats its own CREATE and its own
 """
 
 from lanternfish.onion.circuit import Circuit, Closed
+from lanternfish.onion.circuit_end import Service, Terminus
 from lanternfish.onion.circuits import Circuits
 from lanternfish.onion.handshake import LARGEST_REPLY, LARGEST_REQUEST
 from lanternfish.onion.layers import CARRY
-from lanternfish.onion.terminus import Service, Terminus
 
 __all__ = [
     "CARRY",

@@ -9,8 +9,8 @@ from lanternfish.directory import Relay
 from lanternfish.host import Host, ignore
 from lanternfish.link import DATA, Kind, Link
 from lanternfish.onion.handshake import Progress, Proposal, Report, Verdict
-from lanternfish.onion.inlet import Inlet
 from lanternfish.onion.layers import CARRY, KEEPALIVE, PING, PONG, core, layer_size
+from lanternfish.onion.outbound import Inlet
 
 # A CREATE and its answer cross six lossy links. Waiting out a round trip to learn of a loss would double
 # the build, so copies are sent before any could be missed. journal/circuit-building.md has the figures.

@@ -3,12 +3,13 @@
 from collections import Counter
 from collections.abc import Callable, Sequence
 
-from lanternfish.directory import Paths, Relay, Side
+from lanternfish.directory import Relay, Side
+from lanternfish.directory.client import Paths
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.onion.circuit import Circuit, Closed
 from lanternfish.onion.handshake import Report
-from lanternfish.onion.strays import Strays
+from lanternfish.onion.unknown_circuits import Strays
 
 BACKLOGGED_ABOVE = 0.25
 

@@ -6,12 +6,12 @@ from collections.abc import Mapping
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import Follower
+from lanternfish.directory.client import Follower
 from lanternfish.host import Host
 from lanternfish.link import Kind, Link, Links
 from lanternfish.onion import Service
 from lanternfish.onion.handshake import Progress, Proposed
-from lanternfish.onion.strays import Strays
+from lanternfish.onion.unknown_circuits import Strays
 from lanternfish.relay.admission import Admission, Refusal
 from lanternfish.relay.hop import Hop
 from lanternfish.relay.last_hop import LastHop

@@ -2,7 +2,7 @@
 
 from lanternfish.link import DATA, Kind, Lane, Link
 from lanternfish.onion.handshake import Progress, Proposed, Verdict
-from lanternfish.onion.inlet import Inlet
+from lanternfish.onion.outbound import Inlet
 from lanternfish.relay.hop import Hop, Table
 from lanternfish.wire import sizes
 

@@ -6,8 +6,8 @@ from enum import IntEnum
 
 from lanternfish.host import Host
 from lanternfish.onion import Circuit, Closed, Service, Terminus
+from lanternfish.rendezvous.proof_of_work import Price, Proof
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
-from lanternfish.rendezvous.work import Price, Proof
 from lanternfish.wire import Malformed, Reader, sizes
 
 CLAIM_SIZE = 16  # a secret that makes a slot or a mailbox its owner's

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from lanternfish.crypto import derive
 from lanternfish.manifest import ShareLink
-from lanternfish.rendezvous.peer import RECORD_SIZE
+from lanternfish.rendezvous.descriptors import RECORD_SIZE
 from lanternfish.wire import Malformed, sizes
 
 DAY = 86_400

@@ -6,12 +6,11 @@ nothing, and the same call may be tried again.
 
 from lanternfish.store.destination import Destination
 from lanternfish.store.disk import LOCAL, Disk, Kind, LocalDisk, walk
-from lanternfish.store.memory import MemoryDisk
 from lanternfish.store.mounts import mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.saved import Holding, saved_at, saved_in, staging_name
-from lanternfish.store.shelf import Changes, Shelf
+from lanternfish.store.shared_path import Changes, Shelf
 from lanternfish.store.source import REPLACED, STAGING, Damaged, Source, StoreError
 
 __all__ = [
@@ -25,7 +24,6 @@ __all__ = [
     "Holding",
     "Kind",
     "LocalDisk",
-    "MemoryDisk",
     "PieceSet",
     "PieceStore",
     "Shelf",

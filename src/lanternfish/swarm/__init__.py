@@ -1,26 +1,9 @@
-"""Downloading and seeding: pieces, peers, and the channels between them.
+"""Downloading and seeding: pieces, peers, and the connections between them.
 
-A block's way from disk to disk: `stock` reads it, `outlet` cuts it into chunks, `worktable` puts them
-together again, `fetch` has it checked, and `keeper` commits it.
+`upload` reads pieces and cuts them into chunks. `download` asks for chunks, puts them together again, and
+verifies and commits each piece. The modules here are what both share.
 """
 
-from lanternfish.swarm.download import Download, store_queue
-from lanternfish.swarm.errand import DiskErrand
-from lanternfish.swarm.fleet import Customer, Fleet
-from lanternfish.swarm.ping import Pinger
-from lanternfish.swarm.reserve import Reserve
-from lanternfish.swarm.seeding import Seeder, Seeding
-from lanternfish.swarm.throttle import Throttle
+from lanternfish.swarm.disk_queue import DiskErrand
 
-__all__ = [
-    "Customer",
-    "DiskErrand",
-    "Download",
-    "Fleet",
-    "Pinger",
-    "Reserve",
-    "Seeder",
-    "Seeding",
-    "Throttle",
-    "store_queue",
-]
+__all__ = ["DiskErrand"]

@@ -5,7 +5,7 @@ import socket
 from collections.abc import Callable
 from typing import NoReturn
 
-from lanternfish.daemon.control import ACCEPT_RETRY_AFTER
+from lanternfish.runtime.control_socket import ACCEPT_RETRY_AFTER
 
 MOST_CONNECTIONS = 32  # a browser opens six
 

@@ -13,12 +13,12 @@ from urllib.parse import quote
 
 from aiohttp import web
 
-from lanternfish.daemon.driver import Driver
-from lanternfish.daemon.errors import Refused
+from lanternfish.client.transfers import Get, Transfer
 from lanternfish.daemon.page.threads import off_loop
-from lanternfish.daemon.transfers import Get, Transfer
 from lanternfish.daemon.views import media_type
 from lanternfish.manifest import PIECE, Manifest
+from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.errors import Refused
 from lanternfish.store import Damaged, StoreError
 
 # In pieces. One takes several seconds from its request to the disk, so a short lead would cap the bit rate.

@@ -19,13 +19,13 @@ from typing import Any, Protocol
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from lanternfish.daemon.control import LONGEST_REQUEST
-from lanternfish.daemon.driver import Driver
-from lanternfish.daemon.errors import Refused, explain
+from lanternfish.client.transfers import Transfer
 from lanternfish.daemon.page.door import Door
 from lanternfish.daemon.page.playback import Playback
 from lanternfish.daemon.page.threads import off_loop
-from lanternfish.daemon.transfers import Transfer
+from lanternfish.runtime.control_socket import LONGEST_REQUEST
+from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.errors import Refused, explain
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 

@@ -1,0 +1,200 @@
+"""The lab's commands: `python -m lab --help`. docs/lab.md explains them."""
+
+import json
+import signal
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from lab import demo as demonstration
+from lab import records
+from lab.fingerprint import fingerprint as take_fingerprint
+from lab.layout import Layout
+from lab.population import population as make_population
+from lab.rack import Rack
+from lab.rehearsal import Rehearsal
+from lab.report import MachineFault, Report
+from lab.workload import Cast, Workload
+
+FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+PATH = click.Path(path_type=Path)
+
+
+@click.group(context_settings={"show_default": True})
+def lab() -> None:
+    """Lanternfish networks to experiment on."""
+    # Either signal must stop our nodes too, even where a shell has started us with SIGINT ignored.
+    for number in signal.SIGINT, signal.SIGTERM:
+        signal.signal(number, signal.default_int_handler)
+
+
+def casting(command: Callable[..., None]) -> Callable[..., None]:
+    command = click.option("--scale", default=1.0, help="Multiplies every link's speed and file's size.")(
+        command
+    )
+    command = click.option("--seed", type=int, help="Instead of the workload's own.")(command)
+    return click.argument("workload", type=FILE)(command)
+
+
+def draw_cast(path: Path, seed: int | None, scale: float) -> Cast:
+    try:
+        workload = Workload.load(path)
+    except msgspec.DecodeError as error:
+        raise click.ClickException(f"{path} is not a workload: {error}") from None
+    return Cast(workload, workload.seed if seed is None else seed, scale)
+
+
+def show_table(rows: list[dict[str, Any]]) -> None:
+    lines = [list(row) for row in rows[:1]]
+    lines += [
+        [f"{cell:.2f}" if isinstance(cell, float) else str(cell) for cell in row.values()] for row in rows
+    ]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    for line in lines:
+        click.echo("  ".join(map(str.rjust, line, widths)))
+    click.echo()
+
+
+def conclude(figures: dict[str, Any]) -> None:
+    click.echo(json.dumps(figures))
+    sys.exit(bool(figures["violations"]))
+
+
+@lab.command()
+def demo() -> None:
+    """Download through a small network on this machine, and lose a relay on the way."""
+    sys.exit(not demonstration.demonstrate())
+
+
+@lab.command()
+@click.argument("folder", type=PATH)
+def playground(folder: Path) -> None:
+    """Run a small network on this machine until interrupted, with its files in FOLDER."""
+    demonstration.play(folder)
+
+
+@lab.command()
+@casting
+@click.option("--brief", is_flag=True, help="Print only the last line.")
+def simulate(workload: Path, seed: int | None, scale: float, brief: bool) -> None:
+    """Play a workload in virtual time."""
+    try:
+        rehearsal = Rehearsal(draw_cast(workload, seed, scale))
+    except TimeoutError as error:
+        raise click.ClickException(f"some relay or seeder never became ready: {error}") from None
+    rehearsal.play()
+    if not brief:
+        show_table(rehearsal.uplinks())
+        show_table(rehearsal.downloads())
+    conclude(rehearsal.figures())
+
+
+@lab.command()
+@casting
+def fingerprint(workload: Path, seed: int | None, scale: float) -> None:
+    """Play a workload in virtual time, and print one hash of every datagram that was sent."""
+    click.echo(json.dumps(take_fingerprint(draw_cast(workload, seed, scale))))
+
+
+@lab.command()
+@click.option("--relays", default=3000)
+@click.option("--users", default=40_000)
+@click.option("--downloads", default=2200)
+@click.option("--megabytes", default=200.0, help="The size of each collection.")
+@click.option("--speed", default=1.0, help="Multiplies the speed of users' links.")
+@click.option("--spread", default=120.0, help="The seconds over which downloads start.")
+def population(
+    relays: int, users: int, downloads: int, megabytes: float, speed: float, spread: float
+) -> None:
+    """Print a workload that is shaped like the target network."""
+    click.echo(msgspec.json.encode(make_population(relays, users, downloads, megabytes, speed, spread)))
+
+
+@lab.command()
+@casting
+@click.option("--hosts", required=True, help="Every machine's IPv4 address, in order, with commas between.")
+@click.option("--index", type=int, required=True, help="This machine's place among them, from 0.")
+@click.option("--epoch", type=float, required=True, help="The Unix time at which downloads begin.")
+@click.option("--warmup", default=60.0, help="The seconds before that, over which everyone else arrives.")
+@click.option("--folder", type=PATH, required=True, help="For the record, and the originals.")
+@click.option("--homes", type=PATH, required=True, help="For the nodes' state, and what they download.")
+def machine(
+    workload: Path,
+    seed: int | None,
+    scale: float,
+    hosts: str,
+    index: int,
+    epoch: float,
+    warmup: float,
+    folder: Path,
+    homes: Path,
+) -> None:
+    """Run this machine's share of a workload, until its deadline. After a crash, run it again as it was."""
+    addresses = hosts.split(",")
+    layout = Layout(draw_cast(workload, seed, scale), len(addresses), warmup)
+    end = epoch + layout.cast.workload.deadline_s
+    rack = Rack(layout, addresses, index, folder, homes, epoch)
+    del layout  # or every node would carry the whole population in its memory
+    try:
+        rack.run(until=lambda: time.time() > end)
+    finally:
+        rack.close()
+
+
+@lab.command()
+@click.option("--folder", type=PATH, required=True)
+@click.option("--homes", type=PATH, required=True)
+@click.option("--to", type=PATH, required=True, help="The file to write.")
+def digest(folder: Path, homes: Path, to: Path) -> None:
+    """Check this machine's downloads byte for byte, and sum up its record for `report`."""
+    result = records.digest(folder, homes)
+    result.save(to)
+    downloads = [life for life in result.lives.values() if life.role == "downloader"]
+    violations = sum(len(life.violations) for life in result.lives.values())
+    click.echo(
+        f"{sum(life.checked for life in downloads)} of {len(downloads)} saved, {violations} violations"
+    )
+
+
+@lab.command()
+@casting
+@click.argument("digests", type=FILE, nargs=-1, required=True)
+@click.option("--machines", type=int, required=True, help="How many there were at the start.")
+@click.option(
+    "--away",
+    type=MachineFault.parse,
+    multiple=True,
+    metavar="MACHINES@START[+SECONDS]",
+    help="Machines that were destroyed, cut off or without power, such as 3,10-19@300+60.",
+)
+@click.option("--plot", type=PATH, help="A picture to write.")
+def report(
+    workload: Path,
+    seed: int | None,
+    scale: float,
+    digests: tuple[Path, ...],
+    machines: int,
+    away: tuple[MachineFault, ...],
+    plot: Path | None,
+) -> None:
+    """Merge the machines' digests into figures and plots."""
+    layout = Layout(draw_cast(workload, seed, scale), machines)
+    try:
+        merged = Report(layout, map(records.Digest.load, digests), away)
+    except ValueError as error:
+        raise click.ClickException(str(error)) from None
+    show_table([{"dropped": reason, "count": count} for reason, count in merged.drops().most_common(20)])
+    if plot:
+        from lab import plots  # matplotlib is needed for nothing else
+
+        plots.draw(merged, plot)
+    conclude(merged.figures())
+
+
+if __name__ == "__main__":
+    lab()

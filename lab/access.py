@@ -1,0 +1,136 @@
+"""The simulator's internet, applied in user space to a real node's real socket. It needs no root.
+
+A sender holds each datagram for its uplink's queue and the route's delay; a receiver, for its downlink's
+queue. Programs that are not the lab's, such as a person's own `lanternfish get`, have their route applied at
+the lab's end in both directions.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Container
+from heapq import heappop, heappush
+from random import Random
+from time import monotonic
+from typing import Any
+
+from lab.internet import HEADERS, MBIT, Fifo, Route, Weather
+from lab.workload import Member
+from lanternfish.host import Host, Node
+from lanternfish.runtime.udp import Udp
+from lanternfish.wire import Address
+
+# Datagrams are released on a grid of this many seconds, because waking a process costs more than a cell.
+TICK = 0.002
+LATE = 0.02  # a machine that often releases datagrams later than this is too busy to be trusted
+# A driver reads at once all that came while it rested, which has in truth been queueing since.
+RESTED = 0.005  # so a wait in the downlink as short as this is not served again
+MOST_ROUTES = 20_000  # forgetting a route is harmless: it is drawn again, the same
+
+Datagrams = list[tuple[bytes, Address]]
+
+
+class DelayLine:
+    def __init__(self, host: Host, release: Callable[[Datagrams, float], object]) -> None:
+        self.waiting: dict[float, Datagrams] = {}  # by the tick in which they fall due
+        self.released = self.late = 0
+        self._ticks: list[float] = []  # the same, as a heap
+        self._release = release
+        self._timer = host.timer(lambda now: self.release(now, now))
+
+    def hold(self, addressed: tuple[bytes, Address], due: float) -> None:
+        tick = due // TICK
+        if together := self.waiting.get(tick):
+            together.append(addressed)
+        else:
+            self.waiting[tick] = [addressed]
+            heappush(self._ticks, tick)
+            if self._ticks[0] == tick:
+                self._timer.set((tick + 1) * TICK)
+
+    def release(self, until: float, now: float) -> None:
+        ticks, batch = self._ticks, []
+        while ticks and (ends := (ticks[0] + 1) * TICK) <= until:
+            batch += (together := self.waiting.pop(heappop(ticks)))
+            if now - ends > LATE:
+                self.late += len(together)
+        self.released += len(batch)
+        if ticks:
+            self._timer.set(ends)
+        self._release(batch, now)
+
+
+class EmulatedUdp(Udp):
+    """Stands in for the driver's sockets. `attach` gives what must stand in for its node."""
+
+    def __init__(self, address: Address, member: Member, weather: Weather, seed: int) -> None:
+        super().__init__(address)
+        self.up = Fifo(member.up_mbit * MBIT, member.buffer_ms / 1000)
+        self.down = Fifo(member.down_mbit * MBIT, member.buffer_ms / 1000)
+        self.is_cut = False
+        self.chance = Random()
+        self._address = address
+        self._weather = weather
+        self._seed = seed
+        self._routes: dict[Address, Route] = {}
+
+    def attach(self, node: Node, lab_ports: Container[int]) -> Node:
+        transmit, drops = super().send, node.host.drops
+        self.outgoing = DelayLine(node.host, lambda batch, _: transmit(batch, drops))
+        return _Behind(self, node, lab_ports)
+
+    def shape(self, up_mbit: float, down_mbit: float) -> None:
+        self.is_cut = not up_mbit
+        if not self.is_cut:
+            self.up.rate, self.down.rate = up_mbit * MBIT, down_mbit * MBIT
+
+    def route(self, other: Address) -> Route:
+        route = self._routes.get(other)
+        if route is None:
+            if len(self._routes) >= MOST_ROUTES:
+                self._routes.clear()
+            route = self._routes[other] = self._weather.route(self._seed, str(self._address), str(other))
+        return route
+
+    def send(self, outbox: Datagrams, drops: Counter[str]) -> None:
+        if self.is_cut:
+            return
+        now, up, line, routes, chance = monotonic(), self.up, self.outgoing, self._routes, self.chance
+        for addressed in outbox:
+            datagram, address = addressed
+            if up.admit(len(datagram) + HEADERS, now) is not None:
+                arrival = (routes.get(address) or self.route(address)).carry(up.idle_at, chance)
+                if arrival is not None:
+                    line.hold(addressed, arrival)
+
+
+class _Behind:
+    """A node as seen from the far end of its downlink."""
+
+    def __init__(self, udp: EmulatedUdp, node: Node, lab_ports: Container[int]) -> None:
+        self.host = node.host
+        self._udp = udp
+        self._node = node
+        self._lab_ports = lab_ports
+        self._incoming = DelayLine(node.host, self._deliver)
+
+    def receive(self, datagram: bytes, source: Address, now: float) -> None:
+        udp = self._udp
+        due = None if udp.is_cut else udp.down.admit(len(datagram) + HEADERS, now)
+        if due is None:
+            return
+        if source[1] not in self._lab_ports:
+            route = udp.route(source)
+            due = math.inf if udp.chance.random() < route.loss else due + route.delay
+        if due < now + RESTED + self.host.lag:
+            if self._incoming.waiting:  # or this one would wait a turn behind them, and the next behind it
+                self._incoming.release(due + TICK, now)
+            self._node.receive(datagram, source, now)
+        elif due < math.inf:
+            self._incoming.hold((datagram, source), due)
+
+    def status(self, now: float) -> dict[str, Any]:
+        return self._node.status(now)
+
+    def _deliver(self, batch: Datagrams, now: float) -> None:
+        for datagram, source in batch:
+            self._node.receive(datagram, source, now)

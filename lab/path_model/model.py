@@ -1,0 +1,245 @@
+"""A fast packet-level model of paths, with the real Sender and Receiver at their ends.
+
+Links and onion layers are left out, which makes it some ten times faster than `lab`. A station
+has an uplink that is fair per channel (or a plain FIFO), and may have a FIFO downlink. Rates are in cells/s.
+"""
+
+import heapq
+import itertools
+from collections import deque
+from dataclasses import dataclass
+from random import Random
+
+from lanternfish.crypto import Keys
+from lanternfish.host import Host
+from lanternfish.transport import Receiver, Sender
+
+MBIT = 1e6 / 8 / 1400  # cells a second
+
+CREDIT = 8
+PATIENCE = 1.5  # a lane's cells are dropped at this age...
+ALWAYS_KEPT = 8  # ...unless it has no more than these
+
+
+class World:
+    def __init__(self, seed):
+        self.random = Random(seed)
+        self.host = Host(Random(seed))
+        self.now = 0.0
+        self._events = []
+        self._order = itertools.count()
+
+    def at(self, due, action, argument=None):
+        heapq.heappush(self._events, (due, next(self._order), action, argument))
+
+    def run(self, until):
+        events, timers = self._events, self.host.timers
+        while True:
+            deadline = timers.deadline()
+            if events and events[0][0] <= deadline and events[0][0] <= until:
+                self.now, _, action, argument = heapq.heappop(events)
+                action(argument, self.now)
+            elif deadline <= until:
+                self.now = max(self.now, deadline)
+                timers.expire(self.now)
+            else:
+                self.now = until
+                return
+
+
+@dataclass
+class Wire:
+    """One direction between two stations. Jitter keeps the order, and losses come in runs of mean `burst`."""
+
+    delay: float
+    loss: float
+    jitter: float = 0.005
+    burst: float = 1
+    last_arrival: float = 0
+    losing: bool = False
+
+    def cross(self, random, now):
+        """When a cell arrives, or None."""
+        draw = random.random()
+        if self.burst <= 1:
+            self.losing = draw < self.loss
+        elif self.losing:
+            self.losing = draw >= 1 / self.burst
+        else:
+            self.losing = draw < self.loss / (self.burst * (1 - self.loss))
+        if self.losing:
+            return None
+        self.last_arrival = max(self.last_arrival, now + self.delay + random.random() * self.jitter)
+        return self.last_arrival
+
+
+class Fifo:
+    def __init__(self, rate, buffer):
+        self.rate, self.buffer = rate, buffer
+        self.idle_at = 0.0
+        self.dropped = self.passed = 0
+
+    def delay(self, now):
+        return max(0.0, self.idle_at - now)
+
+    def cross(self, now):
+        if self.idle_at - now > self.buffer:
+            self.dropped += 1
+            return None
+        self.passed += 1
+        self.idle_at = max(self.idle_at, now) + 1 / self.rate
+        return self.idle_at
+
+
+class Station:
+    def __init__(self, world, rate, downlink=None):
+        self.world, self.rate, self.downlink = world, rate, downlink
+        self.sent = self.dropped = 0
+        self.lanes = []  # a heap of those with something to send
+        self._virtual = 0.0
+        self._busy = False
+        self._order = itertools.count()
+        self._usage = (0.0, 0, rate)
+
+    def share(self, now):
+        """The hint: what one more channel would get."""
+        since, sent, spare = self._usage
+        if now - since > 1:
+            spare = self.rate - (self.sent - sent) / (now - since)
+            self._usage = (now, self.sent, spare)
+        return max(spare, self.rate / (1 + len(self.lanes)))
+
+    def activate(self, lane, now):
+        lane.active = True
+        lane.tag = max(lane.tag, self._virtual - CREDIT)
+        heapq.heappush(self.lanes, (lane.tag, next(self._order), lane))
+        if not self._busy:
+            self._busy = True
+            self.world.at(now, self._serve)
+
+    def _serve(self, _, now):
+        while self.lanes:
+            tag, _, lane = heapq.heappop(self.lanes)
+            cell = lane.take(now)
+            if cell is None:
+                lane.active = False
+                continue
+            self._virtual = max(self._virtual, tag)
+            lane.tag = tag + 1
+            if lane.cells or lane.source:
+                heapq.heappush(self.lanes, (lane.tag, next(self._order), lane))
+            else:
+                lane.active = False
+            self.sent += 1
+            self.world.at(now + 1 / self.rate, self._serve)
+            lane.transmit(cell, now)
+            return
+        self._busy = False
+
+
+class Lane:
+    """One channel's place in one station's uplink, and the wire to the next station."""
+
+    def __init__(self, station, wire, to, deliver):
+        self.station, self.wire, self.to, self.deliver = station, wire, to, deliver
+        self.cells = deque()
+        self.source = None
+        self.active = False
+        self.tag = 0.0
+        self.sent = 0
+
+    def wake(self, now):
+        if not self.active:
+            self.station.activate(self, now)
+
+    def push(self, cell, now):
+        cells = self.cells
+        while len(cells) >= ALWAYS_KEPT and now - cells[0][0] > PATIENCE:
+            cells.popleft()
+            self.station.dropped += 1
+        cells.append((now, cell))
+        self.wake(now)
+
+    def take(self, now):
+        if self.cells:
+            return self.cells.popleft()[1]
+        return self.source(now) if self.source else None
+
+    def transmit(self, cell, now):
+        self.sent += 1
+        world = self.station.world
+        arrival = self.wire.cross(world.random, now)
+        if arrival is not None:
+            world.at(arrival, self._descend if self.to.downlink else self.deliver, cell)
+
+    def _descend(self, cell, now):
+        done = self.to.downlink.cross(now)
+        if done is not None:
+            self.station.world.at(done, self.deliver, cell)
+
+
+class Channel:
+    """Carries numbered messages from the first station to the last. `wires(a, b)` joins two of them."""
+
+    def __init__(
+        self, world, stations, wires, *, stock=10**12, share=None, downlink=None, lane=Lane, **options
+    ):
+        now = self.opened = world.now
+        self.stock = stock
+        self.supplied = self.duplicates = 0
+        self.arrivals = []  # when each new message came
+        self.seen = set()
+        self.down = self._chain(stations, wires, lambda cell, now: self.receiver.receive(cell, now), lane)
+        self.up = self._chain(stations[::-1], wires, lambda cell, now: self.sender.receive(cell, now), lane)
+        rtt = 2 * sum(wires(a, b).delay for a, b in itertools.pairwise(stations))
+        one, other = world.random.randbytes(32), world.random.randbytes(32)
+        self.sender = Sender(
+            world.host,
+            Keys(one, other),
+            now,
+            wake=self.down.wake,
+            supply=self._supply,
+            share=share or min(station.share(now) for station in stations[1:-1]),
+            rtt=rtt,
+            **{"on_message": lambda message, now: None, "on_dead": lambda now: None} | options,
+        )
+        self.receiver = Receiver(
+            world.host,
+            Keys(other, one),
+            now,
+            wake=self.up.wake,
+            on_message=self._arrive,
+            rtt=rtt,
+            downlink=downlink,
+        )
+        self.down.source, self.up.source = self.sender.poll, self.receiver.poll
+        self.sender.nudge(now)
+
+    @staticmethod
+    def _chain(stations, wires, deliver, make_lane):
+        for station, to in reversed(list(itertools.pairwise(stations))):
+            lane = make_lane(station, wires(station, to), to, deliver)
+            deliver = lane.push
+        return lane
+
+    def restock(self, count, now):
+        self.stock += count
+        self.sender.nudge(now)
+
+    def _supply(self, now):
+        if self.supplied == self.stock:
+            return None
+        self.supplied += 1
+        return self.supplied.to_bytes(8)
+
+    def _arrive(self, message, now):
+        name = int.from_bytes(message[:8])
+        if name in self.seen:
+            self.duplicates += 1
+        else:
+            self.seen.add(name)
+            self.arrivals.append(now)
+
+    def close(self):
+        self.sender.close()
+        self.receiver.close()

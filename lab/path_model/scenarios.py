@@ -1,0 +1,276 @@
+"""The traffic that controllers are compared on. Each scenario takes a seed and returns its figures."""
+
+import functools
+import statistics
+from bisect import bisect
+
+from lab.path_model.model import MBIT, Channel, Fifo, Station, Wire, World
+from lanternfish.transport import Downlink
+
+AMPLE = 1000 * MBIT
+
+# links, then each one's round trip, loss, jitter and mean run of losses
+PATHS = {
+    "best4": (4, 0.08, 0.01, 0.005, 1),
+    "mid4": (4, 0.19, 0.03, 0.005, 1),
+    "mid6": (6, 0.19, 0.03, 0.005, 1),
+    "worst6": (6, 0.30, 0.05, 0.020, 3),
+    "lan": (4, 0.001, 0.0, 0.0, 1),
+}
+
+
+def wiring(path):
+    _, rtt, loss, jitter, burst = PATHS[path]
+    return functools.cache(lambda a, b: Wire(rtt / 2, loss, jitter, burst))
+
+
+def line(world, path, rate):
+    """A seeder, a relay of that rate, and ample relays from there to the downloader."""
+    return [Station(world, rate if place == 1 else AMPLE) for place in range(PATHS[path][0] + 1)]
+
+
+def survival(path, links=None):
+    count, _, loss, _, _ = PATHS[path]
+    return (1 - loss) ** (count - 1 if links is None else links)
+
+
+def between(channel, start, end):
+    return bisect(channel.arrivals, end) - bisect(channel.arrivals, start)
+
+
+def quantile(values, share):
+    return sorted(values)[min(len(values) - 1, int(share * len(values)))]
+
+
+def reach(channels, rate, since, until):
+    """Seconds until half a second's arrivals first come at that rate."""
+    for tenth in range(int(10 * (until - since))):
+        start = since + tenth / 10
+        if sum(between(channel, start, start + 0.5) for channel in channels) >= rate / 2:
+            return start - since
+    return until - since
+
+
+def watch(world, fifo, start, end):
+    """Runs the world, and returns the delays that a ping through that FIFO would have gained."""
+    delays = []
+    for step in range(int(20 * (end - start))):
+        world.run(start + step / 20)
+        delays.append(fifo.delay(world.now))
+    world.run(end)
+    return delays
+
+
+def alone(path, seed, mbit=20, **options):
+    """One channel through an idle relay for 40 s."""
+    world = World(seed)
+    stations = line(world, path, mbit * MBIT)
+    channel = Channel(world, stations, wiring(path), **options)
+    world.run(40)
+    limit = mbit * MBIT * survival(path)
+    return {
+        "goodput%": 100 * between(channel, 0, 40) / 40 / limit,
+        "steady%": 100 * between(channel, 20, 40) / 20 / limit,
+        "to80_s": reach([channel], 0.8 * limit, 0, 40),
+        "drop%": 100 * stations[1].dropped / channel.down.sent,
+        "dup%": 100 * channel.duplicates / channel.down.sent,
+    }
+
+
+def step(path, seed, **options):
+    """The relay falls from 10 to 2.5 Mbit/s for 15 s."""
+    world = World(seed)
+    stations = line(world, path, 10 * MBIT)
+    channel = Channel(world, stations, wiring(path), **options)
+    for until, mbit in ((15, 2.5), (30, 10), (55, 10)):
+        world.run(until)
+        stations[1].rate = mbit * MBIT
+    return {
+        "low%": 100 * between(channel, 17, 30) / 13 / (2.5 * MBIT * survival(path)),
+        "dropped": stations[1].dropped,
+        "regain_s": reach([channel], 0.8 * 10 * MBIT * survival(path), 30, 55),
+    }
+
+
+def thaw(seed, **options):
+    """A crowd leaves, and a channel's share rises from 2 to 200 cells/s."""
+    world = World(seed)
+    stations = line(world, "mid4", 2)
+    channel = Channel(world, stations, wiring("mid4"), **options)
+    world.run(100)
+    stations[1].rate = 200
+    world.run(200)
+    return {"regain_s": reach([channel], 160 * survival("mid4"), 100, 200)}
+
+
+def shallow(seed, **options):
+    """A bottleneck with a 20 ms buffer that nobody reports: loss is the only sign of congestion."""
+    world = World(seed)
+    stations = line(world, "mid4", AMPLE)
+    fifo = stations[2].downlink = Fifo(10 * MBIT, 0.02)
+    channel = Channel(world, stations, wiring("mid4"), **options)
+    world.run(60)
+    return {
+        "goodput%": 100 * between(channel, 0, 60) / 60 / (fifo.rate * survival("mid4", 2)),
+        "drop%": 100 * fifo.dropped / (fifo.dropped + fifo.passed),
+    }
+
+
+def downlink(seed, mbit=10, rationed=True, **options):
+    """Eight channels into one FIFO with an 800 ms buffer. Every 5 s a new one replaces the oldest."""
+    world = World(seed)
+    fifo = Fifo(mbit * MBIT, 0.8)
+    rationing = Downlink(world.host, fifo.delay) if rationed else None
+    channels, delays = [], []
+
+    def add():
+        rtt = world.random.uniform(0.1, 0.25)
+        wires = functools.cache(lambda a, b: Wire(rtt / 2, 0.03))
+        stations = [Station(world, 30 * MBIT) for _ in range(4)] + [Station(world, AMPLE, fifo)]
+        channels.append(Channel(world, stations, wires, downlink=rationing, **options))
+
+    for _ in range(8):
+        add()
+    for oldest in range(18):
+        delays += watch(world, fifo, 5 * oldest, 5 * oldest + 5)
+        channels[oldest].close()
+        add()
+    return {
+        "used%": 100 * fifo.passed / 90 / fifo.rate,
+        "drop%": 100 * fifo.dropped / (fifo.dropped + fifo.passed),
+        "p50_ms": 1000 * quantile(delays, 0.5),
+        "p95_ms": 1000 * quantile(delays, 0.95),
+    }
+
+
+def uplink(path, seed, **options):
+    """Six channels from a seeder whose own 20 Mbit/s uplink is the limit, over twelve relays as slow."""
+    world = World(seed)
+    seeder, downloader = Station(world, 20 * MBIT), Station(world, 20 * MBIT)
+    relays = [Station(world, 20 * MBIT) for _ in range(12)]
+    wires, hops = wiring(path), PATHS[path][0] - 1
+    channels = [
+        Channel(world, [seeder, *world.random.sample(relays, hops), downloader], wires, **options)
+        for _ in range(6)
+    ]
+    world.run(30)
+    limit = seeder.rate * survival(path, hops + 1)
+    return {
+        "goodput%": 100 * sum(len(channel.arrivals) for channel in channels) / 30 / limit,
+        "to80_s": reach(channels, 0.8 * limit, 0, 30),
+    }
+
+
+def crowd(count, seed, each=2.2, **options):
+    """Channels that all cross the same three relays, and get `each` cells a second there."""
+    world = World(seed)
+    relays = [Station(world, count * each) for _ in range(3)]
+    wires, channels = wiring("mid4"), []
+    joined, start, end = (30, 90, 150) if each < 10 else (5, 15, 35)
+    for number in range(count):
+        world.run(joined * number / count)
+        path = [Station(world, AMPLE), *world.random.sample(relays, 3), Station(world, AMPLE)]
+        channels.append(Channel(world, path, wires, **options))
+    world.run(start)
+    dropped = sum(relay.dropped for relay in relays)
+    world.run(end)
+    got = [between(channel, start, end) for channel in channels]
+    gaps = [b - a for c in channels for a, b in zip(c.arrivals, c.arrivals[1:], strict=False) if a > start]
+    return {
+        "goodput%": 100 * sum(got) / (end - start) / (count * each * survival("mid4", 2)),
+        "jain": sum(got) ** 2 / count / sum(cells**2 for cells in got),
+        "drop%": 100 * (sum(relay.dropped for relay in relays) - dropped) / sum(got),
+        "gap99_s": quantile(gaps, 0.99),
+    }
+
+
+def fair_rates(paths, survives):
+    """The max-min fair rate of each path's seeder, where `survives` of the cells cross each link."""
+    room = {station: station.rate for path in paths for station in path[:-1]}
+    rates, rising, level = {}, list(range(len(paths))), 0.0
+    while rising:
+        demand = dict.fromkeys(room, 0.0)
+        for i in rising:
+            for place, station in enumerate(paths[i][:-1]):
+                demand[station] += survives**place
+        full = min((s for s in room if demand[s]), key=lambda s: room[s] / demand[s])
+        rise = room[full] / demand[full]
+        level += rise
+        for station in room:
+            room[station] -= rise * demand[station]
+        rates |= {i: level for i in rising if full in paths[i][:-1]}
+        rising = [i for i in rising if i not in rates]
+    return [rates[i] for i in range(len(paths))]
+
+
+def mesh(seed, count=36, dry=False, **options):
+    """Saturated relays of mixed sizes, and channels of three or five of them that come and go.
+
+    With `dry`, each channel's supply comes in batches and runs out between them.
+    """
+    world = World(seed)
+    random = world.random
+    sizes = [random.uniform(*span) for span in [(40, 60)] * 2 + [(10, 25)] * 8 + [(3, 8)] * 6]
+    relays = [Station(world, mbit * MBIT) for mbit in sizes]
+    wires = functools.cache(lambda a, b: Wire(delay(frozenset((a, b))), random.uniform(0.01, 0.05)))
+    delay = functools.cache(lambda pair: random.uniform(0.04, 0.15))
+    plan = World(seed + 1).random  # the same comings and goings for every controller
+    live, channels = {}, []
+
+    def replace(old, now):
+        if old:
+            old.close()
+            del live[old]
+        hops, length = [], plan.choice((3, 5, 5))
+        while len(hops) < length:
+            hops += {plan.choices(relays, sizes)[0]} - set(hops)
+        path = [Station(world, plan.uniform(5, 30) * MBIT), *hops, Station(world, AMPLE)]
+        channel = Channel(world, path, wires, stock=0 if dry else 10**12, **options)
+        live[channel] = path
+        channels.append(channel)
+        world.at(now + plan.uniform(20, 60) * (1 if old else plan.random()), replace, channel)
+        if dry:
+            refill(channel, now)
+
+    def refill(channel, now):
+        if channel in live:
+            if channel.supplied == channel.stock:
+                channel.restock(210 * random.randint(1, 6), now)
+            world.at(now + random.uniform(0.2, 2), refill, channel)
+
+    for _ in range(count):
+        replace(None, 0)
+    start, end, ideal = 10, 50, []
+    for second in range(start, end):
+        world.run(second)
+        paths = list(live.values())
+        rates = fair_rates(paths, 0.97)
+        ideal.append(sum(rate * 0.97 ** (len(path) - 1) for rate, path in zip(rates, paths, strict=True)))
+    world.run(end)
+    sent = sum(channel.down.sent for channel in channels)
+    return {
+        "goodput%": 100
+        * sum(between(c, start, end) for c in channels)
+        / (end - start)
+        / statistics.mean(ideal),
+        "drop%": 100 * sum(relay.dropped for relay in relays) / sent,
+        "dup%": 100 * sum(channel.duplicates for channel in channels) / sent,
+        "acks%": 100 * sum(channel.up.sent for channel in channels) / sent,
+        "rtt_s": statistics.mean(channel.sender.rtt for channel in live),
+    }
+
+
+bind = functools.partial
+SCENARIOS = {
+    "mesh": mesh,
+    "mesh-dry": bind(mesh, dry=True),
+    **{f"alone-{path}": bind(alone, path) for path in ("best4", "mid4", "mid6", "worst6", "lan")},
+    **{f"uplink-{path}": bind(uplink, path) for path in ("mid4", "worst6")},
+    **{f"step-{path}": bind(step, path) for path in ("mid4", "worst6")},
+    "downlink": downlink,
+    "downlink-unrationed": bind(downlink, rationed=False),
+    "thaw": thaw,
+    "shallow": shallow,
+    "crowd-slow": bind(crowd, 200),
+    "crowd-fast": bind(crowd, 25, each=88),
+}

@@ -1,0 +1,150 @@
+"""Merges the machines' digests into one verdict, with the judge's figures and the same ideal."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from lab.layout import Layout
+from lab.records import Digest, Life
+from lab.workload import Member, Outage, percentile, rounded
+
+RELAY_MEMORY_MIB = 256
+VIOLATIONS_SHOWN = 20
+
+
+@dataclass(frozen=True)
+class MachineFault:
+    """Something done to whole machines from outside, which the ideal must be told about."""
+
+    machines: Sequence[int]
+    start_s: float
+    end_s: float
+
+    @classmethod
+    def parse(cls, text: str) -> "MachineFault":
+        """`3,10-19@300+60` is eleven machines away for a minute. Without `+60` they never return."""
+        which, _, when = text.partition("@")
+        spans = [[int(end) for end in span.split("-")] for span in which.split(",")]
+        start, _, length = when.partition("+")
+        machines = [index for span in spans for index in range(span[0], span[-1] + 1)]
+        return cls(machines, float(start), float(start) + float(length or "inf"))
+
+
+class Report:
+    def __init__(self, layout: Layout, digests: Iterable[Digest], faults: Sequence[MachineFault]) -> None:
+        self.cast = cast = layout.cast
+        self.faults = faults
+        for fault in faults:
+            for member in (member for index in fault.machines for member in layout.machines[index]):
+                member.outages.append(Outage(fault.start_s, fault.end_s, "cut"))
+        newest = {digest.index: digest for digest in sorted(digests, key=lambda digest: digest.end_s)}
+        self.digests = list(newest.values())
+        self.machines = len(layout.machines)
+        casts = [[member.name for member in members] for members in layout.machines]
+        if any([list(digest.lives)] != casts[digest.index : digest.index + 1] for digest in self.digests):
+            raise ValueError("a digest is from another run: check the workload, the seed and --machines")
+        self.lives = {name: life for digest in self.digests for name, life in digest.lives.items()}
+        self.survivors = [member for member in cast.of("downloader") if _survives(member)]
+        sources = cast.of("seeder") + [
+            member for member in self.survivors if member.stay and self.saved(member)
+        ]
+        alive = {name for source in sources if _survives(source) for name in source.collections}
+        self.judged = [member for member in self.survivors if member.collections[0] in alive]
+        # The ideal would wait for ever on those who are gone. Leaving them out only makes it faster.
+        self.ideal = cast.ideal_seconds(self.judged)
+        self.took = {member: (self.saved(member) or math.inf) - member.start_s for member in self.judged}
+        self.ratios = [self.took[member] / self.ideal[member] for member in self.judged]
+
+    def saved(self, member: Member) -> float | None:
+        return self.lives[member.name].saved_s if member.name in self.lives else None
+
+    def series(self, *names: str) -> dict[int, float]:
+        total: dict[int, float] = {}
+        for digest in self.digests:
+            for name in names:
+                for t, amount in digest.series.get(name, {}).items():
+                    total[t] = total.get(t, 0) + amount
+        return dict(sorted(total.items()))
+
+    def under_way(self) -> list[tuple[float, int]]:
+        """How many downloads had started and not ended, after each change."""
+        changes = []
+        for member in self.cast.of("downloader"):
+            gone = [outage.start_s for outage in member.outages if outage.end_s == math.inf]
+            changes += [(member.start_s, 1), (min([self.saved(member) or math.inf, *gone]), -1)]
+        counts, count = [], 0
+        for t, change in sorted(changes):
+            count += change
+            if t < math.inf:
+                counts.append((t, count))
+        return counts
+
+    def figures(self) -> dict[str, Any]:
+        relays, downloads = self._lives("relay"), self._lives("downloader")
+        gigabytes = max(1, sum(life.verified for life in downloads)) / 1e9
+        firsts = [
+            (self.lives[member.name].first_verified_s or math.inf) - member.start_s
+            for member in self.judged
+            if member.name in self.lives
+        ]
+        list_waits = [life.online_s - life.starts[0] for life in downloads if life.online_s is not None]
+        resumed = [pair for life in downloads for pair in life.resumed]
+        roles = "relay", "seeder", "downloader"
+        violations = self._violations()
+        figures = {
+            "name": self.cast.workload.name,
+            "seed": self.cast.seed,
+            "scale": self.cast.scale,
+            "machines": self.machines,
+            "relays": len(relays),
+            "relays_listed": sum(life.ready_s is not None for life in relays),
+            "users_online": sum(life.online_s is not None for life in self.lives.values()),
+            **{f"first_list_s_p{p}": percentile(list_waits, p) for p in (50, 95)},
+            "most_downloads_at_once": max((count for _, count in self.under_way()), default=0),
+            "downloads_surviving": len(self.survivors),
+            "downloads_judged": len(self.judged),
+            "downloads_checked": sum(life.checked for life in downloads),
+            "verified_gb": gigabytes,
+            **{f"ratio_p{p}": percentile(self.ratios, p) for p in (50, 95, 100)},
+            **{f"seconds_p{p}": percentile(list(self.took.values()), p) for p in (50, 95)},
+            "first_verified_s_p95": percentile(firsts, 95),
+            "longest_stall_s_p95": percentile([life.longest_stall_s for life in downloads], 95),
+            "resumed": len(resumed),
+            "resumed_with_less": sum(after < before for before, after in resumed),
+            "relay_peak_mib": max((life.peak_mib for life in relays), default=0),
+            "relay_most_circuits": max((life.most_circuits for life in relays), default=0),
+            "client_peak_mib": max(
+                (life.peak_mib for life in self._lives("seeder", "downloader")), default=0
+            ),
+            "directory_peak_mib": max((life.peak_mib for life in self._lives("directory")), default=0),
+            "all_relays_cpu_s_per_gb": self._since_zero("relay cpu_s") / gigabytes,
+            "relay_bytes_per_verified_byte": self._since_zero("relay sent") / 1e9 / gigabytes,
+            "lateness": self._since_zero(*(f"{role} late" for role in roles))
+            / max(1, self._since_zero(*(f"{role} released" for role in roles))),
+            "violation_count": len(violations),
+            "violations": violations[:VIOLATIONS_SHOWN],
+        }
+        return rounded(figures)
+
+    def drops(self) -> Counter[str]:
+        return sum((Counter(digest.drops) for digest in self.digests), Counter())
+
+    def _violations(self) -> list[str]:
+        found = [f"{name}: {what}" for name, life in self.lives.items() for what in life.violations]
+        if late := sum(seconds == math.inf for seconds in self.took.values()):
+            found.insert(0, f"{late} of {len(self.judged)} downloads with a live source were not saved")
+        if large := sum(life.peak_mib > RELAY_MEMORY_MIB for life in self._lives("relay")):
+            found.insert(0, f"{large} relays used more than {RELAY_MEMORY_MIB} MiB")
+        return found
+
+    def _lives(self, *roles: str) -> list[Life]:
+        return [life for life in self.lives.values() if life.role in roles]
+
+    def _since_zero(self, *names: str) -> float:
+        return sum(amount for t, amount in self.series(*names).items() if t >= 0)
+
+
+def _survives(member: Member) -> bool:
+    return all(outage.end_s < math.inf or outage.mbit for outage in member.outages)

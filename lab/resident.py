@@ -1,0 +1,134 @@
+"""One member of a cast, in a process of its own: the production node and driver, on an emulated link."""
+
+import math
+import os
+import re
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from lab.access import EmulatedUdp
+from lab.internet import MBIT, Weather
+from lab.layout import PORTS, secret
+from lab.records import Recorder
+from lab.workload import Member
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import Network, Side
+from lanternfish.directory.client.client import MEMORY as RELAY_LIST
+from lanternfish.host import Event, Node
+from lanternfish.manifest import ShareLink
+from lanternfish.node.authority import DirectoryNode
+from lanternfish.node.relay import RelayNode
+from lanternfish.node.user import UserNode
+from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.saved_state import Memory
+from lanternfish.store import Destination, Shelf
+from lanternfish.wire import Address
+
+MEMORY_FILE = "memory.sqlite"
+FAREWELL_TIME = 1.0  # a downloader that does not stay lives this long after saving, to close its circuits
+
+
+@dataclass(frozen=True)
+class Site:
+    """What the residents of one machine have in common."""
+
+    network: Network
+    weather: Weather
+    seed: int
+    homes: Path
+    originals: Path
+    links: dict[str, ShareLink]
+    recorder: Recorder
+    sample_s: float
+
+
+class Resident:
+    def __init__(self, site: Site, member: Member, address: Address) -> None:
+        self._site = site
+        self._member = member
+        self._parent = os.getppid()
+        self._home = site.homes / member.name
+        self._home.mkdir(parents=True, exist_ok=True)
+        self._udp = EmulatedUdp(address, member, site.weather, site.seed)
+        memory = Memory(self._home / MEMORY_FILE)
+        if member.role == "idler" and not memory.load():
+            memory.note(_borrowed_list(site.homes))
+            memory.save()
+        self._driver = Driver(self._udp, memory)
+        self._driver.listeners.append(self._hear)
+        self._node = self._assemble(address, self._driver.now())
+        self._sample_timer = self._driver.host.timer(self._sample, self._driver.now())
+        self._shape_timer = self._driver.host.timer(self._shape, self._driver.now())
+
+    def run(self) -> None:
+        self._driver.run(self._udp.attach(self._node, PORTS))
+        self._sample(self._driver.now())
+
+    def _assemble(self, address: Address, now: float) -> Node:
+        site, member, host = self._site, self._member, self._driver.host
+        if member.role == "directory":
+            return DirectoryNode(host, site.network, secret(member), now)
+        if member.role == "relay":
+            wipes = sum(at <= site.recorder.now() for at in member.wiped_at)
+            identity = PrivateKey(secret(member, wipes))
+            return RelayNode(
+                host, site.network, identity, address, member.up_mbit * MBIT, Side(member.side), now
+            )
+        user = UserNode(host, site.network, now)
+
+        def note_first_list(now: float) -> None:
+            user.follower.listeners.remove(note_first_list)
+            host.report("online")
+
+        user.follower.listeners.append(note_first_list)
+        if user.follower.current:
+            note_first_list(now)
+        if member.role == "idler":
+            user.circuits(Side.DOWNLOAD)  # gives it entry relays, through which it follows the list
+        for name in member.collections:
+            if member.role == "seeder":
+                shelf = Shelf.open(site.originals / name, site.originals / ".hashes")
+                user.share(shelf, self._driver.now(), public=member.public)
+            else:
+                link = site.links[name]
+                user.get(link, Destination(link, self._home / "out"), now, seed=member.stay)
+        return user
+
+    def _hear(self, event: Event, now: float) -> None:
+        self._site.recorder.write(self._member.name, **event)
+        if event["event"] == "saved" and not self._member.stay:
+            self._driver.stop(now + FAREWELL_TIME)
+
+    def _shape(self, now: float) -> None:
+        t = self._site.recorder.now()
+        self._udp.shape(*self._member.capacity(t))
+        changes = (at for outage in self._member.outages for at in (outage.start_s, outage.end_s) if at > t)
+        self._shape_timer.set(now + min(changes, default=math.inf) - t)
+
+    def _sample(self, now: float) -> None:
+        if os.getppid() != self._parent:
+            self._driver.stop(now)
+        udp = self._udp
+        peak_kib = re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0]
+        self._site.recorder.write(
+            self._member.name,
+            event="sample",
+            peak_mib=int(peak_kib) / 1024,
+            cpu_s=time.process_time(),
+            sent=udp.up.bytes,
+            received=udp.down.bytes,
+            released=udp.outgoing.released,
+            late=udp.outgoing.late,
+            drops=self._driver.host.drops,
+            status=self._node.status(now) if self._member.role != "idler" else {},
+        )
+        self._sample_timer.set(now + self._site.sample_s * (3 if self._member.role == "idler" else 1))
+
+
+def _borrowed_list(homes: Path) -> dict[str, bytes]:
+    """Idle users are not newcomers. Each begins with a recent list, as if from its last visit."""
+    for home in homes.glob("relay*"):
+        if edition := Memory(home / MEMORY_FILE).load().get(RELAY_LIST):
+            return {RELAY_LIST: edition}
+    return {}

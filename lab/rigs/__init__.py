@@ -1,0 +1,1 @@
+"""Small networks and attackers, shared by tests, benchmarks and experiments."""

@@ -1,0 +1,148 @@
+"""Made-up relays and lists, and networks small enough to look inside."""
+
+import hashlib
+from random import Random
+
+from lab import MBIT, Simulator, Weather
+from lab.simulator import UNIX_TIME_AT_START, Machine
+from lab.weather import ROUGH
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import DirectorySecret, Network, Relay, RelayList, Side, relay_id, show_address
+from lanternfish.directory.client import Follower
+from lanternfish.directory.consensus import NO_COMMITMENT, Edition, Header, Signed
+from lanternfish.directory.records import digest_records, encode_relay
+from lanternfish.host import Host
+from lanternfish.link import Links
+from lanternfish.node.authority import DirectoryNode
+from lanternfish.node.relay import RelayNode
+from lanternfish.node.user import UserNode
+from lanternfish.wire import sizes
+
+
+def secret(name: object) -> bytes:
+    return hashlib.sha256(str(name).encode()).digest()
+
+
+def network_of(names: str, testing: bool = False) -> Network:
+    members = (f"{DirectorySecret(secret(name)).public.word}@30.{ord(name)}.0.1:7000" for name in names)
+    return Network.create(members, testing)
+
+
+NETWORK = network_of("abc")
+
+
+def made_up(number: int, side: Side | None = None, capacity: int = 20 * MBIT, **more) -> Relay:
+    more.setdefault("address", (f"{40 + number // 250}.{number % 250}.0.1", 7000))
+    more.setdefault("place", secret(-number)[:4])
+    return Relay(secret(number), side=side or list(Side)[number % 2], capacity=capacity, **more)
+
+
+def records_of(relays) -> tuple[bytes, ...]:
+    return tuple(sorted(map(encode_relay, relays)))
+
+
+def edition_of(relays, serial=UNIX_TIME_AT_START, *, by="abc", network=NETWORK, successor=None, after=None):
+    commitments = (NO_COMMITMENT,) * len((successor or network).directories)
+    header = Header(serial, network, successor, commitments, digest_records(records_of(relays)))
+    signers = [DirectorySecret(secret(name)) for name in by]
+    signatures = {network.seat(signer.public): signer.sign(header.statement) for signer in signers}
+    return (after or Edition.blank(network)).followed_by(Signed(header, signatures), records_of(relays))
+
+
+class Reader:
+    """A follower with no network under it, which is handed its lists."""
+
+    def __init__(self, relays, seed: int = 1, memory=None, has_ipv4: bool = True) -> None:
+        self.host = Host(Random(seed), UNIX_TIME_AT_START, memory)
+        self.host.has_ipv4 = has_ipv4
+        self.follower = Follower(self.host, Links(self.host), NETWORK, 0, mirrors=None)
+        self.publish(relays)
+
+    def publish(self, relays) -> None:
+        self.follower.current = RelayList(0, relays)
+
+
+class Federation:
+    """Three directories, a, b and c, and relays that are slow so that measuring them is quick."""
+
+    def __init__(
+        self, seed: int = 1, weather: Weather = ROUGH, *, relays: int = 4, testing: bool = True
+    ) -> None:
+        self.sim = Simulator(seed, weather, public=True)
+        self.machines = {name: self.sim.machine(name, up=100 * MBIT, down=100 * MBIT) for name in "abcd"}
+        self.a, self.b, self.c, self.d = self.machines.values()
+        self.network = self.network_of("abc", testing)
+        self.relays: list[Machine] = []
+        for name in "abc":
+            self.start(name, self.network)
+        for _ in range(relays):
+            self.relay()
+
+    def network_of(self, names: str, testing: bool = True) -> Network:
+        words = {name: DirectorySecret(secret(name)).public.word for name in names}
+        return Network.create(
+            (f"{words[n]}@{show_address(self.machines[n].address)}" for n in names), testing
+        )
+
+    def start(self, name: str, network: Network, **options) -> None:
+        self.machines[name].start(
+            lambda host, now: DirectoryNode(host, network, secret(name), now, **options)
+        )
+
+    def relay(self, up=2 * MBIT, *, claim=None, side=None, family=None, address=None, **options) -> Machine:
+        machine = self.sim.machine(f"relay{len(self.relays)}", up=up, down=100 * MBIT, buffer=0.25)
+        if address:
+            machine._move(address)
+        self.run_relay(machine, side or list(Side)[len(self.relays) % 2], claim or up, family, **options)
+        self.relays.append(machine)
+        return machine
+
+    def run_relay(self, machine: Machine, side: Side, claim=2 * MBIT, family=None, **options) -> None:
+        def make(host: Host, now: float) -> RelayNode:
+            key = PrivateKey(machine.memory.setdefault("identity", host.random.randbytes(32)))
+            return RelayNode(host, self.network, key, machine.address, claim, side, now, family, **options)
+
+        machine.start(make)
+
+    def user(self, side: Side = Side.DOWNLOAD, clock_error: float = 0, has_ipv4: bool = True) -> Machine:
+        def make(host: Host, now: float) -> UserNode:
+            host.has_ipv4 = has_ipv4
+            node = UserNode(host, self.network, now)
+            node.circuits(side)
+            return node
+
+        machine = self.sim.machine(f"user{len(self.sim.machines)}", up=5 * MBIT, down=20 * MBIT)
+        machine.clock_error = clock_error
+        machine.start(make)
+        return machine
+
+    def settled(self, timeout: float = 90) -> "Federation":
+        self.sim.run_until(lambda: all(relay.reported("ready") for relay in self.relays), timeout, 0.1)
+        return self
+
+    def periods(self, count: float) -> None:
+        self.sim.run(count * follower(self.a if self.a.running else self.b).periods.edition)
+
+
+def follower(machine: Machine) -> Follower:
+    return getattr(machine.node, "office", machine.node).follower
+
+
+def key_of(relay: Machine) -> bytes:
+    return PrivateKey(relay.memory["identity"]).public
+
+
+def listing(relay: Machine, seen_by: Machine) -> Relay | None:
+    current = follower(seen_by).current
+    return current and current.get(relay_id(key_of(relay)))
+
+
+def saturate(federation, relay, towards, lanes=200) -> None:
+    """Gives a relay that many bulk circuits which never run dry."""
+    node, now = relay.node, federation.sim.now
+    link = node.links.connect(towards.address, key_of(towards), now)
+    towards.node.links.on_stray = lambda *_: None
+    for circuit_id in range(1, lanes + 1):
+        lane = link.lane(circuit_id)
+        lane.source = lambda now: bytes(sizes.BODY)
+        lane.wake(now)

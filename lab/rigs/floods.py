@@ -1,0 +1,337 @@
+"""An attacker who has the link and ten cores, and wants to keep a newcomer from the one real seeder.
+
+Work is modelled: a search takes the virtual time that scrypt would, and its score is drawn as scrypt's would
+be. Everything else is production code, and every message of the attacker's goes through a real circuit.
+
+    python -m lab.rigs.floods [SEEDS]
+"""
+
+import statistics
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from itertools import count
+from random import Random
+from unittest.mock import patch
+
+from lab.rigs.rendezvous import Actor, ring_of, topic_of
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import Original, User, World
+from lanternfish.crypto import Initiator
+from lanternfish.directory import Relay, Side
+from lanternfish.onion import Circuit
+from lanternfish.rendezvous import Peer, proof_of_work
+from lanternfish.rendezvous.descriptors import Mailbox, Persona, mailbox_id
+from lanternfish.rendezvous.introduction import Invitation, label, prologue
+from lanternfish.rendezvous.messages import Announcement, Delivery, Page, Receipt, Request
+from lanternfish.rendezvous.relay import descriptor_store, introduction_point
+from lanternfish.rendezvous.service import Listener
+from lanternfish.rendezvous.topic import day_of
+from lanternfish.swarm import messages
+from lanternfish.wire import Reader
+from lanternfish.wire.reader import sized
+
+TRIES_PER_SECOND = 11_500  # one core of the machine that we measured on: 87 us a try
+CORES = 10
+ADDRESSES = 10
+TALK = Original.make("talk", [300_000])
+
+
+def lucky_score(target: int, random: Random) -> bytes:
+    """A nonce that is its own score, drawn as the first to reach the target would be."""
+    return min(int(target / (1 - random.random())), proof_of_work.HIGHEST_SCORE).to_bytes(
+        4
+    ) + random.randbytes(4)
+
+
+@contextmanager
+def modelled_work() -> Iterator[None]:
+    def search(self, first):
+        random = Random(first)
+        found = random.random() > (1 - 1 / self._target) ** proof_of_work.TRIES_PER_JOB
+        return lucky_score(self._target, random) if found else None
+
+    with (
+        patch.object(proof_of_work, "score", lambda subject, salt, nonce: int.from_bytes(nonce[:4])),
+        patch.object(proof_of_work.Search, "_try_from", search),
+    ):
+        yield
+
+
+def ignore(*_: object) -> None:
+    pass
+
+
+class Attacker:
+    """Needs no anonymity, so its circuits have one hop."""
+
+    def __init__(self, world: World) -> None:
+        self.world, self.sim, self.random = world, world.sim, Random(world.sim.seed)
+        self.bots = [Actor(world) for _ in range(ADDRESSES)]
+        for bot in self.bots:
+            bot.node.circuits(Side.SEED)
+        self.sim.run_until(lambda: all(bot.node.follower.current for bot in self.bots))
+        self.listed = self.bots[0].node.follower.current
+        self.topic = topic_of(world, TALK.link)
+        self.replicas = self.listed.ring(self.topic.position, 4)
+        self.sent = 0
+
+    def every(self, seconds: float, action: Callable[[], object]) -> None:
+        action()
+        self.sim.after(seconds, lambda: self.every(seconds, action))
+
+    def ask(self, relay: Relay, request: Request, body: bytes, hear=ignore, hold: bool = False) -> Circuit:
+        def answered(reply: bytes, now: float) -> None:
+            hear(reply)
+            if not hold:
+                circuit.close(now)
+
+        self.sent += 1
+        circuits = self.bots[self.sent % ADDRESSES].node.circuits(Side.SEED)
+        circuit = circuits.build(
+            [relay], bytes([request]) + body, self.sim.now, on_open=answered, on_cell=ignore, on_close=ignore
+        )
+        return circuit
+
+    def silent_seeders(self) -> Iterator[Peer]:
+        """Their mailboxes take introductions, and nobody comes. That wastes the most of a newcomer's time."""
+        places = []
+        for relay in self.random.sample(self.listed.relays, 3):
+            self.ask(relay, Request.LISTEN, claim := self.random.randbytes(16), hold=True)
+            places.append(Mailbox(relay.id, mailbox_id(claim)))
+        while True:
+            yield Persona(self.random.randbytes(32), TALK.link).sign(
+                self.random.random() < 0.5, True, places, 0
+            )
+
+    def idle_seeders(self) -> Iterator[Peer]:
+        """They come to the meeting, say that they have everything, and send nothing."""
+        greeting = messages.write_greeting(messages.EVERYTHING)
+        listeners = [
+            Listener(bot.host, bot.node.circuits(Side.SEED), bot.node.follower, b"", False)
+            for bot in self.bots
+        ]
+        for listener in listeners:
+            listener._path_to = lambda meeting, now: (meeting,)
+        sets = [listener._open_mailboxes(self.sim.now) for listener in listeners]
+        self.sim.run(2)
+        for number in count():
+            listener, mailboxes = listeners[number % ADDRESSES], sets[number % ADDRESSES]
+            listener._secret = self.random.randbytes(32)
+            listener._open_mailboxes = lambda now, mailboxes=mailboxes: mailboxes
+            offer = listener.offer(
+                TALK.link, True, self.sim.now, admit=lambda *_: greeting, on_open=ignore, on_findable=ignore
+            )
+            offer._notice.publish = ignore
+            yield offer._persona.sign(self.random.random() < 0.5, True, mailboxes.current, 0)
+
+    def announce(
+        self,
+        fakes: Iterator[Peer],
+        relays: list[Relay],
+        slots: int = descriptor_store.MOST_SLOTS_PER_TOPIC,
+        cores: float = CORES,
+    ):
+        """Holds every slot, each with another fake, and spreads all its work evenly over their bids."""
+        salts = {relay.id: proof_of_work.NO_SALT for relay in relays}
+        places = [
+            (relay, self.random.randbytes(16), self.topic.seal(next(fakes).encode(), self.random))
+            for _ in range(slots)
+            for relay in relays
+        ]
+        turns = count()
+        # Any slower, and a bid could lapse before its successor.
+        gap = proof_of_work.SALT_PERIOD / len(places)
+
+        def place(target: int) -> None:
+            relay, claim, sealed = places[next(turns) % len(places)]
+            proof = proof_of_work.Proof(salts[relay.id], lucky_score(target, self.random))
+
+            def hear(reply: bytes) -> None:
+                salts[relay.id] = Receipt.read(Reader(reply)).price.salt
+
+            announcement = Announcement(self.topic.position, claim, 3600, proof, sealed)
+            self.ask(relay, Request.ANNOUNCE, announcement.encode(), hear)
+
+        for _ in places:
+            place(16)
+            self.sim.run(0.005)
+        self.every(gap, partial(place, int(cores * TRIES_PER_SECOND * gap)))
+
+    def churn(self, fakes: Iterator[Peer], per_second: float) -> None:
+        """Looks like an honest crowd: ever new fakes, which take turns and never bid."""
+
+        def place() -> None:
+            for relay in self.replicas:
+                proof = proof_of_work.Proof(proof_of_work.NO_SALT, lucky_score(16, self.random))
+                sealed = self.topic.seal(next(fakes).encode(), self.random)
+                announcement = Announcement(self.topic.position, self.random.randbytes(16), 90, proof, sealed)
+                self.ask(relay, Request.ANNOUNCE, announcement.encode())
+
+        self.every(1 / per_second, place)
+
+    def introduce(self, peer: Peer, per_second: float) -> None:
+        """Valid introductions to meetings where nobody waits, at each mailbox, with all its work as bids."""
+        salts = dict.fromkeys(peer.mailboxes, proof_of_work.NO_SALT)
+        target = int(CORES * TRIES_PER_SECOND / per_second / len(peer.mailboxes))
+        day = day_of(TALK.link, self.bots[0].host.unix_time(self.sim.now))
+
+        def post(mailbox: Mailbox) -> None:
+            def hear(reply: bytes) -> None:
+                if reply[0] != Delivery.NO_MAILBOX:
+                    salts[mailbox] = proof_of_work.Price.read(Reader(reply[1:])).salt
+
+            hello = messages.Hello(
+                self.random.randbytes(messages.TOKEN), 100, 1.0, True, True, False
+            ).encode()
+            meeting = self.random.choice(self.listed.relays)
+            invitation = Invitation(day, meeting.id, self.random.randbytes(16), hello).encode()
+            message = Initiator(
+                peer.channel_key, prologue(TALK.link, peer.key), invitation, self.random
+            ).message
+            proof = proof_of_work.Proof(salts[mailbox], lucky_score(target, self.random))
+            body = mailbox.id + proof.encode() + sized(label(TALK.link, peer.key) + message)
+            self.ask(self.listed.get(mailbox.relay_id), Request.INTRODUCE, body, hear)
+
+        self.every(1 / per_second, lambda: [post(mailbox) for mailbox in peer.mailboxes])
+
+    def look_up(self, per_second: float) -> None:
+        """Makes the topic hot at its replicas."""
+        position = self.topic.position
+        self.every(
+            1 / per_second, lambda: [self.ask(relay, Request.LOOK_UP, position) for relay in self.replicas]
+        )
+
+    def lie(self, fakes: Iterator[Peer] | None) -> None:
+        """One of the four replicas is the attacker's. It keeps nothing, and names only fakes, or nobody."""
+
+        def look_up(terminus, request, now):
+            def page(size):
+                records = [
+                    self.topic.seal(next(fakes).encode(), self.random) for _ in range(size if fakes else 0)
+                ]
+                return Page(0, 0, 10**6 if fakes else 0, False, tuple(records)).encode()
+
+            terminus.on_cell = lambda command, payload, now: terminus.send(command + 1, page(5), now)
+            return page(3)
+
+        ring_of(self.world, 1, TALK.link)[0].node.forwarder._services[Request.LOOK_UP] = look_up
+
+
+def real_seeder(world: World) -> User:
+    seeder = world.seeder(TALK)
+    seeder.machine.job_seconds = proof_of_work.TRIES_PER_JOB / TRIES_PER_SECOND
+    return seeder
+
+
+def record_of(seeder: User) -> Peer:
+    return seeder.seedings[0]._offer.peer
+
+
+def quiet(world: World) -> None:
+    real_seeder(world)
+    world.settle()
+
+
+def late_announcements(world: World) -> None:
+    quiet(world)
+    attacker = Attacker(world)
+    attacker.announce(attacker.silent_seeders(), attacker.replicas)
+    world.sim.run(10)
+
+
+def early_announcements(
+    world: World, kind: str = "silent_seeders", liar: bool = False, hot: bool = False
+) -> None:
+    """The attacker has had the topic to itself. The newcomer starts when the seeder says it is sharing."""
+    attacker = Attacker(world)
+    fakes = getattr(attacker, kind)()
+    if liar:
+        attacker.lie(fakes)
+    attacker.announce(fakes, attacker.replicas[liar:])
+    world.sim.run(70)
+    if hot:
+        attacker.look_up(8)
+    quiet(world)
+
+
+def siege(world: World, **options: object) -> None:
+    """The same, but the newcomer comes when the seeder's first bids have lapsed, and it has made no more."""
+    early_announcements(world, **options)
+    world.sim.run(150 + world.sim.random.uniform(0, 60))
+
+
+def false_crowd(world: World) -> None:
+    """Token bids hold most slots, so that the seeder has to take turns with the rest."""
+    attacker = Attacker(world)
+    fakes = attacker.silent_seeders()
+    attacker.announce(fakes, attacker.replicas, slots=40, cores=0.1)
+    world.sim.run(70)
+    attacker.churn(fakes, 20)
+    world.sim.run(5)
+    quiet(world)
+    world.sim.run(150 + world.sim.random.uniform(0, 60))
+
+
+def introductions(world: World, per_second: float) -> None:
+    seeder = real_seeder(world)
+    world.settle()
+    Attacker(world).introduce(record_of(seeder), per_second)
+    world.sim.run(15)
+
+
+def lookups(world: World) -> None:
+    quiet(world)
+    Attacker(world).look_up(50)
+    world.sim.run(6)
+
+
+def lying_replica(world: World, invents: bool) -> None:
+    quiet(world)
+    attacker = Attacker(world)
+    attacker.lie(attacker.silent_seeders() if invents else None)
+
+
+FULL_MAILBOX = 12 * introduction_point.CELLS_PER_SECOND
+ATTACKS: dict[str, Callable[[World], None]] = {
+    "none": quiet,
+    "late announcements": late_announcements,
+    "early announcements": early_announcements,
+    "early announcements, fakes that answer": partial(early_announcements, kind="idle_seeders"),
+    "early announcements, lying replica": partial(early_announcements, liar=True),
+    "early announcements, lookups": partial(early_announcements, hot=True),
+    "siege": siege,
+    "siege, fakes that answer": partial(siege, kind="idle_seeders"),
+    "siege, lying replica": partial(siege, liar=True),
+    "siege, lookups": partial(siege, hot=True),
+    "false crowd": false_crowd,
+    "introductions, high bids": partial(introductions, per_second=FULL_MAILBOX),
+    "introductions, many": partial(introductions, per_second=120),
+    "lookups": lookups,
+    "replica that names nobody": partial(lying_replica, invents=False),
+    "replica that invents": partial(lying_replica, invents=True),
+}
+
+
+def newcomer_waits(attack: str, seed: int) -> float:
+    """From a cold start until a small collection is saved."""
+    with modelled_work():
+        world = World(seed, ROUGH_WITHOUT_JITTER, relays=16)
+        ATTACKS[attack](world)
+        newcomer = world.downloader(TALK)
+        newcomer.machine.job_seconds = proof_of_work.TRIES_PER_JOB / TRIES_PER_SECOND
+        try:
+            return world.sim.run_until(lambda: newcomer.saved_at, 120, step=0.1)
+        except TimeoutError:
+            return float("inf")
+
+
+if __name__ == "__main__":
+    for name in sys.argv[2:] or ATTACKS:
+        waits = [newcomer_waits(name, seed) for seed in range(1, 1 + int(sys.argv[1]))]
+        shown = " ".join(f"{wait:.0f}" for wait in waits)
+        print(
+            f"{name:42} median {statistics.median(waits):5.1f} s, worst {max(waits):5.1f} s ({shown})",
+            flush=True,
+        )

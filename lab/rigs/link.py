@@ -1,0 +1,114 @@
+"""Nodes that have links and nothing above them, and simple traffic to put on those links."""
+
+import itertools
+
+from lab import MBIT, Simulator, Weather
+from lanternfish.crypto import PrivateKey
+from lanternfish.link import WIRE_BYTES, Kind, Links
+
+ACK_EVERY = 16
+_circuit_ids = itertools.count(1)
+
+
+class Neighbour:
+    """Takes any circuit, and acknowledges its cells as a downloader would."""
+
+    def __init__(self, host, key, ceiling):
+        self.host = host
+        self.links = Links(host, identity=key, ceiling=ceiling)
+        self.links.on_stray = self._adopt
+        self.receive, self.status = self.links.receive, self.links.status
+        self.sinks = {}
+
+    def _adopt(self, link, kind, circuit_id, body, now):
+        self.sinks[circuit_id] = End(link, circuit_id, acknowledges=True)
+        self.sinks[circuit_id].on_cell(kind, body, now)
+
+
+class End:
+    def __init__(self, link, circuit_id=None, acknowledges=False):
+        self.id = circuit_id or next(_circuit_ids)
+        self.link, self.lane = link, link.lane(self.id)
+        self.cells = []  # (when, the body's first 8 bytes as a number)
+        self.lost_at = None
+        self._acknowledges = acknowledges
+        link.circuits[self.id] = self
+
+    def on_cell(self, kind, body, now):
+        self.cells.append((now, int.from_bytes(body[:8])))
+        if kind is Kind.CREATE:
+            self.lane.push(Kind.CREATED, b"", now)
+        elif self._acknowledges and len(self.cells) % ACK_EVERY == 0:
+            self.lane.push(Kind.DATA, b"", now)
+
+    def on_link_lost(self, now):
+        self.lost_at = now
+
+
+class Rig(Simulator):
+    def __init__(self, seed=1, **weather):
+        super().__init__(seed, Weather(**{"rtt": 0.19} | weather))
+
+    def relay(self, ceiling=None, **shape):
+        machine = self.machine(f"relay{len(self.machines)}", **{"buffer": 0.25} | shape)
+        machine.key = PrivateKey.generate(self.random)
+        machine.start(lambda host, now: Neighbour(host, machine.key, ceiling and ceiling * MBIT))
+        return machine
+
+    def user(self, **shape):
+        machine = self.machine(f"user{len(self.machines)}", nat=True, **{"buffer": 0.25} | shape)
+        machine.start(lambda host, now: Neighbour(host, None, None))
+        return machine
+
+    def circuit(self, sender, receiver):
+        return End(sender.node.links.connect(receiver.address, receiver.key.public, self.now))
+
+    def bulk(self, sender, receiver):
+        """A circuit that sends whenever the uplink lets it."""
+        end = self.circuit(sender, receiver)
+        end.lane.source = lambda now: b""
+        end.lane.wake(self.now)
+        return end
+
+    def steady(self, sender, receiver, per_second):
+        return self.feed(sender, self.circuit(sender, receiver), per_second)
+
+    def feed(self, sender, end, per_second):
+        """Pushes cells at a fixed rate, each holding the microsecond when it was pushed."""
+        batch = max(1, round(per_second / 200))
+
+        def push(now):
+            for _ in range(batch):
+                end.lane.push(Kind.DATA, round(now * 1e6).to_bytes(8), now)
+            end.timer.set(now + batch / per_second)
+
+        end.timer = sender.host.timer(push, self.now + self.random.random() * batch / per_second)
+        return end
+
+    def mbit_sent(self, machine, seconds):
+        """Runs for that long, and returns the rate that the machine's modem carried."""
+        before = machine.up.bytes - machine.up.delay(self.now) * machine.up.rate
+        self.run(seconds)
+        return (machine.up.bytes - machine.up.delay(self.now) * machine.up.rate - before) / seconds / MBIT
+
+
+def arrivals(end, receiver, since=0.0):
+    return [cell for cell in receiver.node.sinks[end.id].cells if cell[0] >= since]
+
+
+def delays(end, receiver, since=0.0):
+    """How long each cell of a steady circuit took."""
+    return sorted(at - pushed / 1e6 for at, pushed in arrivals(end, receiver, since))
+
+
+def cells_per_second(mbit):
+    return mbit * MBIT / WIRE_BYTES
+
+
+def neighbours(rig, sender, count, **shape):
+    """With links that are open and have been idle, as they are before any transfer."""
+    others = [rig.relay(100, **shape) for _ in range(count)]
+    for other in others:
+        rig.circuit(sender, other).lane.push(Kind.CREATE, b"", rig.now)
+    rig.run(3)
+    return others

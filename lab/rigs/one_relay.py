@@ -1,0 +1,130 @@
+"""Many small transfers between users who all both download and seed, while relays and circuits fail.
+
+python -m lab.rigs.one_relay FIRST_SEED LAST_SEED [--without-sides]
+"""
+
+import sys
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
+from functools import partial
+from pathlib import Path
+from unittest.mock import patch
+
+from lab.memory_disk import MemoryDisk
+from lab.rigs.recording import Auditor
+from lab.rigs.rendezvous import Actor
+from lab.simulator import Machine
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import SHELF, Original, World
+from lanternfish.directory import Side
+from lanternfish.directory.client import Paths, weights
+from lanternfish.host import Event
+from lanternfish.store import Destination, Shelf
+
+USERS = 12
+START_GAP = 0.3
+FAULT_GAP = 2.0
+LINGER = 3.0  # as a seeder, after saving
+
+
+@contextmanager
+def without_sides() -> Iterator[None]:
+    """Users take their entry relays from either side."""
+    weigh = weights.Weights.__init__
+
+    def weigh_carelessly(self, listed):
+        weigh(self, listed)
+        self.entries = dict.fromkeys(Side, self.others[None])
+
+    with (
+        patch.object(weights.Weights, "__init__", weigh_carelessly),
+        patch.object(Paths, "_as_entry", lambda self, relay_id: self._listed.get(relay_id)),
+    ):
+        yield
+
+
+class Market:
+    def __init__(self, seed: int, auditor: Auditor) -> None:
+        self.auditor = auditor
+        self.world = World(seed, ROUGH_WITHOUT_JITTER, relays=8 + seed % 5 * 3)
+        self.sim, self.random = self.world.sim, self.world.sim.random
+        self.users = [Actor(self.world) for _ in range(USERS)]
+        self.originals = [Original.make(f"note{n}", [500 * 2 ** (n % 6)]) for n in range(USERS)]
+        self.running: dict[tuple[Machine, str], object] = {}
+        self.saved = 0
+        self.sim.listeners.append(self._hear)
+        for relay in self.world.relays:
+            auditor.recruit(relay)
+        for number, (user, original) in enumerate(zip(self.users, self.originals, strict=True)):
+            auditor.follow(user.machine)
+            disk = MemoryDisk()
+            disk.put(SHELF / original.name, original.files)
+            shelf = Shelf.open(SHELF / original.name, None, disk=disk)
+            user.node.share(shelf, self.sim.now, public=number % 3 == 0)
+
+    def trade(self, transfers: int) -> None:
+        self.sim.after(FAULT_GAP, self._fault)
+        started = 0
+        while started < transfers:
+            self.sim.run(START_GAP)
+            number, which = self.random.sample(range(USERS), 2)
+            user, link = self.users[number], self.originals[which].link
+            if (user.machine, str(link)) not in self.running:
+                destination = Destination(link, Path("/out"), disk=MemoryDisk())
+                seed, circuits = self.random.random() < 0.3, self.random.choice([1, 1, 2])
+                download = user.node.get(link, destination, self.sim.now, seed=seed, circuits=circuits)
+                self.running[user.machine, str(link)] = download
+                started += 1
+        self.sim.run_until(lambda: self.saved == transfers, 300, step=0.5)
+
+    def _hear(self, machine: Machine, event: Event) -> None:
+        if event["event"] == "saved":
+            self.saved += 1
+            self.sim.after(LINGER, lambda: self.running.pop((machine, event["link"])).close(self.sim.now))
+
+    def _fault(self) -> None:
+        self.sim.after(FAULT_GAP, self._fault)
+        relay, user = self.random.choice(self.world.relays), self.random.choice(self.users).machine
+        chance = self.random.random()
+        if chance < 0.1:
+            self.auditor.follow(user)
+        elif chance < 0.35 and all(each.running for each in self.world.relays):
+            relay.wipe() if chance < 0.2 else relay.kill()
+            self.sim.after(self.random.uniform(0, 15), partial(self._restart, relay))
+        elif relay.running:
+            for hop in list(relay.node.forwarder._admission.hops):
+                if self.random.random() < 0.5:
+                    hop.destroy(self.sim.now)
+
+    def _restart(self, relay: Machine) -> None:
+        relay.restart()
+        self.auditor.recruit(relay)
+
+
+def audit(seed: int, transfers: int) -> Counter[str]:
+    auditor = Auditor()
+    with auditor.reading_everything():
+        Market(seed, auditor).trade(transfers)
+    channels = auditor.channels()
+    return Counter(
+        {
+            "transfers": transfers,
+            "circuits": len(auditor.trails()),
+            "channels": len(channels),
+            "to public seeders": sum(len(far.relays) == 1 for _, far in channels),
+            "short downloader paths": sum(len(near.relays) != 3 for near, _ in channels),
+            "megabytes read": auditor.decrypted_bytes // 10**6,
+            "addresses read": int(auditor.addresses_were_read()),
+            "next to both ends of a channel": auditor.next_to_both_ends_of_a_channel(),
+            "next to both ends of anything": auditor.next_to_both_ends_of_anything(),
+        }
+    )
+
+
+if __name__ == "__main__":
+    total: Counter[str] = Counter()
+    with without_sides() if "--without-sides" in sys.argv else nullcontext():
+        for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
+            total.update(audit(seed, 250))
+            print(f"up to seed {seed}: {dict(total)}", flush=True)

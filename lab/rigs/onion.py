@@ -1,0 +1,140 @@
+"""Real links, circuits and relays in the simulator, with a fixed relay list in place of directories."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from types import SimpleNamespace
+
+from lab import MBIT, Simulator, Weather
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import Relay, RelayList, Side
+from lanternfish.host import Host
+from lanternfish.link import Links
+from lanternfish.onion import Circuit, Circuits, Closed, Terminus
+from lanternfish.relay import Forwarder
+
+ECHO, REFUSE, ONCE, MEET = b"\1", b"\2", b"\3", b"\4"
+SAY = 16
+
+
+class BareRelay:
+    def __init__(self, host: Host, identity: PrivateKey, follower, upload: float) -> None:
+        self.host = host
+        self.links = Links(host, identity=identity, ceiling=upload)
+        self.links.is_relay = lambda address: follower.current.has_address(address)
+        self.receive = self.links.receive
+        self.requests: list[bytes] = []
+        self.heard: list[bytes] = []
+        self.ends_closed = 0
+        self._waiting: dict[bytes, Terminus] = {}
+        services = {ECHO[0]: self._echo, REFUSE[0]: lambda *_: None, ONCE[0]: self._once, MEET[0]: self._meet}
+        self.forwarder = Forwarder(host, self.links, identity, follower, services)
+
+    def _echo(self, terminus: Terminus, request: bytes, now: float) -> bytes:
+        def echo(command: int, payload: bytes, now: float) -> None:
+            self.heard.append(payload.rstrip(b"\0"))
+            terminus.send(command, payload, now)
+
+        def closed(now: float) -> None:
+            self.ends_closed += 1
+
+        self.requests.append(request)
+        terminus.on_cell, terminus.on_close = echo, closed
+        return request[::-1]
+
+    def _once(self, terminus: Terminus, request: bytes, now: float) -> bytes:
+        terminus.close(now)
+        return request
+
+    def _meet(self, terminus: Terminus, cookie: bytes, now: float) -> bytes:
+        if cookie in self._waiting:
+            terminus.splice(self._waiting.pop(cookie))
+        else:
+            self._waiting[cookie] = terminus
+        return b""
+
+
+@dataclass
+class NotedPaths:
+    side: Side = Side.DOWNLOAD
+    in_use: list[Relay] = field(default_factory=list)
+    shunned: list[Relay] = field(default_factory=list)
+    lost_entries: list[Relay] = field(default_factory=list)
+    hints: dict[Relay, float] = field(default_factory=dict)
+
+    def entries(self, now: float) -> list[Relay]:
+        return self.in_use
+
+    def failed(self, relay: Relay, now: float) -> None:
+        self.shunned.append(relay)
+
+    def entry_failed(self, relay: Relay, now: float) -> None:
+        self.lost_entries.append(relay)
+
+    def observed(self, relay: Relay, share: float, now: float) -> None:
+        self.hints[relay] = share
+
+
+class Attempt:
+    """A circuit, and all that came of it."""
+
+    def __init__(self, circuits: Circuits, path: Sequence[Relay], request: bytes, now: float) -> None:
+        self.reply: bytes | None = None
+        self.why: Closed | None = None
+        self.cells: list[bytes] = []
+        self.took: float | None = None  # until it first opened or closed
+        self._started = now
+        self.circuit: Circuit = circuits.build(
+            path, request, now, on_open=self._opened, on_cell=self._heard, on_close=self._closed
+        )
+
+    def _opened(self, reply: bytes, now: float) -> None:
+        self.reply, self.took = reply, now - self._started
+
+    def _heard(self, command: int, payload: bytes, now: float) -> None:
+        self.cells.append(payload.rstrip(b"\0"))
+
+    def _closed(self, why: Closed, now: float) -> None:
+        assert self.why is None, "closed twice"
+        self.why, self.took = why, self.took or now - self._started
+
+
+class BareUser:
+    def __init__(self, host: Host, now: float) -> None:
+        self.host = host
+        self.links = Links(host)
+        self.receive = self.links.receive
+        self.paths = NotedPaths()
+        self.circuits = Circuits(host, self.links, self.paths)
+
+
+class Bed:
+    def __init__(self, seed=1, weather=Weather(), relays=3, upload=50 * MBIT) -> None:  # noqa: B008
+        self.sim = Simulator(seed, weather)
+        self.follower = SimpleNamespace(current=None)
+        self.machines = [self.sim.machine(f"relay{n}", up=upload, buffer=0.25) for n in range(relays)]
+        self.identities = [PrivateKey.generate(self.sim.random) for _ in self.machines]
+        self.relays: list[Relay] = []
+        for machine, identity in zip(self.machines, self.identities, strict=True):
+            machine.start(lambda host, now, key=identity: BareRelay(host, key, self.follower, upload))
+            self.relays.append(Relay(identity.public, machine.address, Side.DOWNLOAD, int(upload)))
+        self.follower.current = RelayList(1, self.relays)
+        self.user = self.add_user("user")
+
+    @property
+    def held(self) -> list[int]:
+        return [machine.node.forwarder.circuit_count for machine in self.machines if machine.running]
+
+    def add_user(self, name: str) -> BareUser:
+        return self.sim.machine(name, nat=True).start(BareUser)
+
+    def begin(self, request=ECHO, path=(0, 1, 2), user: BareUser | None = None) -> Attempt:
+        return Attempt((user or self.user).circuits, [self.relays[n] for n in path], request, self.sim.now)
+
+    def build(self, request=ECHO, path=(0, 1, 2), user: BareUser | None = None) -> Attempt:
+        attempt = self.begin(request, path, user)
+        self.sim.run_until(lambda: attempt.took, timeout=10)
+        return attempt
+
+    def say(self, attempt: Attempt, payload: bytes) -> None:
+        attempt.circuit.send(SAY, payload, self.sim.now)
+        self.sim.run(1.5)

@@ -1,0 +1,137 @@
+"""Relays that write down all they can decrypt, and an auditor who reads all their notebooks at once.
+
+The auditor trusts nothing that users say about their paths. It follows each circuit from notebook to
+notebook by its handshakes, and takes a user's neighbour to be whoever had the user's address on the link.
+"""
+
+import re
+import socket
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from unittest.mock import patch
+
+from lab.simulator import Machine
+from lanternfish.crypto import Opener, noise
+from lanternfish.link import Kind
+from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
+from lanternfish.wire import Address, Reader
+
+AS_DOWNLOADER = {Request.LOOK_UP, Request.INTRODUCE, Request.WAIT}
+
+PACKED, SPELLED = re.compile(rb"\x0a\xd5..", re.DOTALL), re.compile(rb"10\.213\.\d+\.\d+")
+
+
+@dataclass(frozen=True)
+class Sighting:
+    """One CREATE, as one relay saw it."""
+
+    relay: Machine
+    source: Address
+    onward: bytes | None  # the ephemeral key of the CREATE inside
+    request: bytes | None  # at the last hop
+
+
+@dataclass(frozen=True)
+class Trail:
+    user: Machine
+    relays: tuple[Machine, ...]
+    request: Request
+    body: bytes
+
+    @property
+    def cookie(self) -> bytes:
+        return self.body[:COOKIE_SIZE]
+
+
+class Auditor:
+    def __init__(self) -> None:
+        self.users: dict[str, Machine] = {}  # by every IP address that they have had
+        self.decrypted_bytes = 0
+        self.packed_addresses = 0  # random bytes hold some by chance
+        self.spelled_addresses = 0
+        self.sightings: dict[bytes, Sighting] = {}  # by ephemeral key
+        self._handshake: bytes | None = None
+
+    def follow(self, user: Machine) -> None:
+        """Moves the user to a new address, which unlike the simulator's own resembles no small integer."""
+        address = f"10.213.{100 + len(self.users) % 150}.{250 - len(self.users) // 150}"
+        user._move((address, user.address[1]))
+        self.users[address] = user
+
+    @contextmanager
+    def reading_everything(self) -> Iterator[None]:
+        """Sees whatever any node decrypts, in any layer: more than relays alone could."""
+        open_cell, read_handshake = Opener.open, noise._SymmetricState.read
+
+        def cell(opener, sealed):
+            plain = open_cell(opener, sealed)
+            if plain is not None:
+                self._search(plain)
+            return plain
+
+        def handshake(state, key, message):
+            result = read_handshake(state, key, message)
+            self._handshake = result[1]
+            self._search(result[1])
+            return result
+
+        with patch.object(Opener, "open", cell), patch.object(noise._SymmetricState, "read", handshake):
+            yield
+
+    def recruit(self, relay: Machine) -> None:
+        """Needed again after each restart."""
+        links = relay.node.links
+        honestly = links.on_stray
+
+        def on_stray(link, kind, circuit_id, body, now):
+            self._handshake = None
+            honestly(link, kind, circuit_id, body, now)
+            if kind is Kind.CREATE and (plain := self._handshake) is not None:
+                onward, request = (plain[16:48], None) if body[0] else (None, Reader(plain).sized())
+                self.sightings[body[1:33]] = Sighting(relay, link.address, onward, request)
+
+        links.on_stray = on_stray
+
+    def trails(self) -> list[Trail]:
+        """Every circuit that reached its last hop."""
+        found = []
+        for sighting in self.sightings.values():
+            if user := self.users.get(sighting.source[0]):
+                relays = [sighting.relay]
+                while sighting and sighting.onward:
+                    if sighting := self.sightings.get(sighting.onward):
+                        relays.append(sighting.relay)
+                if sighting:
+                    found.append(
+                        Trail(user, tuple(relays), Request(sighting.request[0]), sighting.request[1:])
+                    )
+        return found
+
+    def channels(self) -> list[tuple[Trail, Trail]]:
+        """The downloader's circuit and the seeder's."""
+        trails = self.trails()
+        waiting = {trail.cookie: trail for trail in trails if trail.request is Request.WAIT}
+        return [(waiting[t.cookie], t) for t in trails if t.request is Request.JOIN and t.cookie in waiting]
+
+    def next_to_both_ends_of_a_channel(self) -> int:
+        return sum(near.relays[0] is far.relays[0] for near, far in self.channels())
+
+    def next_to_both_ends_of_anything(self) -> int:
+        """Channels whose ends share a neighbour in any lookup, announcement, introduction or meeting."""
+        neighbours = defaultdict(set)
+        for trail in self.trails():
+            neighbours[trail.user, trail.request in AS_DOWNLOADER].add(trail.relays[0])
+        return sum(bool(neighbours[a.user, True] & neighbours[b.user, False]) for a, b in self.channels())
+
+    def addresses_were_read(self) -> bool:
+        by_chance = self.decrypted_bytes * len(self.users) / 2**32
+        return self.spelled_addresses > 0 or self.packed_addresses > by_chance + 6 * by_chance**0.5 + 3
+
+    def _search(self, plain: bytes) -> None:
+        self.decrypted_bytes += len(plain)
+        for found in PACKED.findall(plain):
+            self.packed_addresses += socket.inet_ntoa(found) in self.users
+        for found in SPELLED.findall(plain):
+            self.spelled_addresses += found.decode() in self.users

@@ -1,0 +1,136 @@
+"""Users who do nothing but find each other, on a world of production relays."""
+
+import hashlib
+from collections.abc import Callable
+
+from lab import MBIT
+from lab.simulator import Machine
+from lab.world import World
+from lanternfish.directory import Side
+from lanternfish.host import Host
+from lanternfish.manifest import ShareLink
+from lanternfish.node.user import UserNode
+from lanternfish.rendezvous import Channel, Peer
+from lanternfish.rendezvous.client import Finder, Meeting
+from lanternfish.rendezvous.service import Listener, Offer
+from lanternfish.rendezvous.topic import Topic, day_of
+
+
+def link_for(name: object) -> ShareLink:
+    return ShareLink(hashlib.sha256(str(name).encode()).digest(), 1)
+
+
+LINK = link_for("talk")
+
+
+class Actor:
+    def __init__(self, world: World, clock_error: float = 0) -> None:
+        self.world = world
+        self.sim = world.sim
+        self.machine = self.sim.machine(
+            f"user{len(self.sim.machines)}", up=20 * MBIT, down=100 * MBIT, nat=True
+        )
+        self.machine.clock_error = clock_error
+        self.node = self.machine.start(lambda host, now: UserNode(host, world.network, now))
+        self.channels: list[Channel] = []
+
+    @property
+    def host(self) -> Host:
+        return self.machine.host
+
+
+class Seeder(Actor):
+    def __init__(self, world: World, public: bool = False, clock_error: float = 0) -> None:
+        super().__init__(world, clock_error)
+        self.public = public
+        self.hellos: list[bytes] = []
+        self.findable: list[ShareLink] = []
+        self._listen()
+
+    def _listen(self) -> None:
+        self.circuits = self.node.circuits(Side.SEED)
+        secret = hashlib.sha256(self.machine.name.encode()).digest()
+        self.listener = Listener(self.host, self.circuits, self.node.follower, secret, self.public)
+
+    def restart(self) -> None:
+        self.node = self.machine.restart()
+        self._listen()
+
+    def offer(self, link: ShareLink = LINK, complete: bool = True) -> Offer:
+        def admit(hello: bytes, now: float) -> bytes:
+            self.hellos.append(hello)
+            return b"welcome, " + hello
+
+        return self.listener.offer(
+            link,
+            complete,
+            self.sim.now,
+            admit=admit,
+            on_open=lambda channel, now: self.channels.append(channel),
+            on_findable=lambda now: self.findable.append(link),
+        )
+
+
+class Downloader(Actor):
+    def __init__(self, world: World, link: ShareLink = LINK, clock_error: float = 0) -> None:
+        super().__init__(world, clock_error)
+        self.link = link
+        self.peers: dict[bytes, Peer] = {}
+        self.failures: list[str] = []
+        self.invited = 0
+        self.circuits = self.node.circuits(Side.DOWNLOAD)
+
+    def search(self) -> "Downloader":
+        def found(peer: Peer, now: float) -> None:
+            self.peers[peer.key] = peer
+
+        self.finder = Finder(self.host, self.circuits, self.node.follower, self.link, self.sim.now, found)
+        return self
+
+    def meet(
+        self, peer: Peer, hello: bytes = b"hello", via: Callable[[bytes, float], None] | None = None
+    ) -> Meeting:
+        def ready(meeting: Meeting, now: float) -> None:
+            self.invited += 1
+            meeting.invite(
+                peer,
+                self.link,
+                hello,
+                now,
+                via=via,
+                on_open=lambda channel, now: self.channels.append(channel),
+            )
+
+        def failed(meeting: Meeting, now: float) -> None:
+            self.failures.append(meeting.cause)
+
+        return Meeting(
+            self.host, self.circuits, self.sim.now, seed_side=peer.public, on_ready=ready, on_failed=failed
+        )
+
+    def reach(self, key: bytes, timeout: float = 30) -> float:
+        """Finds the peer and opens one channel to it, trying again as a download would. Returns the time."""
+        started, opened = self.sim.now, len(self.channels)
+        self.sim.run_until(lambda: key in self.peers, timeout)
+        while len(self.channels) == opened:
+            failed = len(self.failures)
+            self.meet(self.peers[key])
+            self.sim.run_until(
+                lambda: len(self.channels) > opened or len(self.failures) > failed,  # noqa: B023
+                started + timeout - self.sim.now,
+            )
+        return self.sim.now - started
+
+
+def machine_of(world: World, relay_id: bytes) -> Machine:
+    listed = next(m for m in world.relays if m.running).node.follower.current.get(relay_id)
+    return next(machine for machine in world.relays if machine.address == listed.address)
+
+
+def topic_of(world: World, link: ShareLink = LINK) -> Topic:
+    return Topic.of(link, day_of(link, world.directories[0].host.unix_time(world.sim.now)))
+
+
+def ring_of(world: World, count: int = 4, link: ShareLink = LINK) -> list[Machine]:
+    relays = next(m for m in world.relays if m.running).node.follower.current
+    return [machine_of(world, relay.id) for relay in relays.ring(topic_of(world, link).position, count)]

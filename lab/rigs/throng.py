@@ -1,0 +1,69 @@
+"""Many honest origins of one collection, with their hashing modelled and counted."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from unittest.mock import patch
+
+from lab.rigs.floods import TRIES_PER_SECOND, modelled_work
+from lab.rigs.rendezvous import Downloader, Seeder
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import World
+from lanternfish.rendezvous import proof_of_work
+
+ARRIVING = 20.0
+GUESTS = 60  # downloaders that seed, who take slots too and never bid
+
+
+class Throng:
+    def __init__(self, seed: int, relays: int) -> None:
+        self.world = World(seed, ROUGH_WITHOUT_JITTER, relays=relays)
+        self.origins: list[Seeder] = []
+        self.guests: list[Seeder] = []
+        self._tries = 0.0
+        self._counted = 0.0, self.world.sim.now
+
+    @classmethod
+    @contextmanager
+    def of(cls, origins: int, seed: int = 1, relays: int = 30) -> Iterator["Throng"]:
+        throng = cls(seed, relays)
+        with modelled_work():
+            search = proof_of_work.Search._try_from
+
+            def counted(self, first):
+                # The mean number of tries in a job, which ends with its first success.
+                throng._tries += self._target * (1 - (1 - 1 / self._target) ** proof_of_work.TRIES_PER_JOB)
+                return search(self, first)
+
+            with patch.object(proof_of_work.Search, "_try_from", counted):
+                kinds = [True] * origins + [False] * GUESTS
+                throng.world.sim.random.shuffle(kinds)
+                for origin in kinds:
+                    throng.add(origin)
+                    throng.world.sim.run(ARRIVING / len(kinds))
+                yield throng
+
+    def add(self, origin: bool) -> None:
+        seeder = Seeder(self.world)
+        seeder.machine.job_seconds = proof_of_work.TRIES_PER_JOB / TRIES_PER_SECOND
+        seeder.offer(complete=origin)
+        (self.origins if origin else self.guests).append(seeder)
+
+    def tries_per_second(self, seconds: float) -> float:
+        """Runs on for that long. The figure is one origin's mean, since the last call."""
+        self.world.sim.run(seconds)
+        (tries, then), self._counted = self._counted, (self._tries, self.world.sim.now)
+        return (self._tries - tries) / (self.world.sim.now - then) / len(self.origins)
+
+    def raise_alarm(self, seconds: float) -> None:
+        reader = Downloader(self.world).search()
+        reader.finder.alarmed = True
+        self.world.sim.after(seconds, reader.machine.kill)
+
+    def known_to_a_reader(self, waits: tuple[float, ...]) -> list[tuple[int, int]]:
+        """After each wait: how many origins, and how many guests."""
+        reader, known = Downloader(self.world).search(), []
+        for seconds in waits:
+            self.world.sim.run(seconds)
+            origins = sum(peer.complete for peer in reader.peers.values())
+            known.append((origins, len(reader.peers) - origins))
+        return known

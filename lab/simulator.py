@@ -1,0 +1,330 @@
+"""Runs production nodes in virtual time. The same seed gives the same run, datagram for datagram."""
+
+import itertools
+import math
+from collections import deque
+from collections.abc import Callable
+from heapq import heappop, heappush
+from random import Random
+from typing import Any, TypeVar
+
+from lab.internet import HEADERS, MBIT, Fifo, Route, Weather
+from lanternfish.host import Event, Host, Job, Node
+from lanternfish.wire import Address
+
+N = TypeVar("N", bound=Node)
+Tap = Callable[["Machine", Address, bytes, float], object]
+
+UNIX_TIME_AT_START = 1_800_000_000
+PORT = 7000
+NAT_TIMEOUT = 120.0  # the least that RFC 4787 allows
+SOCKET_BUFFER = 2048  # datagrams that the kernel keeps for a paused process
+LATEST_DUPLICATE = 0.5
+CALM = Weather()
+
+
+class Simulator:
+    def __init__(
+        self, seed: int, weather: Weather = CALM, *, timer_slack: float = 0.0002, public: bool = False
+    ) -> None:
+        """`public` gives machines addresses that a network without `--testing` accepts, in 5,000 subnets."""
+        self.seed = seed
+        self.weather = weather
+        self.timer_slack = timer_slack  # real timers are always a little late
+        self.random = Random(seed)  # for the scenario; nodes and routes have their own
+        self.now = 0.0
+        self.machines: dict[str, Machine] = {}
+        self.taps: list[Tap] = []  # see each datagram as it is sent; one that returns False drops it
+        self.listeners: list[Callable[[Machine, Event], object]] = []
+        self._chance = Random(f"{seed} routes")
+        self._at_address: dict[Address, Machine] = {}
+        self._addresses = ((f"10.{n % 250 + 1}.{n // 250}.1", PORT) for n in itertools.count())
+        if public:
+            self._addresses = (
+                (f"{n % 20 + 20}.{n // 20 % 250}.{n // 5000}.1", PORT) for n in itertools.count()
+            )
+        self._agenda: list[tuple[float, int, Callable[[Any], object], Any]] = []
+        self._order = itertools.count()
+
+    def machine(
+        self,
+        name: str,
+        *,
+        up: float = 1000 * MBIT,
+        down: float = 1000 * MBIT,
+        buffer: float = 0.1,
+        nat: bool = False,
+    ) -> "Machine":
+        if name in self.machines:
+            raise ValueError(f"there is a machine called {name} already")
+        self.machines[name] = Machine(self, name, Fifo(up, buffer), Fifo(down, buffer), nat)
+        return self.machines[name]
+
+    def route(self, sender: "Machine", receiver: "Machine") -> Route:
+        """One direction, to inspect or change."""
+        if receiver not in sender._routes:
+            sender._routes[receiver] = self.weather.route(self.seed, sender.name, receiver.name)
+        return sender._routes[receiver]
+
+    def connect(self, one: "Machine", other: "Machine", weather: Weather) -> None:
+        """Gives one pair a delay, jitter and loss of its own."""
+        one._routes[other] = weather.route(self.seed, one.name, other.name)
+        other._routes[one] = weather.route(self.seed, one.name, other.name)
+
+    def inject(self, datagram: bytes, source: Address, to: "Machine") -> None:
+        """Delivers a datagram now, from an address that may be forged."""
+        self._schedule(self.now, to._arrive, (datagram, source, to.address))
+
+    def after(self, seconds: float, action: Callable[[], object]) -> None:
+        self._schedule(self.now + seconds, self._act, action)
+
+    def run(self, seconds: float) -> None:
+        self._collect()
+        self._advance(self.now + seconds)
+
+    def run_until(self, condition: Callable[[], object], timeout: float = 60, step: float = 0.01) -> float:
+        """Returns the seconds it took. The condition is looked at every `step`, and must change nothing."""
+        started = self.now
+        self._collect()
+        while not condition():
+            if self.now >= started + timeout:
+                raise TimeoutError(f"still waiting after {timeout} s, in the run with seed {self.seed}")
+            self._advance(self.now + step)
+        return self.now - started
+
+    def _advance(self, end: float) -> None:
+        agenda = self._agenda
+        try:
+            while agenda and agenda[0][0] <= end:
+                self.now, _, action, argument = heappop(agenda)
+                action(argument)
+        except Exception as error:
+            error.add_note(f"at {self.now:.3f} s of the run with seed {self.seed}")
+            raise
+        self.now = end
+
+    def _schedule(self, due: float, action: Callable[[Any], object], argument: object) -> None:
+        heappush(self._agenda, (due, next(self._order), action, argument))
+
+    def _act(self, action: Callable[[], object]) -> None:
+        action()
+        self._collect()
+
+    def _collect(self) -> None:
+        """A scenario calls nodes directly, and any of them may have been left with something to do."""
+        for machine in list(self.machines.values()):
+            if machine.running and not machine.paused:
+                machine._end_turn()
+
+    def _send(self, sender: "Machine", outbox: list[tuple[bytes, Address]]) -> None:
+        now, up, chance, agenda, order = self.now, sender.up, self._chance, self._agenda, self._order
+        mangling = self.weather.garble or self.weather.duplicate
+        for datagram, address in outbox:
+            if self.taps and False in [tap(sender, address, datagram, now) for tap in self.taps]:
+                continue
+            size = len(datagram) + HEADERS
+            if sender.is_cut or up.admit(size, now) is None:
+                continue
+            receiver = self._at_address.get(address)
+            if sender.nat:
+                sender._spoke_to[address] = now
+            if receiver is None or size > sender.mtu or size > receiver.mtu:
+                continue
+            route = sender._routes.get(receiver) or self.route(sender, receiver)
+            arrival = route.carry(up.idle_at, chance)
+            if arrival is None:
+                continue
+            # Paying for the downlink's transmission in advance saves an event whenever it is idle.
+            arrival += size / receiver.down.rate
+            if mangling and datagram and chance.random() < self.weather.garble:
+                datagram = _flip_a_bit(datagram, chance)
+            packet = (datagram, sender.address, address)
+            heappush(agenda, (arrival, next(order), receiver._arrive, packet))
+            if mangling and chance.random() < self.weather.duplicate:
+                self._schedule(arrival + chance.random() * LATEST_DUPLICATE, receiver._arrive, packet)
+
+
+class Machine:
+    """One access link, one disk, and at most one running node. Throttle it by setting `up.rate`."""
+
+    host: Host
+    node: Any  # whatever `start` made; None while it is down
+
+    def __init__(self, simulator: Simulator, name: str, up: Fifo, down: Fifo, nat: bool) -> None:
+        self.name = name
+        self.up = up
+        self.down = down
+        self.nat = nat  # hears only from addresses that it has lately sent to
+        self.mtu = math.inf  # larger packets are lost in silence, in both directions
+        self.node = None
+        self.memory: dict[str, bytes] = {}
+        self.events: list[Event] = []  # all that its nodes have reported, each with the time as "at"
+        self.job_seconds = 0.001
+        self.clock_error = 0.0  # in the calendar of nodes started from now on
+        self.paused = False
+        self.is_cut = False
+        self._simulator = simulator
+        self._make: Callable[[Host, float], Node] | None = None
+        self._lives = 0
+        self._routes: dict[Machine, Route] = {}
+        self._spoke_to: dict[Address, float] = {}
+        self._queues: dict[str, deque[Job]] = {}
+        self._held: list[tuple[Callable[[Any], object], Any]] = []  # what came during a pause
+        self._wake_at = math.inf
+        self.address = next(simulator._addresses)
+        simulator._at_address[self.address] = self
+
+    def __repr__(self) -> str:
+        return f"<Machine {self.name}>"
+
+    @property
+    def running(self) -> bool:
+        return self.node is not None
+
+    def reported(self, event: str) -> list[Event]:
+        return [each for each in self.events if each["event"] == event]
+
+    def start(self, make: Callable[[Host, float], N]) -> N:
+        """Runs `make(host, now)`, in place of whatever ran here."""
+        self.kill()
+        self._make = make
+        self._lives += 1
+        simulator = self._simulator
+        if self.nat and self._lives > 1:
+            self._move((self.address[0], self.address[1] + 1))
+        random = Random(f"{simulator.seed} {self.name} {self._lives}")
+        self.host = Host(random, UNIX_TIME_AT_START + self.clock_error, self.memory)
+        self.node = node = make(self.host, simulator.now)
+        return node
+
+    def kill(self) -> None:
+        """Jobs that have not finished never happen."""
+        self.node = None
+        self.paused = False
+        self._queues = {}
+        self._held = []
+        self._wake_at = math.inf
+
+    def restart(self) -> Any:
+        assert self._make is not None, "never started"
+        return self.start(self._make)
+
+    def wipe(self) -> None:
+        """Kills the node, and loses all that it remembered."""
+        self.kill()
+        self.memory = {}
+
+    def pause(self) -> None:
+        self.paused = self.running
+
+    def resume(self) -> None:
+        self.paused = False
+        self._wake_at = math.inf
+        held, self._held = self._held, []
+        for action, argument in held:
+            action(argument)
+        if self.running:
+            self._end_turn()
+
+    def cut(self) -> None:
+        self.is_cut = True
+
+    def heal(self) -> None:
+        self.is_cut = False
+
+    def change_address(self) -> None:
+        """As when a laptop joins another network. The node is not told."""
+        self._move(next(self._simulator._addresses))
+
+    def _move(self, address: Address) -> None:
+        del self._simulator._at_address[self.address]
+        self._simulator._at_address[address] = self
+        self.address = address
+        self._spoke_to = {}
+
+    def _arrive(self, packet: tuple[bytes, Address, Address]) -> None:
+        datagram, source, destination = packet
+        now = self._simulator.now
+        if self.is_cut or destination != self.address:
+            return
+        if self.nat and now - self._spoke_to.get(source, -math.inf) > NAT_TIMEOUT:
+            return
+        turn = self.down.admit(len(datagram) + HEADERS, now)
+        if turn == now:
+            self._deliver(packet)
+        elif turn is not None:
+            self._simulator._schedule(turn, self._deliver, packet)
+
+    def _deliver(self, packet: tuple[bytes, Address, Address]) -> None:
+        if self.paused:
+            if len(self._held) < SOCKET_BUFFER:
+                self._held.append((self._deliver, packet))
+        elif self.node is not None:
+            self.node.receive(packet[0], packet[1], self._simulator.now)
+            self._end_turn()
+
+    def _wake(self, due: float) -> None:
+        if due == self._wake_at and not self.paused:
+            self._wake_at = math.inf
+            self._end_turn()
+
+    def _finish_job(self, queue: deque[Job]) -> None:
+        job, now = queue[0], self._simulator.now
+        if self._queues.get(job.queue) is not queue:
+            return  # the node that asked for it is dead
+        if self.paused:
+            self._held.append((self._finish_job, queue))
+            return
+        queue.popleft()
+        if queue:
+            self._simulator._schedule(now + self.job_seconds, self._finish_job, queue)
+        else:
+            del self._queues[job.queue]
+        try:
+            result = job.work()
+        except Exception as error:
+            if job.failed is None:
+                raise
+            job.failed(error, now)
+        else:
+            job.done(result, now)
+        self._end_turn()
+
+    def _end_turn(self) -> None:
+        simulator, host = self._simulator, self.host
+        now, timers = simulator.now, host.timers
+        deadline = timers.deadline()
+        if deadline <= now:
+            timers.expire(now)
+            deadline = timers.deadline()
+        deadline += simulator.timer_slack
+        if deadline < self._wake_at:
+            self._wake_at = deadline
+            simulator._schedule(deadline, self._wake, deadline)
+        if host.outbox:
+            outbox = host.outbox.copy()
+            host.outbox.clear()
+            simulator._send(self, outbox)
+        if host.jobs or host.events or host.unsaved:
+            self._do_chores(host, now)
+
+    def _do_chores(self, host: Host, now: float) -> None:
+        for job in host.jobs:
+            queue = self._queues.setdefault(job.queue, deque())
+            queue.append(job)
+            if len(queue) == 1:
+                self._simulator._schedule(now + self.job_seconds, self._finish_job, queue)
+        host.jobs.clear()
+        self.memory.update(host.unsaved)
+        host.unsaved.clear()
+        events = [event | {"at": now} for event in host.events]
+        host.events.clear()
+        self.events += events
+        for event, listener in itertools.product(events, self._simulator.listeners):
+            listener(self, event)
+
+
+def _flip_a_bit(datagram: bytes, random: Random) -> bytes:
+    garbled = bytearray(datagram)
+    garbled[random.randrange(len(garbled))] ^= 1 << random.randrange(8)
+    return bytes(garbled)

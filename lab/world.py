@@ -1,0 +1,210 @@
+"""Whole networks of production nodes in the simulator, with their disks in memory.
+
+world = World(seed, Weather(rtt=(0.08, 0.3), loss=0.03), relays=12)
+talk = Original.make("talk", [1_000_000, 0, 500])
+world.seeder(talk)
+reader = world.downloader(talk)
+world.sim.run_until(lambda: reader.saved_at)
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from lab import originals
+from lab.internet import MBIT, Weather
+from lab.memory_disk import MemoryDisk
+from lab.simulator import CALM, Machine, Simulator, Tap
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import Network, Side, public_word, show_address
+from lanternfish.host import Event, Host, Node
+from lanternfish.manifest import ShareLink
+from lanternfish.node.authority import DirectoryNode
+from lanternfish.node.relay import RelayNode
+from lanternfish.node.user import UserNode
+from lanternfish.store import Destination, Shelf
+
+SHELF, HASHES, OUT = Path("/shelf"), Path("/hashes"), Path("/out")
+SETTLING_TIME = 300
+
+
+@dataclass(frozen=True)
+class Original:
+    name: str
+    files: dict[str, bytes] = field(repr=False)
+    link: ShareLink
+
+    @classmethod
+    def make(cls, name: str, sizes: Sequence[int]) -> "Original":
+        files = {
+            originals.file_path(n): b"".join(originals.content(name, n, size)) for n, size in enumerate(sizes)
+        }
+        disk = MemoryDisk()
+        disk.put(SHELF / name, files)
+        return cls(name, files, Shelf.open(SHELF / name, None, disk=disk).manifest.link)
+
+
+class User:
+    """A seeder or a downloader. It raises, and so ends the run, the moment that a promise is broken."""
+
+    download: Any  # what the running node's `get` returned
+
+    def __init__(self, machine: Machine, wanted: Original | None = None) -> None:
+        self.machine = machine
+        self.wanted = wanted
+        self.disk = MemoryDisk()
+        self.seedings: list[Any] = []  # what the running node's `share` returned
+        self.verified = 0  # set it to zero after damaging the disk
+        self.saved_at: float | None = None
+
+    def wipe(self) -> None:
+        self.machine.wipe()
+        if self.wanted:
+            self.disk, self.verified = MemoryDisk(), 0
+
+    def check(self, whole: bool = False) -> None:
+        """Whatever stands under the collection's name must be right."""
+        assert self.wanted
+        root = OUT / self.wanted.name
+        found = self.disk.contents(root) if self.disk.stat(root) else {}
+        if not found.items() <= self.wanted.files.items() or (whole and len(found) < len(self.wanted.files)):
+            raise AssertionError(f"{self.machine.name} has wrong or missing files")
+
+    def hear(self, event: Event) -> None:
+        if event["event"] == "progress":
+            if event["verified_bytes"] < self.verified:
+                raise AssertionError(f"{self.machine.name} lost verified bytes")
+            self.verified = event["verified_bytes"]
+        elif event["event"] == "saved":
+            self.check(whole=True)
+            self.saved_at = self.saved_at or event["at"]
+
+
+class World:
+    """Rates are bytes a second. Every machine can be killed, restarted, paused and so on: see `Machine`."""
+
+    def __init__(
+        self,
+        seed: int,
+        weather: Weather = CALM,
+        *,
+        relays: int = 12,
+        directories: int = 3,
+        taps: Iterable[Tap] = (),
+    ) -> None:
+        """Returns once the relays are listed. For uneven relays ask for none, add them, and `settle`."""
+        self.sim = Simulator(seed, weather)
+        self.sim.taps += taps
+        self.sim.listeners.append(self._hear)
+        self.relays: list[Machine] = []
+        self.users: dict[Machine, User] = {}
+        self._counts: Counter[str] = Counter()
+        self.directories = [
+            self._machine("directory", 100 * MBIT, 100 * MBIT, 0.25) for _ in range(directories)
+        ]
+        secrets = {machine: self.sim.random.randbytes(32) for machine in self.directories}
+        words = [
+            f"{public_word(secret)}@{show_address(machine.address)}" for machine, secret in secrets.items()
+        ]
+        self.network = Network.create(words, testing=True)
+        for machine, secret in secrets.items():
+            self._start_directory(machine, secret)
+        for _ in range(relays):
+            self.relay()
+        self.settle()
+
+    def relay(
+        self,
+        *,
+        up: float = 20 * MBIT,
+        down: float = 100 * MBIT,
+        buffer: float = 0.25,
+        side: Side | None = None,
+    ) -> Machine:
+        machine = self._machine("relay", up, down, buffer)
+        its_side = side or (Side.SEED, Side.DOWNLOAD)[len(self.relays) % 2]
+        self.relays.append(machine)
+
+        def make(host: Host, now: float) -> Node:
+            # Kept with the node's memory, so that a wiped relay comes back as a stranger.
+            secret = machine.memory.setdefault("identity", host.random.randbytes(32))
+            return RelayNode(host, self.network, PrivateKey(secret), machine.address, up, its_side, now)
+
+        machine.start(make)
+        return machine
+
+    def seeder(
+        self,
+        *shared: Original,
+        public: bool = False,
+        up: float = 20 * MBIT,
+        down: float = 100 * MBIT,
+        buffer: float = 0.25,
+    ) -> User:
+        """With nothing to share, it is a user who is merely online."""
+        user = self._user("seeder", up, down, buffer)
+        for original in shared:
+            user.disk.put(SHELF / original.name, original.files)
+
+        def make(host: Host, now: float) -> Node:
+            user.disk.kill()
+            node = UserNode(host, self.network, now)
+            if not shared:
+                node.circuits(Side.DOWNLOAD)  # gives it entry relays, through which it follows the list
+            shelves = [Shelf.open(SHELF / original.name, HASHES, disk=user.disk) for original in shared]
+            user.seedings = [node.share(shelf, now, public=public) for shelf in shelves]
+            return node
+
+        user.machine.start(make)
+        return user
+
+    def downloader(
+        self,
+        wanted: Original,
+        *,
+        up: float = 20 * MBIT,
+        down: float = 100 * MBIT,
+        buffer: float = 0.25,
+        **options: Any,
+    ) -> User:
+        """`options` go to `UserNode.get`."""
+        user = self._user("downloader", up, down, buffer, wanted)
+
+        def make(host: Host, now: float) -> Node:
+            user.disk.kill()
+            node = UserNode(host, self.network, now)
+            user.download = node.get(
+                wanted.link, Destination(wanted.link, OUT, disk=user.disk), now, **options
+            )
+            return node
+
+        user.machine.start(make)
+        return user
+
+    def settle(self) -> None:
+        """Runs until every running relay is listed, and every seeder can be found."""
+
+        def settled() -> bool:
+            return all(relay.reported("ready") for relay in self.relays if relay.running) and all(
+                len(user.machine.reported("sharing")) >= len(user.seedings) for user in self.users.values()
+            )
+
+        self.sim.run_until(settled, SETTLING_TIME, step=0.1)
+
+    def _start_directory(self, machine: Machine, secret: bytes) -> None:
+        machine.start(lambda host, now: DirectoryNode(host, self.network, secret, now))
+
+    def _machine(self, role: str, up: float, down: float, buffer: float, nat: bool = False) -> Machine:
+        self._counts[role] += 1
+        return self.sim.machine(f"{role}{self._counts[role] - 1}", up=up, down=down, buffer=buffer, nat=nat)
+
+    def _user(self, role: str, up: float, down: float, buffer: float, wanted: Original | None = None) -> User:
+        user = User(self._machine(role, up, down, buffer, nat=True), wanted)
+        self.users[user.machine] = user
+        return user
+
+    def _hear(self, machine: Machine, event: Event) -> None:
+        if machine in self.users:
+            self.users[machine].hear(event)

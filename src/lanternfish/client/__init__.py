@@ -1,0 +1,1 @@
+"""A user's transfers: starting and stopping them, their queue, and their limits."""

@@ -1,0 +1,119 @@
+"""The daemon's transfers on disk: `library.json` says what they are, and `progress.json` how far they are.
+
+The second is apart because it is written before any figure is shown, and the first can run to megabytes.
+"""
+
+import contextlib
+import json
+import os
+import re
+import threading
+import zlib
+from collections.abc import Iterable, Iterator
+from typing import Annotated, Any
+
+import msgspec
+
+from lanternfish.client.transfers import Intent
+from lanternfish.manifest import ShareLink
+from lanternfish.runtime.damage import set_aside
+from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.home import Home
+
+INTENTS = "library.json"
+PROGRESS = "progress.json"
+
+Size = Annotated[int, msgspec.Meta(ge=0)]
+
+
+class Register:
+    def __init__(self, home: Home) -> None:
+        self._home = home
+        self._noted = self._written = {INTENTS: "", PROGRESS: ""}
+        self._lines: dict[str, tuple[dict[str, Any], str]] = {}  # by id: a record, and its text
+        self._writing = threading.Lock()
+
+    def load(self) -> list[Intent]:
+        """Blocks. Damage costs only the records that it touches."""
+        path = self._home.path / INTENTS
+        try:
+            text = path.read_bytes().decode(errors="replace")
+        except FileNotFoundError:
+            return []
+        intents = {intent.id: intent for intent in _sound_intents(text)}
+        if len(intents) != _count_records(text):
+            advice = "Add again any collection that `lanternfish list` lacks; none of their data is lost."
+            set_aside(path, advice, in_place=True)
+        # Without this file the figures are merely a little old, until each download has opened its store.
+        with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+            stored = (self._home.path / PROGRESS).read_bytes()
+            for id, figures in msgspec.json.decode(stored, type=dict[str, tuple[Size, Size]]).items():
+                if id in intents and not intents[id].saved and figures[0] <= figures[1]:
+                    intents[id].verified_bytes, intents[id].total_bytes = figures
+        return list(intents.values())
+
+    def note(self, intents: Iterable[Intent]) -> None:
+        intents = list(intents)
+        # Encoding thousands of records for a change to one would hold up the loop.
+        earlier, self._lines = self._lines, {}
+        for record in msgspec.to_builtins(intents):
+            line = earlier.get(record["id"])
+            if line is None or line[0] != record:
+                line = record, json.dumps(record | {"crc": _crc(record)})
+            self._lines[record["id"]] = line
+        text = f"[{', '.join(text for _, text in self._lines.values())}]\n"
+        self._noted = {INTENTS: text, PROGRESS: _progress(intents)}
+
+    def note_progress(self, intents: Iterable[Intent]) -> None:
+        self._noted = self._noted | {PROGRESS: _progress(intents)}
+
+    @property
+    def behind(self) -> bool:
+        return self._noted != self._written
+
+    def save(self) -> None:
+        """Blocks until all that was noted is safely on disk."""
+        if not self.behind:
+            return
+        with self._writing:
+            for name, text in self._noted.items():
+                if text != self._written[name]:
+                    try:
+                        self._home.write(name, text)
+                    except OSError as error:
+                        raise Refused(
+                            f"A restart would forget the latest changes: {explain(error)}"
+                        ) from None
+                    self._written = self._written | {name: text}
+
+
+def _progress(intents: Iterable[Intent]) -> str:
+    unfinished = (one for one in intents if one.kind == "get" and one.total_bytes and not one.saved)
+    return json.dumps({one.id: (one.verified_bytes, one.total_bytes) for one in unfinished}) + "\n"
+
+
+def _crc(record: dict[str, Any]) -> int:
+    """Most flipped bits leave valid JSON, which then names another folder or another choice of files."""
+    return zlib.crc32(json.dumps(record, sort_keys=True).encode())
+
+
+def _count_records(text: str) -> int | None:
+    with contextlib.suppress(ValueError, RecursionError):
+        if isinstance(records := json.loads(text), list):
+            return len(records)
+    return None
+
+
+def _sound_intents(text: str) -> Iterator[Intent]:
+    """Parses each record by itself. Quotes in a string are escaped, so no name can pass for a record."""
+    decoder, unchecked = json.JSONDecoder(), '"crc":' not in text  # as the first release wrote it
+    for start in re.finditer(r'\{\s*"kind"', text):
+        with contextlib.suppress(ValueError, RecursionError, msgspec.ValidationError):
+            record, _ = decoder.raw_decode(text, start.start())
+            whole = record.pop("crc", None) == _crc(record) or unchecked
+            intent = msgspec.convert(record, Intent)
+            if intent.kind != "share" or intent.link:
+                ShareLink.parse(intent.link or "")
+            usable = os.path.isabs(intent.path) and b"\0" not in os.fsencode(intent.path)
+            if usable and intent.kind in ("get", "share") and whole:
+                yield intent

@@ -1,0 +1,511 @@
+"""One collection that is being got or shared: starting it, stopping it, and knowing how it stands.
+
+Everything here runs on the loop, except what is handed to `host.run`. A transfer can be stopped at any
+moment, so the result of each job is ignored unless it belongs to the current attempt.
+"""
+
+import contextlib
+import os
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Collection, Iterable, Iterator
+from dataclasses import dataclass, field
+from fnmatch import fnmatchcase
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar
+
+from lanternfish.host import Event, ignore
+from lanternfish.manifest import Manifest, ShareLink
+from lanternfish.node.user import UserNode
+from lanternfish.runtime.disks import missing_disk, remember_disk
+from lanternfish.runtime.errors import Refused, excuse, explain
+from lanternfish.runtime.home import Home
+from lanternfish.store import (
+    STAGING,
+    Destination,
+    PieceSet,
+    PieceStore,
+    Shelf,
+    StoreError,
+    mount_point,
+    staging_name,
+)
+from lanternfish.swarm.download import Download, store_queue
+from lanternfish.swarm.upload import Seeding
+
+if TYPE_CHECKING:
+    from lanternfish.archive.sharing import Condition, Given, Offering
+
+T = TypeVar("T")
+ParcelReader = tuple[str, Callable[[int], bytes]]  # a job queue, and what to run on it
+
+# A stopped download is opened to be played, and let go of again so that other commands can have it.
+VISIT_TIME = 20
+
+# A share's files are looked over this often, and less often the more of them there are.
+SURVEY_INTERVAL = 5
+SURVEY_TIME_PER_FILE = 0.002
+
+# A download whose disk is away looks for it this often.
+LOOK_AGAIN = 3.0
+
+
+def new_id() -> str:
+    """Short enough to type, and so not certain to be unique."""
+    return os.urandom(3).hex()
+
+
+@dataclass(slots=True)
+class Intent:
+    """What is kept of a transfer across restarts."""
+
+    kind: str  # "get" or "share"
+    path: str  # the folder to save in, or what is shared
+    link: str | None = field(default=None, repr=False)  # a share has none until it has been read
+    id: str = field(default_factory=new_id)
+    public: bool = False
+    seed: bool = False
+    circuits: int | None = None
+    files: list[int] | None = None  # None for all of them; empty until some are chosen
+    only: list[str] = field(default_factory=list)  # patterns, which join `files` once the manifest is known
+    paused: bool = False
+    name: str | None = None
+    total_bytes: int | None = None
+    verified_bytes: int = 0
+    saved: str | None = None
+    mount: str | None = None  # where the disk that it saves to is mounted
+    notice: str | None = None  # of a changed file that was set aside, or of a share's new link
+
+
+class Owner(Protocol):
+    user: UserNode
+    home: Home
+
+    def changed(self, now: float) -> None: ...
+
+    def advanced(self, now: float) -> None: ...
+
+    def with_link(self, link: str) -> "Transfer | None": ...
+
+
+class Transfer(ABC):
+    def __init__(self, owner: Owner, intent: Intent) -> None:
+        self.intent = intent
+        self.manifest: Manifest | None = None
+        self.error: str | None = None
+        self.failed_at = 0.0
+        self._owner = owner
+        self._host = owner.user.host
+        self._attempt: object | None = None
+
+    @property
+    def running(self) -> bool:
+        return self._attempt is not None
+
+    @property
+    def finished(self) -> bool:
+        """There is nothing left to run for."""
+        return self.intent.saved is not None and not self.intent.seed
+
+    def start(self, now: float) -> None:
+        self._attempt, self.error = object(), None
+
+    def stop(self, now: float) -> None:
+        self._attempt = None
+
+    @abstractmethod
+    def activity(self, now: float) -> dict[str, Any]:
+        """While running: the state, and whichever of rate, sent_bytes, waiting and circuits apply."""
+
+    @abstractmethod
+    def held(self) -> Collection[int]: ...
+
+    @abstractmethod
+    def reader(self, now: float) -> ParcelReader | None:
+        """A job queue, and a function to run on it that reads a held piece's parcel and checks it."""
+
+    @contextlib.contextmanager
+    def contained(self, now: float) -> Iterator[None]:
+        """Whatever goes wrong inside fails this transfer, and no other."""
+        try:
+            yield
+        except OSError as error:
+            self._fail(explain(error), now)
+        except Exception as error:
+            self._fail(str(error) if isinstance(error, StoreError | Refused) else excuse(error), now)
+
+    def _run(self, queue: str, work: Callable[[], T], done: Callable[[T, float], object]) -> None:
+        attempt = self._attempt
+
+        def succeeded(result: T, now: float) -> None:
+            if attempt is self._attempt:
+                with self.contained(now):
+                    done(result, now)
+
+        def failed(error: Exception, now: float) -> None:
+            if attempt is self._attempt:
+                with self.contained(now):
+                    raise error
+
+        self._host.run(queue, work, succeeded, failed)
+
+    def _fail(self, message: str, now: float) -> None:
+        self.stop(now)
+        self.error, self.failed_at = message, now
+        self._host.report("failed", link=self.intent.link, message=message)
+
+
+class Share(Transfer):
+    def __init__(self, owner: Owner, intent: Intent) -> None:
+        super().__init__(owner, intent)
+        self._shelf: Shelf | None = None
+        self._seeding: Seeding | None = None
+        self._earlier: dict[Given, Seeding | None] = {}  # links from before files were added
+        self._afresh = False
+        self._remark: str | None = None  # the notice, for as long as nothing is wrong
+        self._trouble: str | None = None
+        self._survey_timer = self._host.timer(self._survey)
+
+    def read_again(self, now: float) -> None:
+        """Only its owner's asking gives a share a new link. A restart keeps to the old one."""
+        if not (self.is_reading and (self._afresh or not self.intent.link)):
+            self.stop(now)
+            self._afresh, self.intent.notice = True, None
+
+    def withdraw(self) -> None:
+        from lanternfish.archive.sharing import withdraw
+
+        home, path = self._owner.home, Path(self.intent.path)
+        self._host.run("hashing", lambda: withdraw(path, home.folder("hashes")), ignore, ignore)
+
+    def start(self, now: float) -> None:
+        super().start(now)
+        self._host.report("reading", message=f"Reading {self.intent.path}")
+        self._run("hashing", self._open, self._on_open)  # one queue, since disks dislike being hurried
+
+    def stop(self, now: float) -> None:
+        super().stop(now)
+        self._survey_timer.cancel()
+        for seeding in filter(None, [self._seeding, *self._earlier.values()]):
+            seeding.close(now)
+        self._seeding, self._earlier = None, {}
+
+    def _fail(self, message: str, now: float) -> None:
+        self._afresh = False  # so the next try goes back to the link that it had
+        super()._fail(message, now)
+
+    @property
+    def is_reading(self) -> bool:
+        return self.running and not self._seeding
+
+    def activity(self, now: float) -> dict[str, Any]:
+        if not self._seeding:
+            return {"state": "reading"}
+        return {"state": "seeding" if self._seeding.findable else "announcing"} | self._seeding.status(now)
+
+    def held(self) -> Collection[int]:
+        return range(self.manifest.piece_count if self.manifest else 0)
+
+    def reader(self, now: float) -> ParcelReader | None:
+        return ("playback", self._shelf.read) if self._shelf else None
+
+    def _open(self) -> "Offering":
+        from lanternfish.archive import sharing  # not above, where every download would wait for it
+
+        intent, cache = self.intent, self._owner.home.folder("hashes")
+        if intent.link and not self._afresh:
+            return sharing.resume(Path(intent.path), cache, intent.link, intent.public)
+        return sharing.offer(Path(intent.path), cache, intent.public)
+
+    def _on_open(self, offering: "Offering", now: float) -> None:
+        intent, shelf, manifest = self.intent, offering.shelf, offering.shelf.manifest
+        if (twin := self._owner.with_link(str(manifest.link))) not in (None, self):
+            assert twin
+            self._fail(f"{intent.path} is the same collection as in {twin.intent.path}; keep only one", now)
+            return
+        self._shelf, self.manifest = shelf, manifest
+        self._afresh, self._remark, self._trouble = False, offering.notice, None
+        if intent.link not in (None, str(manifest.link)) and not self._remark:
+            self._remark = f"{manifest.name} has a new link. The old one is no longer served."
+        intent.link, intent.name, intent.notice = str(manifest.link), manifest.name, self._remark
+        if intent.notice:
+            self._host.report("changed", link=intent.link, message=intent.notice)
+        intent.total_bytes = intent.verified_bytes = manifest.total_bytes
+        self._seeding = self._owner.user.share(shelf, now, public=intent.public)
+        self._earlier = dict.fromkeys(offering.earlier)
+        self._survey(now)
+        self._owner.advanced(now)
+
+    def _survey(self, now: float) -> None:
+        from lanternfish.archive.sharing import survey
+
+        assert self._shelf
+        for given, seeding in self._earlier.items():
+            if not seeding or seeding.closed:  # another transfer had that link, and may have let go
+                self._earlier[given] = self._owner.user.share_quietly(given.shelf, now, public=given.public)
+        self._run("survey", partial(survey, self._shelf), self._on_surveyed)
+
+    def _on_surveyed(self, condition: "Condition", now: float) -> None:
+        assert self.manifest
+        self._survey_timer.set(now + SURVEY_INTERVAL + SURVEY_TIME_PER_FILE * len(self.manifest.files))
+        self.intent.verified_bytes = condition.sound_bytes
+        if condition.notice != self._trouble:
+            self._trouble, self.intent.notice = condition.notice, condition.notice or self._remark
+            if self._trouble:
+                self._host.report("changed", link=self.intent.link, message=self._trouble)
+            for seeding in filter(None, [self._seeding, *self._earlier.values()]):
+                seeding.recheck(now)
+
+
+class Get(Transfer):
+    def __init__(self, owner: Owner, intent: Intent) -> None:
+        super().__init__(owner, intent)
+        assert intent.link
+        self._link = ShareLink.parse(intent.link)
+        self._queue = store_queue(self._link)  # the download's own, so that we follow its last job
+        self._download: Download | None = None
+        self._held: Collection[int] = ()  # while there is no download to ask
+        self._looked = False
+        self._visit_timer = self._host.timer(self._release)
+        self._absence: dict[str, Any] | None = None  # the wait for a disk or a folder that has gone
+        self._insisted = False
+        self._claim_timer = self._host.timer(self._look_again)
+        # These two belong to the queue: a destination that no download has charge of, and its store.
+        self._claim: Destination | None = None
+        self._store: PieceStore | None = None
+
+    def start(self, now: float) -> None:
+        super().start(now)
+        self._visit_timer.cancel()
+        self._seek_claim(now)
+
+    def stop(self, now: float) -> None:
+        super().stop(now)
+        self._claim_timer.cancel()
+        self._absence = None
+        if self._download:
+            if self._download.store:
+                self._held = self._download.held
+            self._download.close(now)
+            self._download = None
+        self._release(now)
+
+    @property
+    def needs_seeders(self) -> bool:
+        choosing = self.manifest and self.intent.files == [] and not self.intent.only
+        return not (self.intent.saved or choosing)
+
+    @property
+    def needs_checking(self) -> bool:
+        """It was saved, and has not been read back since it last started. An absent disk needs no turn."""
+        return bool(self.intent.saved and not self._absence and not (self._download and self._download.saved))
+
+    def is_stuck(self, now: float) -> bool:
+        """For want of a seeder or of its disk."""
+        waiting = self._download.status(now)["waiting"] if self._download else self._absence
+        return waiting is not None and waiting["stage"] != "checking"
+
+    def insist(self, now: float) -> None:
+        """Somebody has asked for it again, so if its folder has been emptied it may begin afresh."""
+
+        def looked(staged: bool, now: float) -> None:
+            if not staged:
+                self.stop(now)
+                self._insisted = True
+                self._owner.changed(now)
+
+        if self._download:
+            self._run(self._queue, self._is_staged, looked)
+        else:
+            self._insisted = True
+
+    def discard(self) -> None:
+        """Once stopped: deletes the unfinished data."""
+        self._host.run(self._queue, lambda: self._take_claim().discard(), ignore, ignore)
+
+    def choose(self, files: Iterable[int] | None, now: float) -> None:
+        """Adds to the choice of files. None is all of them."""
+        intent, was_choosing = self.intent, self.intent.files == []
+        chosen = None if files is None or intent.files is None else sorted({*intent.files, *files})
+        if chosen == intent.files:
+            return
+        intent.files, intent.saved = chosen, None
+        if was_choosing and self._download and self._download.manifest:
+            self._download.choose(chosen, now)
+        else:
+            self.stop(now)  # and the owner starts it afresh
+        self._owner.changed(now)
+
+    def prefer(self, pieces: Iterable[int], now: float) -> None:
+        if self._download:
+            self._download.prefer(pieces, now)
+
+    def look_inside(self, now: float) -> None:
+        """Finds the files and pieces of a download that has not run since the daemon started."""
+
+        def look() -> tuple[Manifest, PieceSet]:
+            store = self._visit()
+            return store.manifest, store.pieces()
+
+        def found(contents: tuple[Manifest, PieceSet], now: float) -> None:
+            self.manifest, self._held = contents
+
+        if not (self._looked or self.running or self.manifest):
+            self._looked = True
+            self._host.run(self._queue, look, found, ignore)
+            self._release(now)
+
+    def hear(self, event: Event, now: float) -> None:
+        """Something that the node reported about this link."""
+        intent, download = self.intent, self._download
+        if download is None:
+            return
+        match event["event"]:
+            case "manifest" if download.manifest:
+                self.manifest, intent.name = download.manifest, download.manifest.name
+                if intent.files == []:
+                    intent.total_bytes = download.manifest.total_bytes
+                if intent.only:
+                    self._run(self._queue, partial(_match, download.manifest, intent.only), self._on_matched)
+                self._owner.advanced(now)
+            case "progress":
+                intent.verified_bytes, intent.total_bytes = event["verified_bytes"], event["total_bytes"]
+                if intent.verified_bytes < intent.total_bytes:
+                    intent.saved = None
+            case "set_aside":
+                intent.notice = event["message"]
+                self._owner.changed(now)
+            case "saved" if not intent.only:
+                intent.saved = event["path"]
+                self._owner.advanced(now)
+            case "failed":
+                self.stop(now)
+                self.error, self.failed_at = event["message"], now
+
+    def activity(self, now: float) -> dict[str, Any]:
+        download = self._download
+        if download is None:
+            return {"state": "looking", "waiting": self._absence}
+        if self.intent.saved and download.seeding:
+            return {"state": "seeding"} | download.seeding.status(now)
+        choosing = self.intent.files == [] and not self.intent.only
+        state = "looking" if not download.manifest else "choosing" if choosing else "downloading"
+        return {"state": state} | download.status(now)
+
+    def held(self) -> Collection[int]:
+        return self._download.held if self._download and self._download.store else self._held
+
+    def reader(self, now: float) -> ParcelReader | None:
+        if self._download and self._download.store:
+            return self._queue, self._download.store.read
+        if self.running:
+            return None  # the download is about to open its store
+        self._visit_timer.set(now + VISIT_TIME)
+        return self._queue, lambda piece: self._visit().read(piece)
+
+    def _seek_claim(self, now: float) -> None:
+        insisted, self._insisted = self._insisted, False
+        self._run(self._queue, partial(self._claim_or_explain, insisted), self._on_sought)
+
+    def _look_again(self, now: float) -> None:
+        def looked(staged: bool, now: float) -> None:
+            if staged and self.intent.saved:
+                self.stop(now)  # to wait its turn, as the disk may have brought back thousands
+                self._owner.advanced(now)
+            else:
+                self._seek_claim(now)
+
+        self._run(self._queue, self._is_staged, looked)
+
+    def _on_sought(self, found: tuple[Destination, str, bool] | str, now: float) -> None:
+        intent = self.intent
+        if isinstance(found, str):
+            absence = {"stage": "disk", "cause": found, "retry_s": LOOK_AGAIN}
+            self._claim_timer.set(now + LOOK_AGAIN)
+            if absence != self._absence:
+                self._absence = absence
+                self._host.report("waiting", link=intent.link, **absence)
+                self._owner.advanced(now)
+            return
+        destination, intent.mount, staged = found
+        self._absence, self._insisted = None, False
+        if not staged:
+            intent.verified_bytes, intent.saved = 0, None
+        self._on_claimed(destination, now)
+
+    def _on_claimed(self, destination: Destination, now: float) -> None:
+        intent = self.intent
+        self._host.run(self._queue, self._hand_over, ignore)
+        self._download = self._owner.user.get(
+            self._link, destination, now, seed=intent.seed, circuits=intent.circuits, files=intent.files
+        )
+
+    def _on_matched(self, matches: dict[str, list[int]], now: float) -> None:
+        self.intent.only = []
+        if unmatched := [pattern for pattern, files in matches.items() if not files]:
+            self._fail(f"no file of {self.intent.name} matches {unmatched[0]!r}; list them with `files`", now)
+        else:
+            self.choose([file for files in matches.values() for file in files], now)
+
+    def _release(self, now: float) -> None:
+        self._host.run(self._queue, self._drop_claim, ignore, ignore)
+
+    # The rest runs on the queue.
+
+    def _is_staged(self) -> bool:
+        return Path(self.intent.path, STAGING, staging_name(self._link)).exists()
+
+    def _claim_or_explain(self, insisted: bool) -> tuple[Destination, str, bool] | str:
+        """The claim, its mount point and whether it was there already; or else what is being waited for."""
+        intent, folder = self.intent, Path(self.intent.path)
+        mount, staged = mount_point(folder), self._is_staged()
+        if not staged:
+            if intent.mount not in (None, mount):
+                return (
+                    f"it was being saved to the disk at {intent.mount}, where {folder} no longer leads. "
+                    "Nothing is lost: reconnect its disk, or remove this download to get it elsewhere"
+                )
+            if cause := missing_disk(self._owner.home, folder):
+                return cause
+            # An emptied folder cannot be told from another disk in the same place, so its owner decides.
+            if intent.verified_bytes and not (insisted or (intent.name and (folder / intent.name).exists())):
+                return (
+                    f"what had been fetched has gone from {folder}: reconnect its disk or put it back. "
+                    f"To begin again there: lanternfish resume {intent.id}"
+                )
+        remember_disk(self._owner.home, folder)
+        return self._take_claim(begin=not staged), mount, staged
+
+    def _take_claim(self, begin: bool = False) -> Destination:
+        self._drop_claim()
+        self._claim = Destination(self._link, Path(self.intent.path), begin=begin)
+        return self._claim
+
+    def _hand_over(self) -> None:
+        self._claim = None
+
+    def _drop_claim(self) -> None:
+        claim, self._claim, self._store = self._claim, None, None
+        if claim:
+            claim.close()
+
+    def _visit(self) -> PieceStore:
+        if self._store is None:
+            claim = self._take_claim()
+            if (manifest := claim.stored_manifest()) is None:
+                raise StoreError("nothing of this collection is stored")
+            self._store = claim.open(manifest, self.intent.files)
+        return self._store
+
+
+def _match(manifest: Manifest, patterns: list[str]) -> dict[str, list[int]]:
+    """A pattern names a file or a folder inside the collection, and may hold wildcards."""
+    paths = ["/".join(file.path) for file in manifest.files]
+    return {
+        pattern: [
+            index
+            for index, path in enumerate(paths)
+            if f"{path}/".startswith(f"{pattern.rstrip('/')}/") or fnmatchcase(path, pattern)
+        ]
+        for pattern in patterns
+    }

@@ -1,0 +1,5 @@
+"""A directory authority: it tests that relays are reachable, measures their bandwidth, and votes."""
+
+from lanternfish.directory.authority.authority import Office
+
+__all__ = ["Office"]

@@ -1,0 +1,84 @@
+"""All that a directory does, put together, and how it comes to vote for its own successors.
+
+Operators replace a directory by restarting the others with the new network file. Each remembers the file
+that it began with, so it can still check its old lists, and votes for the new one until a majority does.
+"""
+
+from typing import Any
+
+from lanternfish.directory.authority.gossip import Gossip
+from lanternfish.directory.authority.reachability import Census
+from lanternfish.directory.authority.voting import Council
+from lanternfish.directory.client.client import Follower, Whereabouts
+from lanternfish.directory.keys import DirectorySecret
+from lanternfish.directory.network import Directory, Network
+from lanternfish.directory.relay.cache import Mirror
+from lanternfish.host import Host
+from lanternfish.link import Links
+from lanternfish.wire import Address, Malformed, Reader
+
+MEMORY = "first-network"
+
+
+class Office:
+    def __init__(
+        self,
+        host: Host,
+        links: Links,
+        network: Network,
+        secret: DirectorySecret,
+        bandwidth: float,
+        now: float,
+    ) -> None:
+        self._wanted, self._key = network, secret.public
+        self.follower = Follower(host, links, self._first(host), now, mirrors=None, directories=self._others)
+        self.mirror = Mirror(host, links, self.follower, rationed=True)
+        self.census = Census(host, links, self.follower, secret, bandwidth, now)
+        self.gossip = Gossip(host, links, self.follower, secret, self._locate)
+        self.council = Council(
+            host,
+            self.gossip,
+            self.follower,
+            secret,
+            now,
+            opinion=self.census.opinion,
+            successor=self._successor,
+        )
+        self.gossip.on_heard = self.census.hear
+
+    def status(self, now: float) -> dict[str, Any]:
+        return self.follower.status(now) | self.census.status(now) | self.council.status(now)
+
+    def _first(self, host: Host) -> Network:
+        reader = Reader(host.recall(MEMORY) or b"")
+        try:
+            first, latest = Network.read(reader), Network.read(reader)
+        except Malformed:
+            first = latest = self._wanted
+        if not _can_succeed(self._wanted, latest):
+            first = self._wanted  # another network altogether
+        host.remember(MEMORY, first.encode() + self._wanted.encode())
+        return first
+
+    def _successor(self) -> Network | None:
+        edition = self.follower.edition
+        # A file that is merely out of date must not vote the old directories back in.
+        past = [signed.header.network for signed in edition.handovers]
+        if self._wanted == edition.trusted or self._wanted in past:
+            return None
+        return self._wanted if _can_succeed(self._wanted, edition.trusted) else None
+
+    def _others(self) -> list[Whereabouts]:
+        members = self.follower.network.directories
+        return [(self._locate(member), member.key.link) for member in members if member.key != self._key]
+
+    def _locate(self, member: Directory) -> Address:
+        """A directory that has moved is sought at its new address, even to agree on that address."""
+        seat = self._wanted.seat(member.key) if self._successor() else None
+        return member.address if seat is None else self._wanted.directories[seat].address
+
+
+def _can_succeed(new: Network, old: Network) -> bool:
+    """Newcomers know nothing of the old lists, so those who stay must be able to sign on both sides."""
+    staying = sum(old.seat(member.key) is not None for member in new.directories)
+    return new.testing == old.testing and staying >= max(new.majority, old.majority)

@@ -1,0 +1,157 @@
+"""Measures relays' uplinks, so that claiming bandwidth does not attract traffic.
+
+The directory asks for a train: a tenth of a second of cells at the claimed rate. No relay can make them
+arrive faster than its link carries them. The train goes ahead of the relay's bulk circuits, so a busy relay
+shows its whole uplink. Bad luck only ever slows a train, so the best of a few counts, with some slack.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+
+from lanternfish.directory.messages import Heading
+from lanternfish.directory.periods import Periods
+from lanternfish.directory.trains import ATTEMPTS, TRAIN_TIME, train_length
+from lanternfish.host import Host, Timer
+from lanternfish.link import WIRE_BYTES, Kind, Links
+from lanternfish.wire import Address
+
+TRAIN_PATIENCE = 0.4  # beyond the link's round trip, and again while the train is late
+LONGEST_WAIT = 2.0
+SLACK = 1.5  # a claim is believed up to this many times what was seen
+
+# A train that nearly fills our own downlink shows only that the relay is at least that fast.
+OUR_LIMIT = 0.6
+SLACK_BEYOND_OUR_LIMIT = 4
+
+LONG_QUEUE = 64  # of relays that have had no turn yet. Beyond it they are listed without waiting for one
+LOWEST = 8_000
+STEADY = 1.25  # a rating moves only by more than this, to keep the lists' differences small
+
+
+class Train:
+    """Times the cells as they arrive."""
+
+    def __init__(self) -> None:
+        self._cells = 0
+        self._first = self._last = 0.0
+
+    def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
+        if not self._cells:
+            self._first = now
+        self._cells += 1
+        self._last = now
+
+    def on_link_lost(self, now: float) -> None:
+        """What came until then still counts."""
+
+    def has_passed(self, now: float) -> bool:
+        return self._cells > 0 and now > self._last + TRAIN_TIME
+
+    @property
+    def rate(self) -> float:
+        # A few cells in a clump prove nothing, as many shapers let a burst through.
+        return max(0, self._cells - 1) * WIRE_BYTES / max(self._last - self._first, TRAIN_TIME / 2)
+
+
+class Rating:
+    """What one relay has shown that it can send."""
+
+    timer: Timer
+
+    def __init__(self, address: Address, key: bytes, listed: int | None) -> None:
+        self.address, self.key = address, key
+        self.claim = listed or 0
+        self.proven = listed  # the most that we believe
+        self.best = 0.0  # in this round of attempts
+        self.attempts = 0
+
+
+class SpeedGauge:
+    def __init__(
+        self, host: Host, links: Links, periods: Periods, bandwidth: float, badge: Callable[[bytes], bytes]
+    ) -> None:
+        """`bandwidth` is that of our own downlink, and `badge` shows the relay with a key who we are."""
+        self._links, self._badge = links, badge
+        self._host, self._periods, self._bandwidth = host, periods, bandwidth
+        self._budget = min(periods.gauge_budget, bandwidth / 3)
+        self._newcomers: deque[Rating] = deque()  # both hold each rating once at most
+        self._others: deque[Rating] = deque()
+        self._rated: dict[Rating, None] = {}
+        self._free_at = -math.inf
+        self._timer = host.timer(self._start_next)
+
+    @property
+    def swamped(self) -> bool:
+        return len(self._newcomers) > LONG_QUEUE
+
+    def capacity(self, rating: Rating) -> int:
+        return int(min(rating.claim, rating.proven or self._periods.unproven))
+
+    def add(self, rating: Rating, now: float) -> None:
+        self._rated[rating] = None
+        rating.timer = self._host.timer(lambda now: self._enqueue(rating, now))
+        # The other directories have just met the same relay, and three trains at once would all be slow.
+        wait = self._periods.regauge if rating.proven else self._periods.retry
+        rating.timer.set(now + self._host.random.uniform(0, wait))
+
+    def remove(self, rating: Rating) -> None:
+        del self._rated[rating]
+        rating.timer.cancel()
+        for queue in self._newcomers, self._others:
+            if rating in queue:
+                queue.remove(rating)
+
+    def claim(self, rating: Rating, claim: int, now: float) -> None:
+        if claim > rating.claim and rating.timer.armed:
+            rating.timer.set_by(now + self._periods.regauge)
+        rating.claim = claim
+
+    def _enqueue(self, rating: Rating, now: float) -> None:
+        (self._others if rating.proven else self._newcomers).append(rating)
+        self._timer.set(max(now, self._free_at))
+
+    def _start_next(self, now: float) -> None:
+        queue = self._newcomers or self._others
+        if not queue:
+            return
+        rating, train = queue.popleft(), Train()
+        link = self._links.connect(rating.address, rating.key, now)
+        cells = train_length(min(rating.claim, self._bandwidth))
+        circuit_id = self._host.random.randrange(1, 1 << 24)
+        link.circuits[circuit_id] = train
+        request = self._badge(rating.key) + circuit_id.to_bytes(3) + cells.to_bytes(3)
+        for _ in range(2):
+            link.send_message(Heading.GAUGE, request, now)
+
+        give_up_at = now + LONGEST_WAIT
+
+        def finish(now: float) -> None:
+            if now < give_up_at and not link.closed and not train.has_passed(now):
+                self._host.timer(finish, now + TRAIN_PATIENCE)
+                return
+            link.circuits.pop(circuit_id, None)
+            if rating in self._rated:
+                self._judge(rating, train.rate, now)
+
+        self._host.timer(finish, now + link.rtt + TRAIN_PATIENCE)
+        self._free_at = now + cells * WIRE_BYTES / self._budget * self._periods.stretch(len(self._rated))
+        self._timer.set(self._free_at)
+
+    def _judge(self, rating: Rating, rate: float, now: float) -> None:
+        rating.best, rating.attempts = max(rating.best, rate), rating.attempts + 1
+        at_our_limit = rating.best >= OUR_LIMIT * self._bandwidth
+        shown = rating.best * (SLACK_BEYOND_OUR_LIMIT if at_our_limit else SLACK)
+        passed = at_our_limit or shown >= rating.claim
+        if not passed and rating.attempts < ATTEMPTS:
+            # Another directory's train may have been in the way, and it will try again too.
+            rating.timer.set(now + self._host.random.uniform(0, self._periods.retry * 2**rating.attempts))
+            return
+        before = rating.proven or 0
+        # One bad round costs at most half, but a relay that stops sending trains keeps on falling.
+        proven = round(min(rating.claim, max(shown, before / 2, LOWEST)))
+        if proven == rating.claim or not before / STEADY < proven < before * STEADY:
+            rating.proven = proven
+        rating.best, rating.attempts = 0, 0
+        pause = self._periods.gauge if passed else self._periods.regauge
+        rating.timer.set(now + pause * self._host.random.uniform(0.5, 1.5))

@@ -1,0 +1,94 @@
+"""The relays that one directory vouches for, and its rules for letting another one on."""
+
+from collections import deque
+
+from lanternfish.directory.addresses import is_public, machine
+from lanternfish.directory.authority.votes import owners
+from lanternfish.directory.enrolment import Ruling
+from lanternfish.directory.periods import DAY
+from lanternfish.directory.records import MOST_RELAYS
+from lanternfish.directory.relays import Relay, Side
+from lanternfish.host import trim
+
+MOST_PER_MACHINE = 2
+# Each admission draws a new place on the ring, so this is how often an address can try its luck.
+MOST_ADMISSIONS_PER_DAY = 8
+MOST_REMEMBERED = 100_000  # sides of keys, and admissions of machines; then the oldest is forgotten
+
+
+class Roll:
+    def __init__(self, testing: bool) -> None:
+        self.relays: dict[bytes, Relay] = {}  # by key
+        self._testing = testing
+        self._by_owner: dict[bytes, dict[bytes, Relay]] = {}
+        self._sides: dict[bytes, Side] = {}  # by key; outlasts the relay's time on the roll
+        self._admissions: dict[bytes, deque[float]] = {}  # by machine
+
+    def admit(self, relay: Relay, now: float) -> Ruling | None:
+        """Takes a relay, or a new description of one, that has just answered; or says why not."""
+        before = self.relays.get(relay.key)
+        if not before or (before.addresses, before.family, before.side) != (
+            relay.addresses,
+            relay.family,
+            relay.side,
+        ):
+            refusal = self._objection(relay, now)
+            if refusal:
+                self.remove(relay.key)
+                return refusal
+        if self._arrives(relay):
+            self._count_admission(relay, now)
+        self.enter(relay)
+        return None
+
+    def enter(self, relay: Relay) -> None:
+        """Without any check: for a relay that a majority has listed."""
+        self.remove(relay.key)
+        self.relays[relay.key] = relay
+        for owner in owners(relay, self._testing):
+            self._by_owner.setdefault(owner, {})[relay.key] = relay
+        self._sides.pop(relay.key, None)
+        self._sides[relay.key] = relay.side
+        trim(self._sides, MOST_REMEMBERED)
+
+    def remove(self, key: bytes) -> None:
+        relay = self.relays.pop(key, None)
+        for owner in owners(relay, self._testing) if relay else ():
+            del self._by_owner[owner][key]
+            if not self._by_owner[owner]:
+                del self._by_owner[owner]
+
+    def displaced_by(self, relay: Relay) -> list[Relay]:
+        """Those with another key at the very address where this one has just answered."""
+        neighbours = self._by_owner.get(owners(relay, self._testing)[0], {}).values()
+        return [other for other in neighbours if other.address == relay.address and other.key != relay.key]
+
+    def _arrives(self, relay: Relay) -> bool:
+        """A move counts, or a relay could keep moving to put off being measured."""
+        return relay.key not in self.relays or self.relays[relay.key].address != relay.address
+
+    def _objection(self, relay: Relay, now: float) -> Ruling | None:
+        if not self._testing and not all(map(is_public, relay.addresses)):
+            return Ruling.PRIVATE
+        kin = [
+            [other for other in self._by_owner.get(owner, {}).values() if other.key != relay.key]
+            for owner in owners(relay, self._testing)
+        ]
+        sides = [self._sides.get(relay.key, relay.side), *(other.side for group in kin for other in group)]
+        if any(side is not relay.side for side in sides):
+            return Ruling.OTHER_SIDE
+        if any(len(group) >= MOST_PER_MACHINE for group in kin[: len(relay.addresses)]):
+            return Ruling.CROWDED
+        if not self._arrives(relay):
+            return None
+        admissions = self._admissions.get(machine(relay.address, self._testing), ())
+        if sum(now - then < DAY for then in admissions) >= MOST_ADMISSIONS_PER_DAY:
+            return Ruling.CROWDED
+        return Ruling.FULL if len(self.relays) >= MOST_RELAYS else None
+
+    def _count_admission(self, relay: Relay, now: float) -> None:
+        if self._testing:
+            return  # this is a minimum uptime in disguise
+        where = machine(relay.address, self._testing)
+        self._admissions.setdefault(where, deque(maxlen=MOST_ADMISSIONS_PER_DAY)).append(now)
+        trim(self._admissions, MOST_REMEMBERED)

@@ -1,0 +1,268 @@
+"""A directory's watch on the relays: which of them answer at their address, and so get its vote.
+
+A knock proves nothing. The directory opens a link of its own to the address and key that it names, and
+believes only what comes back over that. Silence is counted in unanswered probes, not in seconds, and only
+while somebody else is heard, so a directory that was paused or cut off does not blame the relays.
+"""
+
+import math
+from collections import Counter
+from dataclasses import replace
+from typing import Any
+
+from lanternfish.crypto import KEY_SIZE
+from lanternfish.directory.addresses import is_public, machine
+from lanternfish.directory.authority.bandwidth import Rating, SpeedGauge
+from lanternfish.directory.authority.known_relays import Roll
+from lanternfish.directory.client.client import Follower
+from lanternfish.directory.enrolment import (
+    RULINGS,
+    Ruling,
+    credential,
+    read_any_address,
+    read_description,
+)
+from lanternfish.directory.keys import DirectorySecret
+from lanternfish.directory.messages import Heading, listen
+from lanternfish.directory.records import Records, encode_relay
+from lanternfish.directory.relays import Relay, relay_id
+from lanternfish.host import Host, Timer, trim
+from lanternfish.link import Link, Links
+from lanternfish.wire import Address, Malformed, Reader
+
+# Addresses that knocked and are not on the roll. Beyond either limit, knocks are turned away.
+MOST_CANDIDATES = 4096
+MOST_CANDIDATES_PER_MACHINE = 4
+CANDIDATE_MISSES = 6
+MOST_RULINGS = 4096  # then the oldest is forgotten
+RECENT_PROBES = 32
+BUSY_LOAD = 0.9
+SLOWER_WHEN_BEHIND = 2.5  # not so much that relays take themselves for forgotten, and knock
+IPV6_MISSES = 5  # the second address gets one try with each routine probe
+IPV6_SELDOM = 16  # after this many, one with as many probes: the address may be a stranger's
+
+
+class Watch:
+    """One key at one address."""
+
+    timer: Timer
+
+    def __init__(self, key: bytes, address: Address, credential: bytes, now: float) -> None:
+        self.key, self.address, self.credential = key, address, credential
+        self.rating: Rating | None = None  # while it is on the roll
+        self.link: Link | None = None
+        self.link6: Link | None = None
+        self.address6: Address | None = None  # as claimed
+        self.misses = 0
+        self.misses6 = IPV6_MISSES
+        self.since = now  # when it came onto the roll
+        self.candidate = False
+
+
+class Census:
+    def __init__(
+        self,
+        host: Host,
+        links: Links,
+        follower: Follower,
+        secret: DirectorySecret,
+        bandwidth: float,
+        now: float,
+    ) -> None:
+        self._heard_at = -math.inf
+        self._answer_rate = 1.0
+        self._host, self._links, self._follower, self._secret = host, links, follower, secret
+        self._periods, self._testing = follower.periods, follower.network.testing
+        self._roll = Roll(self._testing)
+        self._gauge = SpeedGauge(host, links, self._periods, bandwidth, self._badge)
+        self._watches: dict[tuple[bytes, Address], Watch] = {}
+        self._candidates: Counter[bytes] = Counter()  # by machine
+        self._rulings: dict[tuple[bytes, Address], Ruling] = {}
+        self._adopt(now)
+        follower.listeners.append(self._adopt)
+        listen(host, links, Heading.KNOCK, self._on_knock)
+        listen(host, links, Heading.DESCRIPTION, self._on_description)
+
+    def opinion(self, now: float) -> Records:
+        records = []
+        for key, relay in self._roll.relays.items():
+            watch, listed = self._watches[key, relay.address], self._listed(key)
+            rating, uptime = watch.rating, now - watch.since
+            assert rating
+            awaited = not rating.proven and not self._gauge.swamped
+            if listed or uptime >= (self._periods.gauge_wait if awaited else self._periods.probation):
+                stable = uptime >= self._periods.stable_after or bool(listed and listed.stable)
+                place = listed.place if listed else b""
+                capacity = self._gauge.capacity(rating)
+                records.append(encode_relay(replace(relay, capacity=capacity, place=place, stable=stable)))
+        return tuple(sorted(records))
+
+    def hear(self, now: float) -> None:
+        """Somebody reached us, so our own network works."""
+        self._heard_at = now
+
+    def status(self, now: float) -> dict[str, Any]:
+        return {"vouched_for": len(self._roll.relays), "candidates": self._candidates.total()}
+
+    def _listed(self, key: bytes) -> Relay | None:
+        return self._follower.current.get(relay_id(key)) if self._follower.current else None
+
+    def _adopt(self, now: float) -> None:
+        """Listed relays that we do not know, as after a restart, count as alive until our probes say no."""
+        for relay in self._follower.current.relays if self._follower.current else ():
+            if (relay.key, relay.address) not in self._watches and relay.key not in self._roll.relays:
+                watch = self._watch(relay.key, relay.address, now)
+                watch.timer.set(now + self._host.random.uniform(0, self._interval()))
+                watch.address6, watch.misses6 = relay.address6, 0 if relay.address6 else IPV6_MISSES
+                self._roll.enter(relay)
+                self._rate(watch, relay, now)
+
+    def _watch(self, key: bytes, address: Address, now: float) -> Watch:
+        watch = self._watches[key, address] = Watch(key, address, self._secret.sign(credential(key)), now)
+        watch.timer = self._host.timer(lambda now: self._probe(watch, now))
+        return watch
+
+    def _on_knock(self, link: Link, reader: Reader, now: float) -> None:
+        key, address = reader.take(KEY_SIZE), read_any_address(reader)
+        self.hear(now)
+        ruling = self._consider(key, address, link.address, now)
+        link.send_message(Heading.RULING, bytes([RULINGS.index(ruling)]), now)
+
+    def _consider(self, key: bytes, address: Address, source: Address, now: float) -> Ruling:
+        if not self._testing and not is_public(address):
+            return Ruling.PRIVATE
+        # Otherwise anybody could aim our handshakes at a stranger.
+        where = machine(address, self._testing)
+        if address[0] != source[0] and where != machine(source, self._testing):
+            return Ruling.WRONG_ADDRESS
+        watch = self._watches.get((key, address))
+        if watch is None:
+            if self._candidates[where] >= MOST_CANDIDATES_PER_MACHINE:
+                return Ruling.CROWDED
+            if len(self._candidates) >= MOST_CANDIDATES:
+                return Ruling.FULL
+            watch = self._watch(key, address, now)
+            watch.candidate = True
+            self._candidates[where] += 1
+            watch.timer.set(now)
+        # Whoever shares the relay's address can knock in its name, so this must not speed up its misses.
+        if watch.candidate or not self._strained():
+            watch.timer.set_by(now + self._periods.retry)
+        return self._rulings.get((key, address), Ruling.CHECKING)
+
+    def _probe(self, watch: Watch, now: float) -> None:
+        dead = watch.misses >= (CANDIDATE_MISSES if watch.candidate else self._periods.misses)
+        if dead:
+            self._strike_off(watch, Ruling.UNREACHABLE)
+            if (watch.key, watch.address) not in self._watches:
+                return
+        seat = self._follower.network.seat(self._secret.public)
+        if seat is not None:
+            probe = bytes([seat]) + watch.credential + self._follower.edition.serial.to_bytes(8)
+            watch.link = self._links.connect(watch.address, watch.key, now)
+            watch.link.send_message(Heading.PROBE, probe, now)
+            if watch.address6 and not watch.misses and self._follower.network.directories[seat].address6:
+                if watch.misses6 < IPV6_SELDOM or not watch.misses6 % IPV6_SELDOM:
+                    watch.link6 = self._links.connect(watch.address6, watch.key, now)
+                    watch.link6.send_message(Heading.PROBE, probe, now)
+                watch.misses6 += 1
+            self._note_outcome(watch, answered=False)
+            watch.misses += watch.candidate or now - self._heard_at < self._periods.edition
+        watch.timer.set(now + (self._interval() if dead or self._strained() else self._periods.retry))
+
+    def _note_outcome(self, watch: Watch, answered: bool) -> None:
+        if watch.misses == 1 and not watch.candidate:  # so it was well until this probe
+            self._answer_rate += (answered - self._answer_rate) / RECENT_PROBES
+
+    def _strained(self) -> bool:
+        """When most relays seem to fail at once the trouble is likely ours, and asking faster adds to it."""
+        return self._behind() or self._answer_rate < 0.5 or self._host.load > BUSY_LOAD
+
+    def _behind(self) -> bool:
+        return self._links.uplink.backlog_s > self._periods.retry / 4
+
+    def _interval(self) -> float:
+        """Each probe brings a request for the list, so those who are listed could take the whole uplink."""
+        slower = SLOWER_WHEN_BEHIND if self._behind() else 1
+        return self._periods.probe * self._periods.stretch(len(self._watches)) * slower
+
+    def _on_description(self, link: Link, reader: Reader, now: float) -> None:
+        key = reader.take(KEY_SIZE)
+        watch = self._watches.get((key, read_any_address(reader)))
+        if watch is None or (link is not watch.link and link is not watch.link6):
+            return
+        self.hear(now)
+        if link is not watch.link:
+            watch.misses6 = 0
+            return
+        self._note_outcome(watch, answered=True)
+        watch.misses = 0
+        watch.timer.set(now + self._interval() * self._host.random.uniform(0.9, 1))
+        if not reader.remaining:
+            self._strike_off(watch, Ruling.CHECKING)  # it is leaving
+            return
+        relay = read_description(reader)
+        if (relay.key, relay.address) != (key, watch.address):
+            raise Malformed("describes another relay")
+        if relay.address6 != watch.address6 and (
+            not relay.address6 or self._testing or is_public(relay.address6)
+        ):
+            watch.address6, watch.misses6 = relay.address6, max(watch.misses6, IPV6_MISSES)
+        self._enrol(
+            watch, replace(relay, address6=watch.address6 if watch.misses6 < IPV6_MISSES else None), now
+        )
+
+    def _enrol(self, watch: Watch, relay: Relay, now: float) -> None:
+        before = self._roll.relays.get(relay.key)
+        if relay == before:
+            return
+        for other in self._roll.displaced_by(relay):
+            self._strike_off(self._watches[other.key, other.address], Ruling.UNREACHABLE)
+        listed = self._listed(relay.key)
+        refusal = (
+            Ruling.OTHER_SIDE if listed and listed.side is not relay.side else self._roll.admit(relay, now)
+        )
+        if before and before.address != relay.address:
+            self._strike_off(self._watches[before.key, before.address], Ruling.UNREACHABLE)
+        if refusal:
+            self._strike_off(watch, refusal)
+            return
+        self._rate(watch, relay, now)
+        self._end_candidacy(watch)
+        self._rulings.pop((watch.key, watch.address), None)
+
+    def _rate(self, watch: Watch, relay: Relay, now: float) -> None:
+        if watch.rating is None:
+            listed = self._listed(relay.key)
+            watch.rating = Rating(relay.address, relay.key, listed.capacity if listed else None)
+            watch.since = now
+            self._gauge.add(watch.rating, now)
+        self._gauge.claim(watch.rating, relay.capacity, now)
+
+    def _badge(self, key: bytes) -> bytes:
+        seat = self._follower.network.seat(self._secret.public)
+        return bytes([seat or 0]) + self._secret.sign(credential(key))
+
+    def _strike_off(self, watch: Watch, ruling: Ruling) -> None:
+        """We go on watching a relay for as long as it is listed, or we would only adopt it again."""
+        name = watch.key, watch.address
+        enrolled, listed = self._roll.relays.get(watch.key), self._listed(watch.key)
+        if enrolled and enrolled.address == watch.address:
+            self._roll.remove(watch.key)
+        if watch.rating:
+            self._gauge.remove(watch.rating)
+            watch.rating = None
+        self._rulings[name] = ruling
+        trim(self._rulings, MOST_RULINGS)
+        self._end_candidacy(watch)
+        if not listed or listed.address != watch.address:
+            watch.timer.cancel()
+            del self._watches[name]
+
+    def _end_candidacy(self, watch: Watch) -> None:
+        if watch.candidate:
+            watch.candidate = False
+            where = machine(watch.address, self._testing)
+            self._candidates[where] -= 1
+            if not self._candidates[where]:
+                del self._candidates[where]

@@ -1,0 +1,175 @@
+"""Votes, and the pure function that merges them into the next list.
+
+Every seat has an opinion on every relay: its vote, or else the previous list, which an absent directory is
+taken to repeat. Facts need a majority of all seats and numbers are their median. So whatever a minority
+says, or fails to say, the outcome lies between the opinions of honest directories.
+"""
+
+import hashlib
+from collections import Counter
+from collections.abc import Hashable, Iterable, Mapping
+from dataclasses import dataclass, field, replace
+from statistics import median_low
+from typing import TypeVar
+
+from lanternfish.directory.addresses import machine
+from lanternfish.directory.consensus import (
+    DIGEST_SIZE,
+    DRAW_SIZE,
+    NO_COMMITMENT,
+    Edition,
+    Header,
+    encode_successor,
+    read_successor,
+)
+from lanternfish.directory.network import Network
+from lanternfish.directory.records import (
+    MOST_RELAYS,
+    Records,
+    apply_difference,
+    by_key,
+    decode_relay,
+    difference,
+    digest_records,
+    encode_relay,
+)
+from lanternfish.directory.relays import PLACE_SIZE, Relay, Side
+from lanternfish.wire import Malformed, Reader
+
+MOST_CHANGES = 480  # in one vote, to keep it small. The rest wait for the next
+
+T = TypeVar("T", bound=Hashable)
+
+
+@dataclass(frozen=True, slots=True)
+class Vote:
+    records: Records = field(repr=False)  # the relays that the voter vouches for
+    reveal: bytes  # the randomness that it committed to in the previous list
+    commitment: bytes
+    successor: Network | None = None
+
+    def encode(self, base: Edition) -> bytes:
+        start = base.serial.to_bytes(8) + base.header.digest + self.reveal + self.commitment
+        return start + encode_successor(self.successor) + difference(base.records, self.records)
+
+    @classmethod
+    def decode(cls, encoded: bytes, base: Edition) -> "Vote":
+        reader = Reader(encoded)
+        if (reader.uint(8), reader.take(DIGEST_SIZE)) != base.rank:
+            raise Malformed("builds on another list")
+        reveal, commitment, successor = reader.take(DRAW_SIZE), reader.take(DRAW_SIZE), read_successor(reader)
+        records = apply_difference(base.records, reader)
+        for record in set(records).difference(base.records):
+            decode_relay(record)
+        return cls(records, reveal, commitment, successor)
+
+
+def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
+    """Comings and goings go first, and the order is new for each `serial`, but the same for every voter.
+
+    A directory that is outvoted repeats its opinion for ever. Such changes must not keep the others waiting.
+    """
+    listed, wanted = by_key(base), by_key(opinion)
+    changed = [key for key in listed | wanted if listed.get(key) != wanted.get(key)]
+    changed.sort(
+        key=lambda key: (key in listed and key in wanted, hashlib.sha256(serial.to_bytes(8) + key).digest())
+    )
+    for key in changed[MOST_CHANGES:]:
+        wanted[key] = listed.get(key, b"")
+    return tuple(sorted(filter(None, wanted.values())))
+
+
+def commit(reveal: bytes) -> bytes:
+    return hashlib.sha256(b"lanternfish commitment" + reveal).digest()[:DRAW_SIZE]
+
+
+def owners(relay: Relay, testing: bool) -> list[bytes]:
+    """What shows that two relays have one operator, and must therefore be on one side."""
+    machines = [b"machine" + machine(address, testing) for address in relay.addresses]
+    return [*machines, b"family" + relay.family] if relay.family else machines
+
+
+def merge(base: Edition, votes: Mapping[int, Vote], serial: int) -> tuple[Header, Records]:
+    """The list that follows `base`, given the votes by seat."""
+    network = base.trusted
+    seats = range(len(network.directories))
+    listed = by_key(base.records)
+    opinions = [by_key(votes[seat].records) if seat in votes else listed for seat in seats]
+    draw = _draw(base, votes)
+
+    settled: list[bytes] = []
+    arrivals: list[Relay] = []
+    for key in sorted(set().union(*opinions), key=lambda key: (key not in listed, key)):
+        before, said = listed.get(key), [opinion.get(key) for opinion in opinions]
+        if before and said.count(before) >= network.majority:
+            settled.append(before)
+            continue
+        incumbent = decode_relay(before) if before else None
+        relay = _merge_relay(incumbent, [decode_relay(record) for record in said if record], network)
+        if relay and incumbent and owners(relay, network.testing) == owners(incumbent, network.testing):
+            settled.append(encode_relay(relay))
+        elif relay and incumbent:
+            arrivals.append(relay)
+        elif relay and draw:
+            arrivals.append(replace(relay, place=hashlib.sha256(draw + key).digest()[:PLACE_SIZE]))
+    records = tuple(sorted(settled + _admit(arrivals, settled, network.testing)))
+
+    successor = _agreed((vote.successor for vote in votes.values()), network)
+    if successor:
+        commitments = (NO_COMMITMENT,) * len(successor.directories)
+    else:
+        commitments = tuple(votes[seat].commitment if seat in votes else NO_COMMITMENT for seat in seats)
+    return Header(serial, network, successor, commitments, digest_records(records)), records
+
+
+def _draw(base: Edition, votes: Mapping[int, Vote]) -> bytes | None:
+    """Randomness that no minority knew when the newcomers chose their keys. Without it they wait."""
+    reveals = [
+        vote.reveal
+        for seat, vote in sorted(votes.items())
+        if commit(vote.reveal) == base.header.commitments[seat]
+    ]
+    return b"lanternfish place" + b"".join(reveals) if len(reveals) >= base.trusted.majority else None
+
+
+def _agreed(values: Iterable[T], network: Network) -> T | None:
+    return next((value for value, count in Counter(values).items() if count >= network.majority), None)
+
+
+def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network) -> Relay | None:
+    side = incumbent.side if incumbent else _agreed((relay.side for relay in vouched), network)
+    vouched = [relay for relay in vouched if relay.side is side]
+    if side is None or len(vouched) < network.majority:
+        return None
+    # While the directories are still learning that a relay has moved, it keeps its old description.
+    old = (incumbent.address, incumbent.family) if incumbent else None
+    description = _agreed(((relay.address, relay.family) for relay in vouched), network) or old
+    if description is None:
+        return None
+    address, family = description
+    silent = [0] * (len(network.directories) - len(vouched))
+    return Relay(
+        key=vouched[0].key,
+        address=address,
+        side=side,
+        capacity=median_low([relay.capacity for relay in vouched] + silent),
+        family=family,
+        place=incumbent.place if incumbent else b"",
+        stable=sum(relay.stable for relay in vouched) >= network.majority,
+        address6=_agreed((relay.address6 for relay in vouched if relay.address == address), network),
+    )
+
+
+def _admit(arrivals: list[Relay], settled: list[bytes], testing: bool) -> list[bytes]:
+    """No honest directory vouches for an operator on both sides, but two might each vouch for one side."""
+    if not arrivals:
+        return []
+    sides: dict[bytes, Side] = {}
+    for relay in map(decode_relay, settled):
+        sides.update(dict.fromkeys(owners(relay, testing), relay.side))
+    admitted = []
+    for relay in arrivals[: MOST_RELAYS - len(settled)]:
+        if all(sides.get(owner, relay.side) is relay.side for owner in owners(relay, testing)):
+            sides.update(dict.fromkeys(owners(relay, testing), relay.side))
+            admitted.append(encode_relay(relay))
+    return admitted

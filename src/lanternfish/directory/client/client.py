@@ -1,0 +1,293 @@
+"""Keeps the newest relay list that a majority of the directories signed, and never goes back.
+
+It looks for a newer one in rounds. The first round asks every source at once, so that no one source can
+hold a returning node back. Later rounds ask one, and the next only if that one is slow. A user's sources
+are its own entry relays; it turns to the directories only with no list, a very old one, or no relay that
+answers. Nothing here needs the local clock to be right to within hours.
+"""
+
+import math
+from collections.abc import Callable
+from typing import Any
+
+from lanternfish.directory.client.request import Inquiry
+from lanternfish.directory.consensus import Edition, decode_records
+from lanternfish.directory.messages import Heading, Part, listen
+from lanternfish.directory.network import Network
+from lanternfish.directory.periods import DAY, HOUR, MINUTE, periods
+from lanternfish.directory.relays import Relay, RelayList
+from lanternfish.host import Host
+from lanternfish.link import Link, Links
+from lanternfish.wire import Address, Malformed, Reader
+
+MEMORY = "relay-list"
+NEXT_SOURCE_AFTER = 1.0
+NEXT_LARGE_INQUIRY_AFTER = 6.0  # a whole list comes from one source at a time, unless that one is slow
+LONGEST_ROUND = MINUTE
+SHORTEST_PAUSE = 0.5  # between rounds, however often we are hurried
+UNHURRIED = 3  # relays and directories hear of each new list, so their own rounds are only a backstop
+AT_REST = 2  # a user who chooses no paths asks this much less often, as each round costs a handshake
+LONGEST_RETRY = 8.0
+SHORTEST_WAIT_FOR_A_TURN, LONGEST_WAIT_FOR_A_TURN = 4.0, 2 * MINUTE
+SILENT_ROUNDS_BEFORE_DIRECTORIES = 2
+FELLOWS_ASKED = 3  # by a relay that a directory has turned away
+STALE = 3 * HOUR  # a first list this old is used only once the other directories have had their say
+LONG_ABSENCE = DAY
+
+Whereabouts = tuple[Address, bytes]  # of a source: its address, and its key for links
+
+
+class Follower:
+    def __init__(
+        self,
+        host: Host,
+        links: Links,
+        network: Network,
+        now: float,
+        *,
+        mirrors: Callable[[float], list[Relay]] | None,
+        directories: Callable[[], list[Whereabouts]] | None = None,
+    ) -> None:
+        """`directories` says where to find them, if not at the addresses that the list gives."""
+        self.current: RelayList | None = None
+        self.listeners: list[Callable[[float], None]] = []  # told when the relays change
+        self.edition = Edition.blank(network)
+        self.on_edition: list[Callable[[Edition, float], None]] = []  # told of every edition
+        self.caught_up = False  # since the start, the sources have had their say or failed to
+        self.all_answered = False  # in the last round
+        self.on_answer: list[Callable[[Address, float], None]] = []  # proof that our own network works
+        self.periods = periods(network)
+        self._host, self._links, self._mirrors = host, links, mirrors
+        self._directories = directories or self._listed_directories
+        self._queues = directories is None  # at the directories' doors. They themselves never wait their turn
+        self._relays: dict[bytes, Relay] = {}  # by record
+        self._saved_at = -math.inf
+        self._ever_answered = False
+
+        self._inquiries: list[Inquiry] = []
+        self._large: list[Inquiry] = []  # in the order in which they answered
+        self._standby: list[Whereabouts] = []
+        self._preferred: Address | None = None
+        self._in_round = self._thorough = self._fellows_asked = False
+        self._began = self._ended = self._next_source_at = -math.inf
+        self._due_if_used = math.inf
+        self._answers = self._source_count = self._silent_rounds = 0
+        self._turned_away = False  # since the last answer
+        self._busy_rounds = 0
+        self._queue_length = math.inf  # in seconds, by the word of the last directory to turn us away
+        self._timer = host.timer(self._advance, now)
+        listen(host, links, Heading.PART, self._on_part)
+        listen(host, links, Heading.BUSY, self._on_busy)
+        self._restore()
+
+    @property
+    def network(self) -> Network:
+        """The directories in office, who may have succeeded those of the network file."""
+        return self.edition.trusted
+
+    @property
+    def waiting(self) -> str | None:
+        if self.current:
+            return None
+        if not self._ever_answered and not self._busy_rounds:
+            return "no directory has answered: check the network file, and that UDP can leave this machine"
+        if self._busy_rounds:
+            return "the directories are busy with other newcomers: waiting for a turn"
+        return "the directories have not signed a list yet: a majority of them must be running"
+
+    def retry_in(self, now: float) -> int:
+        """The seconds until it next asks for a list."""
+        return max(1, round(self._timer.due - now))
+
+    def status(self, now: float) -> dict[str, Any]:
+        if not self.current:
+            return {"relays": 0, "waiting": self.waiting}
+        return {
+            "relays": len(self.current.relays),
+            "serial": self.current.serial,
+            "age_s": round(self._age(now)),
+        }
+
+    def hurry(self, now: float, source: Address | None = None) -> None:
+        """Looks for a newer list now, at `source` first if that is one of ours."""
+        if not self._in_round and not self._busy_rounds:
+            self._preferred = source
+            self._timer.set_by(max(now, self._ended + SHORTEST_PAUSE))
+
+    def used(self, now: float) -> None:
+        """A path is being chosen from the list, so its age matters again."""
+        if not self._in_round:
+            self._timer.set_by(max(now, self._due_if_used))
+
+    def accept(self, edition: Edition, now: float) -> None:
+        """Moves to an edition whose signatures have been checked, if it is newer."""
+        if edition.rank <= self.edition.rank:
+            return
+        self._relays = decode_records(edition.records, self._relays)
+        previous, self.edition = self.edition, edition
+        if (edition.records, edition.trusted) != (previous.records, previous.trusted) or (
+            now > self._saved_at + MINUTE
+        ):
+            self._host.remember(MEMORY, edition.document())
+            self._saved_at = now
+        for inquiry in list(self._inquiries):
+            if self._thorough and (not inquiry.started or inquiry.serial > edition.serial):
+                inquiry.restart(edition)
+            else:
+                self._finish(inquiry, answered=inquiry.started)
+        self._large.clear()
+        if self.current or self.caught_up or self._age(now) < STALE:
+            self._publish(now)
+        for listener in self.on_edition:
+            listener(edition, now)
+
+    def _restore(self) -> None:
+        try:
+            edition = self.edition.read_next(self._host.recall(MEMORY) or b"")
+            self._relays = decode_records(edition.records, {})
+        except Malformed:
+            return  # a first start, or another network's list
+        self.edition = edition
+        self.current = RelayList(edition.serial, self._relays.values())
+
+    def _publish(self, now: float) -> None:
+        previous, self.current = self.current, RelayList(self.edition.serial, self._relays.values())
+        if previous is None or previous.relays != self.current.relays:
+            for listener in list(self.listeners):
+                listener(now)
+
+    def _age(self, now: float) -> float:
+        return self._host.unix_time(now) - self.edition.serial
+
+    def _advance(self, now: float) -> None:
+        if not self._in_round:
+            self._begin_round(now)
+        for inquiry in [inquiry for inquiry in self._inquiries if inquiry.silent and inquiry.due <= now]:
+            self._turned_away |= inquiry.kept_waiting
+            self._finish(inquiry, answered=False)
+        while self._standby and (self._thorough or not self._inquiries or now >= self._next_source_at):
+            address, key = self._standby.pop()
+            gently = self._queues and any(key == member.key.link for member in self.network.directories)
+            self._inquiries.append(Inquiry(self._links, address, key, self.edition, gently))
+            self._next_source_at = now + NEXT_SOURCE_AFTER
+        if not self._inquiries or now >= self._began + LONGEST_ROUND:
+            self._end_round(now)
+            return
+        held_back = self._large[1 + int((now - self._began) / NEXT_LARGE_INQUIRY_AFTER) :]
+        self._timer.set(min(now + NEXT_SOURCE_AFTER, self._next_source_at if self._standby else math.inf))
+        for inquiry in self._inquiries:
+            if inquiry not in held_back:
+                if inquiry.due <= now:
+                    # Somebody is waiting for a first list, and should not wait for a retry too.
+                    inquiry.ask(now, copies=1 if self.current or inquiry.large or self._turned_away else 2)
+                self._timer.set_by(inquiry.due)
+
+    def _begin_round(self, now: float) -> None:
+        self._standby = self._sources(now)
+        self._host.random.shuffle(self._standby)
+        self._standby.sort(key=lambda source: source[0] == self._preferred)
+        if self._turned_away and not self.current:
+            del self._standby[1:]  # the handshakes of a waiting crowd can swamp a directory by themselves
+        self._in_round, self._began, self._preferred = True, now, None
+        self._thorough = not (self.caught_up and self.current)
+        self._fellows_asked, self._queue_length = False, math.inf
+        self._answers, self._source_count = 0, len(self._standby)
+
+    def _sources(self, now: float) -> list[Whereabouts]:
+        if self._mirrors is None or self.current is None:
+            return self._directories()
+        mirrors = [(relay.address, relay.key) for relay in self._mirrors(now)]
+        # The entry relays get the first chance even with a very old list: they may well be alive.
+        stranded = self._silent_rounds >= SILENT_ROUNDS_BEFORE_DIRECTORIES
+        if not mirrors or stranded or (self.caught_up and self._age(now) > LONG_ABSENCE):
+            return mirrors + self._directories()
+        return mirrors
+
+    def _listed_directories(self) -> list[Whereabouts]:
+        members, choice = self.network.directories, 0 if self._host.has_ipv4 else -1
+        return [(member.addresses[choice], member.key.link) for member in members]
+
+    def _on_part(self, link: Link, reader: Reader, now: float) -> None:
+        part = Part.read(reader)
+        inquiry = next((inquiry for inquiry in self._inquiries if inquiry.link is link), None)
+        if inquiry is None or not self.edition.header.digest.startswith(part.echo):
+            return  # late
+        self._ever_answered = True
+        for listener in self.on_answer:
+            listener(inquiry.address, now)
+        self._timer.set(now)
+        if not part.count:
+            self._finish(inquiry, answered=True)
+        elif (document := inquiry.receive(part, now)) is not None:
+            self._on_document(inquiry, document, now)
+        elif inquiry.large and inquiry not in self._large:
+            self._large.append(inquiry)
+        if self._answers and not self._thorough:
+            self._standby.clear()
+            self._inquiries = [inquiry for inquiry in self._inquiries if inquiry.started]
+        if 2 * self._answers > self._source_count:
+            self._catch_up(now)
+
+    def _on_busy(self, link: Link, reader: Reader, now: float) -> None:
+        inquiry = next((inquiry for inquiry in self._inquiries if inquiry.link is link), None)
+        if inquiry and self._queues:
+            self._queue_length = reader.uint(1)
+            self._ever_answered = self._turned_away = True
+            self._finish(inquiry, answered=False)
+            self._timer.set(now)
+            self._turn_to_fellows()
+
+    def _turn_to_fellows(self) -> None:
+        """A relay has nothing to hide from the others, and between them they have far more bandwidth."""
+        if self._mirrors is None and self.current and self.current.relays and not self._fellows_asked:
+            self._fellows_asked = True
+            fellows = self._host.random.choices(self.current.relays, k=FELLOWS_ASKED)
+            self._standby = [(relay.address, relay.key) for relay in dict.fromkeys(fellows)]
+            self._next_source_at = -math.inf
+
+    def _on_document(self, inquiry: Inquiry, document: bytes, now: float) -> None:
+        self._finish(inquiry, answered=False)
+        edition = self.edition.read_next(document)
+        if edition.serial == self.edition.serial and edition.rank != self.edition.rank:
+            message = "two different relay lists were signed for one period: a directory is cheating"
+            proof = [signed.encode().hex() for signed in (self.edition.signed, edition.signed)]
+            self._host.report("equivocation", message=message, serial=edition.serial, proof=proof)
+        self.accept(edition, now)
+        self._answers += 1
+
+    def _finish(self, inquiry: Inquiry, answered: bool) -> None:
+        self._inquiries.remove(inquiry)
+        if inquiry in self._large:
+            self._large.remove(inquiry)
+        self._answers += answered
+
+    def _catch_up(self, now: float) -> None:
+        self.caught_up = True
+        if self.edition.serial and not self.current:
+            self._publish(now)
+
+    def _end_round(self, now: float) -> None:
+        self._inquiries, self._large, self._standby = [], [], []
+        self._in_round, self._ended = False, now
+        self.all_answered = self._answers == self._source_count
+        self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
+        self._turned_away &= not self._answers
+        self._busy_rounds = self._busy_rounds + 1 if self._turned_away else 0
+        pause = self._pause() * self._host.random.uniform(0.9, 1.1)
+        may_rest = self._mirrors is not None and self.current is not None and self._answers > 0
+        self._due_if_used = now + pause
+        self._timer.set(now + pause * (AT_REST if may_rest else 1))
+        self._catch_up(now)
+
+    def _pause(self) -> float:
+        if self._busy_rounds:  # widely spread, so that those turned away together do not return together
+            longest = min(2.0 ** min(self._busy_rounds + 2, 16), LONGEST_WAIT_FOR_A_TURN)
+            longest = min(longest, max(2 * self._queue_length, SHORTEST_WAIT_FOR_A_TURN))
+            return longest * self._host.random.uniform(0.25, 1)
+        retry = 2.0 ** min(self._silent_rounds - 1, 16)
+        if not self.edition.serial:
+            return min(retry, LONGEST_RETRY) if self._silent_rounds else self.periods.step
+        usual = self.periods.follow * self.periods.stretch(len(self._relays))
+        if self._mirrors is None:
+            usual *= UNHURRIED
+        return min(retry, usual) if self._silent_rounds else usual

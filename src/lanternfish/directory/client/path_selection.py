@@ -1,0 +1,206 @@
+"""Chooses the relays of a user's circuits in one role, downloading or seeding.
+
+The first hop is always one of the role's entry relays. A seeder's second hop comes from a small lasting set
+too, because the downloader chooses the third and could otherwise wait for a middle of its own. No two hops
+that we choose share a relay, a family or a subnet.
+"""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
+from functools import lru_cache
+from types import MappingProxyType
+from typing import Any
+
+from lanternfish.directory.addresses import is_ipv6, subnet
+from lanternfish.directory.client.client import Follower
+from lanternfish.directory.client.guard_sample import Sample
+from lanternfish.directory.client.guards import Entries
+from lanternfish.directory.client.weights import Load, Pool, Weights
+from lanternfish.directory.periods import DAY
+from lanternfish.directory.relays import Relay, RelayList, Side
+from lanternfish.host import Host, trim
+
+ENTRIES, ENTRY_TERM = 6, 120 * DAY
+MIDDLES, MIDDLE_TERM = 8, 12 * DAY
+REVIEW_EVERY = 10.0
+
+SHUN_FOR = 20.0
+MOST_SHUNNED = 1024  # then the oldest is forgiven
+LAST_RESORT = 1e-6  # the appeal of a shunned relay: in a tiny network it may be the only way
+
+# A relay drawn by the list's weights gives way to any of these few that promises clearly more. They are drawn
+# by plain capacity, so that one which has less entry duty than the list suggests is found out.
+CHALLENGERS = 3
+MARGIN = 1.1
+# Cells a second. One channel needs no more, and to prefer more would leave a quiet network to its fastest.
+AMPLE_SHARE = 1500.0
+SHUFFLE = 1.25  # within a sample, the best placed relay is taken unless another comes this close
+
+Path = tuple[Relay, Relay, Relay]
+NOT_BUSY: Mapping[bytes, int] = MappingProxyType({})
+
+# Both roles of a user hold the same list.
+_weigh = lru_cache(maxsize=1)(Weights)
+
+
+class Paths:
+    def __init__(self, host: Host, follower: Follower, side: Side) -> None:
+        self.side = side
+        self._random, self._follower = host.random, follower
+        interval = follower.periods.new_entry
+        # Only some relays can be reached without IPv4, so such a network has entry relays of its own.
+        self._ipv6_only = not host.has_ipv4
+        name = f"entries-{side.value}" + "-ipv6" * self._ipv6_only
+        self._entry_sample = Sample(host, name, ENTRIES, ENTRY_TERM, interval)
+        self._middles = Sample(host, "middles", MIDDLES, MIDDLE_TERM, interval) if side is Side.SEED else None
+        self._entries = Entries()
+        self._load = Load()
+        self._shunned: dict[bytes, float] = {}  # until when, by relay id
+        self._listed = RelayList(0, ())
+        self._weights = Weights(self._listed)
+        self._review_at = -math.inf
+        follower.on_answer.append(self._entries.heard)
+
+    def listed(self, relay_id: bytes) -> Relay | None:
+        return self._follower.current.get(relay_id) if self._follower.current else None
+
+    def entries(self, now: float) -> list[Relay]:
+        self._review(now)
+        return self._entries.in_use(now)
+
+    def choose(
+        self,
+        now: float,
+        *,
+        last: Relay | None = None,
+        last_side: Side | None = None,
+        busy: Mapping[bytes, int] = NOT_BUSY,
+    ) -> Path | None:
+        """A path that ends at `last`, or else at any relay of `last_side`. None if the list allows none."""
+        self._follower.used(now)
+        for entry in self._ranked(self.entries(now), busy, now):
+            end = last or self._draw(last_side, [entry], busy, now)
+            if end and not self._related(entry, [end]) and (middle := self._middle([entry, end], busy, now)):
+                return entry, middle, end
+        return None
+
+    def towards(self, meeting: Relay, now: float, busy: Mapping[bytes, int] = NOT_BUSY) -> Path | None:
+        """A path to a relay that a stranger chose. Avoiding that relay would tell the stranger about ours."""
+        self._follower.used(now)
+        for entry in self._ranked(self.entries(now), busy, now):
+            if middle := self._middle([entry], busy, now):
+                return entry, middle, meeting
+        return None
+
+    def pick(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
+        self._follower.used(now)
+        self._review(now)
+        return self._draw(side, list(avoid), NOT_BUSY, now)
+
+    def failed(self, relay: Relay, now: float) -> None:
+        self._shunned.pop(relay.id, None)
+        self._shunned[relay.id] = now + SHUN_FOR
+        trim(self._shunned, MOST_SHUNNED)
+
+    def doubt(self, relay: Relay, now: float) -> None:
+        """It may be what spoilt a circuit. This shifts circuits among the entries, and adds none."""
+        self._load.doubt(relay, now)
+
+    def entry_failed(self, relay: Relay, now: float) -> None:
+        """The link to it failed."""
+        self.failed(relay, now)
+        self._entries.failed(relay, now)
+        self._follower.hurry(now)  # any answer will show that the fault is not ours
+
+    def observed(self, relay: Relay, share: float, now: float) -> None:
+        """A hop answered, and said what rate it could give one more circuit, in cells a second."""
+        self._load.observe(relay, share, now)
+        self._shunned.pop(relay.id, None)
+        self._entries.heard(relay.address, now)
+
+    def status(self, now: float) -> dict[str, Any]:
+        return {"side": self.side.value, "entries": len(self._entries.in_use(now))}
+
+    def _review(self, now: float) -> None:
+        listed = self._follower.current
+        if listed is None or (listed is self._listed and now < self._review_at):
+            return
+        if listed.relays != self._listed.relays:
+            self._weights = _weigh(listed)
+        self._listed, self._review_at = listed, now + REVIEW_EVERY
+        candidates = self._weights.entries[self.side]
+        if self._ipv6_only:
+            candidates = Pool(
+                [relay for relay in listed.relays if self._as_entry(relay.id)], lambda relay: relay.capacity
+            )
+        self._entry_sample.review(self._as_entry, lambda members: self._recruit(candidates, members), now)
+        members = self._entry_sample.members
+        self._entries.update([_by_ipv6(relay) for relay in members] if self._ipv6_only else members)
+        if self._middles:
+            self._middles.review(
+                listed.get, lambda members: self._recruit(self._weights.middles, members), now
+            )
+
+    def _as_entry(self, relay_id: bytes) -> Relay | None:
+        relay = self._listed.get(relay_id)
+        if relay is None or relay.side is not self.side:
+            return None
+        return relay if not self._ipv6_only or is_ipv6(relay.addresses[-1]) else None
+
+    def _recruit(self, pool: Pool, members: list[Relay]) -> Relay | None:
+        """By the list's weights alone: whoever can break our circuits must have no say in this."""
+        return pool.draw(self._random, lambda relay: not self._related(relay, members)) or pool.draw(
+            self._random, lambda relay: relay not in members
+        )
+
+    def _middle(self, others: list[Relay], busy: Mapping[bytes, int], now: float) -> Relay | None:
+        if self._middles is None:
+            return self._draw(None, others, busy, now)
+        ranked = self._ranked(self._middles.members, busy, now)
+        return next((relay for relay in ranked if not self._related(relay, others)), None)
+
+    def _draw(
+        self, side: Side | None, others: list[Relay], busy: Mapping[bytes, int], now: float
+    ) -> Relay | None:
+        """The best of a few. However well a relay speaks of itself, it has to be drawn first."""
+
+        def appeal(relay: Relay) -> float:
+            return 0 if self._related(relay, others) else self._standing(relay, now)
+
+        best = self._weights.others[side].draw(self._random, appeal)
+        if best is None:
+            return None
+        for _ in range(CHALLENGERS):
+            challenger = self._weights.challengers[side].draw(self._random, appeal) or best
+            promised = min(AMPLE_SHARE, self._promise(challenger, busy, now))
+            if promised > MARGIN * self._promise(best, busy, now):
+                best = challenger
+        return best
+
+    def _ranked(self, relays: Sequence[Relay], busy: Mapping[bytes, int], now: float) -> list[Relay]:
+        """Best first. A user has few circuits, too few for chance to spread them evenly."""
+        return sorted(
+            relays, key=lambda relay: -self._promise(relay, busy, now) * self._random.uniform(1, SHUFFLE)
+        )
+
+    def _promise(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
+        return self._standing(relay, now) * self._load.share(relay, busy.get(relay.id, 0), now)
+
+    def _standing(self, relay: Relay, now: float) -> float:
+        return LAST_RESORT if now < self._shunned.get(relay.id, now) else 1
+
+    def _related(self, relay: Relay, others: Iterable[Relay]) -> bool:
+        testing = self._follower.network.testing
+        subnets = [subnet(address, testing) for address in relay.addresses]
+        return any(
+            other.id == relay.id
+            or (relay.family and other.family == relay.family)
+            or any(subnet(address, testing) in subnets for address in other.addresses)
+            for other in others
+        )
+
+
+def _by_ipv6(relay: Relay) -> Relay:
+    """The addresses change places. The IPv4 one stays, since it still counts for the rule on subnets."""
+    return replace(relay, address=relay.address6, address6=relay.address) if relay.address6 else relay

@@ -1,0 +1,26 @@
+"""The train of cells by which a relay shows its speed.
+
+`directory/authority/bandwidth.py` asks for it, and times it.
+"""
+
+import math
+
+from lanternfish.link import WIRE_BYTES, Link
+from lanternfish.wire import sizes
+
+TRAIN_TIME = 0.1
+SHORTEST_TRAIN = 16
+ATTEMPTS = 4
+
+
+def train_length(rate: float) -> int:
+    return max(SHORTEST_TRAIN, math.ceil(rate * TRAIN_TIME / WIRE_BYTES))
+
+
+def send_train(link: Link, circuit_id: int, cells: int, now: float) -> None:
+    """The relay's part."""
+    left = iter([bytes(sizes.BODY)] * cells)
+    lane = link.lane(circuit_id)
+    lane.weight = cells  # the whole train costs one turn, so only quiet circuits go ahead of it
+    lane.source = lambda now: next(left, None)
+    lane.wake(now)

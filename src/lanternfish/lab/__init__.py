@@ -1,9 +1,0 @@
-"""Networks to experiment on: simulated in virtual time, or real processes on emulated links.
-
-Only the simulator is exported here, so that the tests of a low layer need not import the layers above it.
-"""
-
-from lanternfish.lab.internet import MBIT, Fifo, Route, Weather
-from lanternfish.lab.simulator import Machine, Simulator
-
-__all__ = ["MBIT", "Fifo", "Machine", "Route", "Simulator", "Weather"]

@@ -1,0 +1,110 @@
+"""A relay's figures for Prometheus, on loopback only.
+
+They are totals for the whole relay. The only labels are our own fixed words for refusals and drops, so
+nothing here names a user, a neighbour or a circuit.
+"""
+
+import contextlib
+import socket
+import threading
+from collections.abc import Callable, Iterator
+from typing import Any
+from wsgiref.simple_server import WSGIRequestHandler, WSGIServer, make_server
+
+from prometheus_client import CollectorRegistry, ProcessCollector, make_wsgi_app
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from lanternfish.runtime.errors import Refused, explain
+
+SCRAPE_TIMEOUT = 5
+
+# Each name's place in the relay's status, and its meaning.
+GAUGES = {
+    "circuits": ("circuits", "Circuits that pass through or end here."),
+    "draining": ("draining", "1 while leaving, or resting until the quota renews."),
+    "listed": ("registration.listed", "1 if the newest signed list has this relay."),
+    "list_age_seconds": ("list.age_s", "The age of that list."),
+    "links": ("links.links", "Links to neighbours."),
+    "queued_cells": ("links.queued_cells", "Cells waiting for the uplink."),
+    "uplink_bytes_per_second": ("links.uplink_rate", "What the uplink is shaped to."),
+    "uplink_utilisation_ratio": ("links.uplink_utilisation", "How much of that is in use."),
+    "share_bytes_per_second": ("share", "What one more bulk circuit would get."),
+    "load_ratio": ("load", "The share of time in which the loop is busy."),
+    "month_used_bytes": ("month.used_bytes", "Sent and received in this calendar month."),
+    "month_limit_bytes": ("month.limit_bytes", "The monthly quota."),
+}
+COUNTERS = {
+    "sent_bytes": ("links.sent_bytes", "Bytes sent, with headers."),
+    "received_datagrams": ("datagrams.received", "Datagrams received, junk included."),
+    "circuits_admitted": ("circuits_admitted", "Circuits taken on."),
+}
+COUNTERS_BY_REASON = {
+    "circuits_refused": ("circuits_refused", "Requests for circuits that were answered with 'busy'."),
+    "drops": ("drops", "Cells and datagrams dropped."),
+}
+
+
+class _Server(WSGIServer):
+    """One connection at a time. Anyone on this machine can connect, and must cost the relay nothing by it."""
+
+    def handle_error(self, *_: object) -> None:
+        pass
+
+
+class _Handler(WSGIRequestHandler):
+    def handle(self) -> None:
+        """The time is for the whole exchange, or a byte now and then would keep the port for ever."""
+        deadline = threading.Timer(SCRAPE_TIMEOUT, self._hang_up)
+        deadline.daemon = True
+        deadline.start()
+        try:
+            super().handle()
+        finally:
+            deadline.cancel()
+
+    def _hang_up(self) -> None:
+        with contextlib.suppress(OSError):
+            self.connection.shutdown(socket.SHUT_RDWR)
+
+    def log_message(self, format: str, *args: object) -> None:
+        pass
+
+
+class Metrics(Collector):
+    def __init__(self, port: int, status: Callable[[], dict[str, Any]]) -> None:
+        """`status` is called off the loop, once for each scrape."""
+        self._status = status
+        registry = CollectorRegistry()
+        registry.register(self)
+        ProcessCollector(registry=registry)
+        try:
+            self._server = make_server("127.0.0.1", port, make_wsgi_app(registry), _Server, _Handler)
+        except OSError as error:
+            raise Refused(f"Cannot serve metrics on port {port}: {explain(error)}. Choose another.") from None
+        threading.Thread(target=self._serve, daemon=True).start()
+
+    def collect(self) -> Iterator[Metric]:
+        status = self._status()
+        for family, table in (GaugeMetricFamily, GAUGES), (CounterMetricFamily, COUNTERS):
+            for name, (place, meaning) in table.items():
+                if (value := _find(status, place)) is not None:
+                    yield family(f"lanternfish_{name}", meaning, value)
+        for name, (place, meaning) in COUNTERS_BY_REASON.items():
+            counter = CounterMetricFamily(f"lanternfish_{name}", meaning, labels=["reason"])
+            for reason, count in sorted(status[place].items()):
+                counter.add_metric([reason], count)
+            yield counter
+
+    def close(self) -> None:
+        """Does not wait, since a scrape may be waiting in turn for a loop that has ended."""
+        threading.Thread(target=self._server.shutdown, daemon=True).start()
+
+    def _serve(self) -> None:
+        with self._server:
+            self._server.serve_forever()
+
+
+def _find(status: dict[str, Any], place: str) -> Any:
+    section, _, name = place.rpartition(".")
+    return (status[section] if section else status).get(name)

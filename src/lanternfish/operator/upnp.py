@@ -1,0 +1,59 @@
+"""Asks a home router to forward a relay's port, when the volunteer says so. Every method blocks."""
+
+import contextlib
+import ipaddress
+from typing import Any
+
+from lanternfish.runtime.errors import Refused
+from lanternfish.wire import Address
+
+DISCOVERY_MS = 2000
+LEASE_TIME = 3600  # so that a relay that was killed leaves no hole for long
+RENEW_EVERY = 600  # also how long a router that restarts goes without the mapping
+
+_BY_HAND = "Forward the UDP port in the router's settings, and give its public address with --announce."
+
+
+class PortMapping:
+    def __init__(self, listen: Address, *, allow_private: bool, router: str | None = None) -> None:
+        """`router` is the URL of the router's description; by default it is looked for on the network."""
+        try:
+            import miniupnpc  # type: ignore[import-not-found]
+        except ImportError:
+            raise Refused("--upnp needs one more package. Run: pip install miniupnpc") from None
+        self._port = listen[1]
+        self._inside = None if ipaddress.ip_address(listen[0]).is_unspecified else listen[0]
+        self._upnp: Any = miniupnpc.UPnP()
+        self._upnp.discoverdelay = DISCOVERY_MS
+        try:
+            if router:
+                self._upnp.selectigd(router)
+            else:
+                self._upnp.discover()
+                self._upnp.selectigd()
+            outside = ipaddress.ip_address(self._upnp.externalipaddress())
+        except Exception:  # the library raises nothing more specific
+            raise Refused(f"No router here answers UPnP with a public address. {_BY_HAND}") from None
+        if not (outside.is_global or allow_private):
+            raise Refused(
+                f"The router's own address, {outside}, is not public: another router or the provider's NAT "
+                "is in the way. A relay needs a public address, which the provider may be able to give."
+            )
+        self.address = self.renew()
+
+    def renew(self) -> Address:
+        """Returns where the world reaches us now."""
+        inside = self._inside or self._upnp.lanaddr
+        try:
+            self._upnp.addportmapping(
+                self._port, "UDP", inside, self._port, "Lanternfish relay", "", LEASE_TIME
+            )
+            return self._upnp.externalipaddress(), self._port
+        except Exception as error:
+            raise Refused(
+                f"The router will not forward UDP port {self._port} ({error}). {_BY_HAND}"
+            ) from None
+
+    def close(self) -> None:
+        with contextlib.suppress(Exception):  # the lease runs out anyway
+            self._upnp.deleteportmapping(self._port, "UDP")

@@ -1,0 +1,314 @@
+"""A downloader's search for seeders: it reads a collection's announcements at three ring relays at once."""
+
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar
+
+from lanternfish.directory import Relay
+from lanternfish.directory.client import Follower
+from lanternfish.host import Allowance, Host, trim
+from lanternfish.manifest import ShareLink
+from lanternfish.onion import Circuit, Circuits, Closed
+from lanternfish.rendezvous.descriptors import Peer, Record
+from lanternfish.rendezvous.messages import Command, Page, Request, last_hop_failed
+from lanternfish.rendezvous.topic import HOT_REPLICAS, REPLICAS, RESERVES, Topic, day_of
+from lanternfish.wire import Malformed, Reader
+
+READERS = 3
+# Ring relays tell their readers of changes. Polls repair losses, and show that the circuit is alive.
+EAGER_INTERVAL = 4.0
+CALM_INTERVAL = 15.0
+POLLS_UNANSWERED = 4  # then the circuit is taken for dead
+UNANSWERED_AFTER = 1.5
+# A ring relay may be new, lying or flooded, so one reader roams among the others.
+ROAM_IF_EMPTY_AFTER = 5.0
+ROAM_AFTER = 20.0
+SHUN_FOR = 20.0
+RETRY_PAUSE = 0.5
+NO_PATH_PAUSE = 2.0
+
+# A hot topic's first relays are left at once, and its further relays visited briefly and seldom.
+HOT_PAUSE = 20.0
+CALM_HOT_PAUSE = 80.0
+HOT_MEMORY = 300.0
+
+MOST_PEERS = 2048  # remembered, to report each record once; the longest unchanged is forgotten
+# What one ring relay may tell us, so that it cannot bury the others' records under its own inventions.
+RECORD_BURST = 80.0
+RECORDS_PER_SECOND = (
+    1.0  # twice as many during an alarm, when an origin's record may be behind a whole topic's
+)
+
+R = TypeVar("R", bound=Record)
+
+
+class Lookup(Generic[R]):
+    """Reports each record that `decode` accepts, unless it knows a later version from the same signer."""
+
+    def __init__(
+        self,
+        host: Host,
+        circuits: Circuits,
+        follower: Follower,
+        link: ShareLink,
+        now: float,
+        decode: Callable[[bytes], R],
+        on_record: Callable[[R, float], object],
+    ) -> None:
+        self.answered = False  # by any ring relay
+        self._host = host
+        self._circuits = circuits
+        self._follower = follower
+        self._link = link
+        self._decode = decode
+        self._on_record = on_record
+        self._eager = True
+        self._alarmed = False
+        self._closed = False
+        self._versions: dict[bytes, int] = {}
+        self._records: dict[bytes, bytes] = {}  # the signers of those that need no second look
+        self._shunned_until: dict[bytes, float] = {}
+        self._allowances: dict[bytes, Allowance] = {}  # by ring relay, the last to speak last
+        self._readers = [_Reader(self, now, roams=number == 0) for number in range(READERS)]
+        follower.listeners.append(self._list_changed)
+
+    @property
+    def eager(self) -> bool:
+        """Whether more seeders would help. It decides how often we ask."""
+        return self._eager
+
+    @eager.setter
+    def eager(self, eager: bool) -> None:
+        if eager and not self._eager:
+            for reader in self._readers:
+                reader.hurry()
+        self._eager = eager
+
+    @property
+    def alarmed(self) -> bool:
+        """Those whom the ring names are of no use. It tells the origins, who then bid for their places."""
+        return self._alarmed
+
+    @alarmed.setter
+    def alarmed(self, alarmed: bool) -> None:
+        if alarmed and not self._alarmed:
+            for reader in self._readers:
+                reader.rouse()
+        self._alarmed = alarmed
+
+    @property
+    def interval(self) -> float:
+        """The usual time between polls."""
+        return EAGER_INTERVAL if self._eager else CALM_INTERVAL
+
+    @property
+    def waiting(self) -> str:
+        """Why there may be no seeder to download from, for people."""
+        if self._follower.current is None:
+            return self._follower.waiting or "there is no list of relays yet"
+        if not self.answered:
+            return "no relay that would know of seeders has answered yet"
+        return "the seeders that were announced do not answer" if self._versions else "nobody is seeding this"
+
+    def forget(self, key: bytes) -> None:
+        """The signer's next record is reported whatever its version, for its clock may have been set back."""
+        if self._versions.pop(key, None) is not None:
+            self._records = {record: signer for record, signer in self._records.items() if signer != key}
+
+    def close(self, now: float) -> None:
+        if not self._closed:
+            self._closed = True
+            self._follower.listeners.remove(self._list_changed)
+            for reader in self._readers:
+                reader.close(now)
+
+    def _list_changed(self, now: float) -> None:
+        for reader in self._readers:
+            reader.hurry_if_idle(now)
+
+    def _topic(self, now: float) -> Topic:
+        return Topic.of(self._link, day_of(self._link, self._host.unix_time(now)))
+
+    def _ring(self, topic: Topic, count: int) -> list[Relay]:
+        return [] if self._follower.current is None else self._follower.current.ring(topic.position, count)
+
+    def _candidates(self, topic: Topic, hot: bool, now: float) -> list[Relay]:
+        """The best first: the replicas, those that stand in for them, and last those that failed us."""
+        ring = self._ring(topic, HOT_REPLICAS if hot else REPLICAS + RESERVES)
+        first, rest = (ring[REPLICAS:], ring[:REPLICAS]) if hot else (ring[:REPLICAS], ring[REPLICAS:])
+        self._host.random.shuffle(first)
+        self._shunned_until = {id: until for id, until in self._shunned_until.items() if until > now}
+        taken = [reader.relay_id for reader in self._readers]
+        free = [relay for relay in first + rest if relay.id not in taken]
+        return sorted(free, key=lambda relay: self._shunned_until.get(relay.id, 0))
+
+    def _learn(self, topic: Topic, relay_id: bytes, sealed: bytes, now: float) -> bool:
+        """False if this relay has told us too much for now. Raises `Malformed`."""
+        record = topic.open(sealed)
+        if record in self._records:
+            return True
+        allowance = self._allowances.pop(relay_id, None) or Allowance(RECORD_BURST)
+        self._allowances[relay_id] = allowance
+        trim(self._allowances, 2 * HOT_REPLICAS)
+        if not allowance.take(RECORDS_PER_SECOND * (1 + self._alarmed), now):
+            return False
+        signed = self._decode(record)
+        self._records[record] = signed.key
+        trim(self._records, MOST_PEERS)
+        if signed.version > self._versions.get(signed.key, -1):
+            self._versions.pop(signed.key, None)
+            self._versions[signed.key] = signed.version
+            trim(self._versions, MOST_PEERS)
+            self._on_record(signed, now)
+        return True
+
+
+class Finder(Lookup[Peer]):
+    def __init__(
+        self,
+        host: Host,
+        circuits: Circuits,
+        follower: Follower,
+        link: ShareLink,
+        now: float,
+        on_peer: Callable[[Peer, float], object],
+    ) -> None:
+        super().__init__(host, circuits, follower, link, now, Peer.decode, on_peer)
+
+
+class _Reader:
+    """One circuit at a time, to one ring relay."""
+
+    def __init__(self, lookup: Lookup[Any], now: float, roams: bool) -> None:
+        self.relay_id = b""
+        self._roams = roams
+        self._lookup = lookup
+        self._topic = lookup._topic(now)
+        self._circuit: Circuit | None = None
+        self._cursor = 0  # we have every record up to this serial number
+        self._unanswered = 0
+        self._found = False
+        self._rationed = False  # the relay's allowance ran out at the cursor
+        self._visiting = False  # one of a hot topic's further relays
+        self._hot_until = self._resting_until = self._built_at = self._polled_at = self._asked_at = now
+        self._timer = lookup._host.timer(self._act, now)
+
+    def hurry(self) -> None:
+        if self._circuit is not None and self._circuit.is_open:
+            self._timer.set_by(self._polled_at + EAGER_INTERVAL)
+
+    def rouse(self) -> None:
+        if self._circuit is None or self._circuit.is_open:
+            self._timer.set_by(self._polled_at)
+
+    def hurry_if_idle(self, now: float) -> None:
+        if self._circuit is None:
+            self._timer.set_by(max(now, self._resting_until))
+
+    def close(self, now: float) -> None:
+        self._timer.cancel()
+        if self._circuit is not None:
+            self._circuit.close(now)
+        self._circuit, self.relay_id = None, b""
+
+    def _act(self, now: float) -> None:
+        if self._circuit is None:
+            self._build(now)
+        elif self._unanswered >= POLLS_UNANSWERED or self._should_move(now):
+            self._move(now)
+        else:
+            self._unanswered += 1
+            self._polled_at = self._asked_at = now
+            self._circuit.send(Command.POLL, self._cursor.to_bytes(4) + bytes([self._lookup.alarmed]), now)
+            self._timer.set(now + self._circuit.rtt + UNANSWERED_AFTER)
+
+    def _should_move(self, now: float) -> bool:
+        stay = ROAM_AFTER if self._found else ROAM_IF_EMPTY_AFTER
+        if self._roams and self._lookup.eager and now > self._built_at + stay:
+            return True
+        topic = self._lookup._topic(now)
+        ring = self._lookup._ring(topic, HOT_REPLICAS if self._visiting else REPLICAS + RESERVES)
+        if topic != self._topic or all(relay.id != self.relay_id for relay in ring):
+            return True
+        # A relay that only stands in for a replica hears no more from seeders once the replica is back.
+        stands_in = all(relay.id != self.relay_id for relay in ring[:REPLICAS])
+        return stands_in and now > self._built_at + SHUN_FOR
+
+    def _move(self, now: float) -> None:
+        self._lookup._shunned_until[self.relay_id] = now + (RETRY_PAUSE if self._found else SHUN_FOR)
+        self._leave(0, now)
+
+    def _build(self, now: float) -> None:
+        lookup, circuits = self._lookup, self._lookup._circuits
+        self._topic, self._visiting = lookup._topic(now), now < self._hot_until
+        for relay in lookup._candidates(self._topic, self._visiting, now):
+            if path := circuits.paths.choose(now, last=relay, busy=circuits.busy):
+                self.relay_id, self._built_at = relay.id, now
+                self._cursor, self._unanswered, self._found, self._rationed = 0, 0, False, False
+                request = bytes([Request.LOOK_UP]) + self._topic.position + bytes([lookup.alarmed])
+                self._circuit = circuits.build(
+                    path, request, now, on_open=self._read, on_cell=self._receive, on_close=self._broke
+                )
+                return
+        self._timer.set(now + NO_PATH_PAUSE)
+
+    def _receive(self, command: int, payload: bytes, now: float) -> None:
+        if command == Command.PAGE:
+            self._read(payload, now)
+
+    def _read(self, encoded: bytes, now: float) -> None:
+        lookup = self._lookup
+        try:
+            page = Page.read(Reader(encoded))
+        except Malformed:
+            lookup._host.drops["malformed page"] += 1
+            lookup._shunned_until[self.relay_id] = now + SHUN_FOR
+            self._leave(RETRY_PAUSE, now)
+            return
+        lookup.answered, self._unanswered, self._polled_at = True, 0, now
+        # A short allowance goes to the oldest records, or a stream of new ones would hide those for good.
+        in_turn = page.after <= self._cursor
+        whole = (in_turn or not self._rationed) and self._take(page, now)
+        if self._circuit is None:
+            return  # our owner has closed us
+        if whole and in_turn:
+            self._cursor = max(self._cursor, page.through)
+        self._rationed = not whole
+        behind = whole and self._cursor < page.latest
+        spread = lookup._host.random.uniform(0.5, 1.5)
+        if page.hot:
+            self._hot_until = now + HOT_MEMORY
+        elif self._visiting and not self._found:
+            self._hot_until = now  # the seeders have not spread, so the replicas are all there is
+        # A visit lasts while there is more that we want. A hot replica is left once it has named anybody.
+        done_here = not (behind and lookup.eager) if self._visiting else page.hot and self._found
+        if done_here:
+            self._leave((HOT_PAUSE if lookup.eager else CALM_HOT_PAUSE) * spread, now)
+        elif self._should_move(now):  # a stream of pages keeps the timer from firing
+            self._move(now)
+        elif behind:
+            self._timer.set(now + RETRY_PAUSE / 2)  # the rest of this poll's pages may be on their way
+        elif lookup.alarmed or not whole:  # only a poll will do, so news must not put it off
+            self._timer.set(max(now, self._asked_at + lookup.interval / 2))
+        else:
+            self._timer.set(now + lookup.interval * spread)
+
+    def _take(self, page: Page, now: float) -> bool:
+        for sealed in page.records:
+            try:
+                if self._lookup._closed or not self._lookup._learn(self._topic, self.relay_id, sealed, now):
+                    return False
+                self._found = True
+            except Malformed:
+                self._lookup._host.drops["malformed announcement"] += 1
+        return True
+
+    def _broke(self, why: Closed, now: float) -> None:
+        assert self._circuit is not None
+        if why is Closed.BUSY or last_hop_failed(self._circuit, why):
+            self._lookup._shunned_until[self.relay_id] = now + SHUN_FOR
+        self._leave(max(0, self._built_at + RETRY_PAUSE - now), now)
+
+    def _leave(self, pause: float, now: float) -> None:
+        self.close(now)
+        self._resting_until = now + pause
+        self._timer.set(self._resting_until)

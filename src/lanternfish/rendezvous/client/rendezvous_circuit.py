@@ -1,0 +1,173 @@
+"""A downloader's circuit to a meeting relay, built ahead of need, and the invitation of one seeder to it."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from lanternfish.crypto import Initiator
+from lanternfish.directory import Relay, Side
+from lanternfish.host import Host, ignore
+from lanternfish.manifest import ShareLink
+from lanternfish.onion import Circuit, Circuits, Closed
+from lanternfish.rendezvous.client.introducer import Courier
+from lanternfish.rendezvous.connection import Channel
+from lanternfish.rendezvous.descriptors import Peer
+from lanternfish.rendezvous.introduction import LARGEST_HELLO, Invitation, label, prologue
+from lanternfish.rendezvous.messages import COOKIE_SIZE, Command, Request
+from lanternfish.rendezvous.topic import day_of
+from lanternfish.wire import Malformed, Reader
+
+WATCH_INTERVAL = 8.0
+NO_PATH_PAUSE = 0.5  # so that an owner who tries again at once does not spin
+
+# An answer crosses up to twelve links, and usually takes one to two seconds.
+RETRY_AFTER = 3.0
+PATIENCE = 10.0
+
+
+@dataclass(frozen=True, slots=True, repr=False)
+class _Invited:
+    initiator: Initiator
+    hello: bytes
+    courier: Courier
+    on_open: Callable[[Channel, float], object]
+
+
+class Meeting:
+    """`on_failed` comes at most once, and never after a channel has opened."""
+
+    def __init__(
+        self,
+        host: Host,
+        circuits: Circuits,
+        now: float,
+        *,
+        seed_side: bool,
+        on_ready: Callable[["Meeting", float], object],
+        on_failed: Callable[["Meeting", float], object],
+    ) -> None:
+        self._circuit: Circuit | None = None
+        self.cause = "too few relays are usable"  # of the failure, for people
+        self.begun_at = self.invited_at = now
+        self._host = host
+        self._circuits = circuits
+        self._on_ready = on_ready
+        self._on_failed = on_failed
+        self._cookie = host.random.randbytes(COOKIE_SIZE)
+        self._invited: _Invited | None = None
+        self._deadline = host.timer(self._fail)
+        self._retry = host.timer(self._send_again)
+        path = circuits.paths.choose(now, last_side=Side.SEED if seed_side else None, busy=circuits.busy)
+        if path is None:
+            self._deadline.set(now + NO_PATH_PAUSE)
+            return
+        request = bytes([Request.WAIT]) + self._cookie
+        self._circuit = circuits.build(
+            path, request, now, on_open=self._opened, on_cell=self._receive, on_close=self._broke
+        )
+        self.circuit.watch(WATCH_INTERVAL, now)
+
+    @property
+    def circuit(self) -> Circuit:
+        """There is one if any peer `suits`, and by the time of `on_ready`."""
+        assert self._circuit is not None
+        return self._circuit
+
+    @property
+    def is_pending(self) -> bool:
+        """A peer has been invited, and may still come."""
+        return self._invited is not None and self._deadline.armed
+
+    def suits(self, peer: Peer) -> bool:
+        """A public seeder is next to the meeting relay, which therefore has to be on its side."""
+        return self._circuit is not None and (not peer.public or self.circuit.path[-1].side is Side.SEED)
+
+    def crosses(self, relay: Relay) -> bool:
+        return self._circuit is not None and relay in self._circuit.path
+
+    def invite(
+        self,
+        peer: Peer,
+        link: ShareLink,
+        hello: bytes,
+        now: float,
+        *,
+        via: Callable[[bytes, float], object] | None = None,
+        on_open: Callable[[Channel, float], object],
+    ) -> None:
+        """Through the peer's mailboxes, or `via` a channel to it. It may come before `on_ready`."""
+        assert self._invited is None and len(hello) <= LARGEST_HELLO
+        day = day_of(link, self._host.unix_time(now))
+        invitation = Invitation(day, self.circuit.path[-1].id, self._cookie, hello).encode()
+        try:
+            initiator = Initiator(peer.channel_key, prologue(link, peer.key), invitation, self._host.random)
+        except Malformed:
+            self.cause = "the seeder's key is unusable"
+            self._deadline.set(now)
+            return
+        introduction = label(link, peer.key) + initiator.message
+        courier = Courier(self._host, self._circuits, peer, introduction, self._undeliverable)
+        self._invited, self.invited_at = _Invited(initiator, hello, courier, on_open), now
+        self.cause = "the seeder does not answer"
+        self._deadline.set(now + PATIENCE)
+        if via is None:
+            self._retry.set(now + RETRY_AFTER)
+            courier.send(now)
+        else:
+            self._retry.set(now + 2 * RETRY_AFTER)  # a channel repairs its own losses, unless it is dead
+            via(introduction, now)
+
+    def post(self, now: float) -> None:
+        """Sends the invitation through the mailboxes as well, for the channel that took it may be failing."""
+        if self.is_pending:
+            self._retry.set(now)
+
+    def follow(self, peer: Peer, now: float) -> None:
+        """The invited peer has a newer record. It may have restarted, and have other mailboxes."""
+        if self._invited is not None and self.is_pending:
+            self._invited.courier.follow(peer, now)
+
+    def close(self, now: float) -> None:
+        self._stop(now)
+        if self._circuit is not None:
+            self.circuit.close(now)
+
+    def _opened(self, _reply: bytes, now: float) -> None:
+        self._on_ready(self, now)
+
+    def _send_again(self, now: float) -> None:
+        assert self._invited is not None
+        if self._deadline.due > now + 2 * RETRY_AFTER:
+            self._retry.set(now + RETRY_AFTER)
+        self._invited.courier.send(now)
+
+    def _undeliverable(self, now: float) -> None:
+        self.cause = "the seeder has left its introduction points"
+        self._deadline.set(now)
+
+    def _receive(self, command: int, payload: bytes, now: float) -> None:
+        invited = self._invited
+        if command != Command.GREETING or invited is None:
+            return  # data that overtook the greeting is sent again
+        try:
+            keys, greeting = invited.initiator.finish(Reader(payload).sized())
+        except Malformed:
+            self._host.drops["forged greeting"] += 1
+            return
+        self._stop(now)
+        self.circuit.on_cell = ignore
+        self.circuit.on_close = ignore
+        invited.on_open(Channel(self.circuit, keys, invited.hello, greeting), now)
+
+    def _broke(self, why: Closed, now: float) -> None:
+        self.cause = why.value
+        self._fail(now)
+
+    def _fail(self, now: float) -> None:
+        self.close(now)
+        self._on_failed(self, now)
+
+    def _stop(self, now: float) -> None:
+        self._deadline.cancel()
+        self._retry.cancel()
+        if self._invited is not None:
+            self._invited.courier.close(now)

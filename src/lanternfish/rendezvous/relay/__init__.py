@@ -1,0 +1,21 @@
+"""A relay's part: it is a descriptor store, an introduction point and a rendezvous point."""
+
+from lanternfish.host import Host
+from lanternfish.onion import Service
+from lanternfish.rendezvous.messages import Request, service
+from lanternfish.rendezvous.relay.descriptor_store import RingStore
+from lanternfish.rendezvous.relay.introduction_point import IntroductionPoint
+from lanternfish.rendezvous.relay.rendezvous_point import MeetingPoint
+
+
+def services(host: Host) -> dict[int, Service]:
+    """All that a relay does as the last hop of a circuit."""
+    store, introductions, rendezvous = RingStore(host), IntroductionPoint(host), MeetingPoint(host)
+    return {
+        Request.ANNOUNCE: service(host, store.announce),
+        Request.LOOK_UP: service(host, store.look_up),
+        Request.LISTEN: service(host, introductions.listen),
+        Request.INTRODUCE: service(host, introductions.introduce),
+        Request.WAIT: service(host, rendezvous.wait),
+        Request.JOIN: service(host, rendezvous.join),
+    }

@@ -1,0 +1,339 @@
+"""Keeps a seeder's records at their ring relays.
+
+Every announcement has a circuit of its own, which carries it in the CREATE and closes on the reply. So a ring
+relay cannot tell that two collections have the same seeder, and a seeder at rest holds nothing open there.
+
+A seeder cannot tell a crowd of honest rivals from a flood, and need not: only a downloader knows whether
+those who hold the slots serve it. So a price is no reason to bid. A reader's alarm is.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+
+from lanternfish.crypto import derive
+from lanternfish.directory import Relay, Side
+from lanternfish.directory.client import Follower
+from lanternfish.host import Host, ignore
+from lanternfish.manifest import ShareLink
+from lanternfish.onion import Circuit, Circuits, Closed
+from lanternfish.rendezvous.descriptors import Record
+from lanternfish.rendezvous.messages import (
+    ADMISSION_SCORE,
+    ALARM_LASTS,
+    CLAIM_SIZE,
+    Announcement,
+    Receipt,
+    Request,
+    last_hop_failed,
+)
+from lanternfish.rendezvous.proof_of_work import NO_SALT, Price, Proof, Search
+from lanternfish.rendezvous.topic import CLOCK_SLACK, HOT_REPLICAS, REPLICAS, RESERVES, Topic, day_of
+from lanternfish.wire import Malformed, Reader
+
+# Repeats refill a ring relay that has restarted. A large seeder spaces them out to stay within its budget.
+SHORTEST_INTERVAL = 30.0
+REPEATS_PER_SECOND = 0.75
+INTERVALS_PER_LIFETIME = 3
+LONGEST_LIFETIME = 2**16 - 1  # what the field holds; a ring relay may grant less
+MOST_IN_FLIGHT = 32  # the rest wait their turn; each placement waits at most once
+DAY_CHECK_INTERVAL = 300.0
+
+HOT_EXTRAS = 2  # how many of a hot topic's further relays each seeder adds; an origin takes them all
+CONTESTED_INTERVAL = 15.0
+BIDDING_PAUSE = CONTESTED_INTERVAL / 3
+OUTBID_PAUSE = 1.0
+FIRST_RETRY = 0.25  # doubles with each failure
+TOKEN_BID = 4 * ADMISSION_SCORE
+LOWEST_BID = 2 * TOKEN_BID
+HIGHEST_BID = 2**17  # some twelve seconds of one core
+# An origin that is shut out from the start, or for this long, bids its way in without an alarm. That is too
+# seldom for even hundreds of them to keep a topic's slots bid for, and so to shut each other out again.
+PATIENCE = 1200.0
+
+
+class Announcer:
+    """What all of a seeder's notices share: the way to the ring, and the budget."""
+
+    def __init__(self, host: Host, circuits: Circuits, follower: Follower, public: bool) -> None:
+        self.host = host
+        self.circuits = circuits
+        self.follower = follower
+        self.placement_count = 0
+        self._public = public
+        self._queue: deque[_Placement] = deque()
+        self._in_flight = 0
+        self._timer = host.timer(self._start_some)
+
+    @property
+    def interval(self) -> float:
+        return max(SHORTEST_INTERVAL, self.placement_count / REPEATS_PER_SECOND)
+
+    def path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
+        if self._public and relay.side is Side.SEED:
+            return (relay,)
+        return self.circuits.paths.choose(now, last=relay, busy=self.circuits.busy)
+
+    def enqueue(self, placement: "_Placement", now: float) -> None:
+        self._queue.append(placement)
+        self._timer.set_by(now)
+
+    def landed(self, now: float) -> None:
+        self._in_flight -= 1
+        self._timer.set_by(now)
+
+    def _start_some(self, now: float) -> None:
+        while self._queue and self._in_flight < MOST_IN_FLIGHT:
+            self._in_flight += self._queue.popleft().start(now)
+
+
+class Notice:
+    """One collection's record, wherever it belongs."""
+
+    def __init__(
+        self,
+        announcer: Announcer,
+        link: ShareLink,
+        secret: bytes,
+        origin: bool,
+        on_stored: Callable[[float], None],
+        *,
+        vigilant: bool = False,
+    ) -> None:
+        """A `vigilant` origin waits for no alarm, because its readers could not tell when to raise one."""
+        self.announcer = announcer
+        self.secret = secret
+        self.origin = origin
+        self._on_stored = on_stored
+        self._link = link
+        self._vigilant = vigilant
+        self._patient_until = -math.inf
+        self._record: Record | None = None
+        self._topics: dict[Topic, bytes] = {}  # each with the record sealed for it
+        self._placements: dict[tuple[Topic, bytes], _Placement] = {}
+        self._timer = announcer.host.timer(self._check_days)
+
+    @property
+    def is_stored(self) -> bool:
+        """Widely enough for a lookup at three of the four replicas, or wherever it can be."""
+        for topic in self._topics:
+            places = [each for each in self._placements.values() if each.topic == topic]
+            stored = sum(each.stored for each in places)
+            if stored < 2 and not (stored and all(each.stored or each.failing for each in places)):
+                return False
+        return bool(self._topics)
+
+    def must_bid(self, topic: Topic, now: float) -> bool:
+        """One relay's word is not enough, or any ring relay could set its seeders to work for nothing."""
+        places = [each for each in self._placements.values() if each.topic == topic]
+        if sum(each.contested for each in places) < 2:
+            return False
+        shut_out = sum(each.stored for each in places) < 2 <= sum(each.refused for each in places)
+        alarmed = sum(now < each.alarm_until for each in places) >= 2
+        return self._vigilant or alarmed or (shut_out and now >= self._patient_until)
+
+    def rouse(self, topic: Topic, now: float) -> None:
+        """One place has begun to bid. The others ask their prices now, as a downloader may be waiting."""
+        for each in self._placements.values():
+            if each.topic == topic and each.contested and not each.bidding:
+                each.renew(now)
+
+    def take_stock(self, now: float) -> None:
+        """A relay has answered, or failed to."""
+        self.review(now)
+        if self.is_stored:
+            self._patient_until = now + PATIENCE
+        self._on_stored(now)
+
+    def publish(self, record: Record, now: float) -> None:
+        self._record = record
+        self._topics = {}
+        self._check_days(now)
+        for placement in self._placements.values():
+            placement.renew(now)
+
+    def sealed(self, topic: Topic) -> bytes:
+        return self._topics[topic]
+
+    def review(self, now: float) -> None:
+        """Follows a change in the ring, or in what its relays have answered."""
+        wanted = {(topic, relay.id): relay for topic in self._topics for relay in self._relays_for(topic)}
+        for key in [key for key in self._placements if key not in wanted]:
+            self._placements.pop(key).close(now)
+        for key, relay in wanted.items():
+            if key in self._placements:
+                self._placements[key].relay = relay
+            else:
+                self._placements[key] = _Placement(self, key[0], relay, now)
+
+    def close(self, now: float) -> None:
+        self._timer.cancel()
+        self._topics = {}
+        self.review(now)
+
+    def _check_days(self, now: float) -> None:
+        assert self._record is not None
+        host = self.announcer.host
+        days = sorted({day_of(self._link, host.unix_time(now) + s) for s in (-CLOCK_SLACK, CLOCK_SLACK)})
+        topics = [Topic.of(self._link, day) for day in days]
+        self._topics = {t: self._topics.get(t) or t.seal(self._record.encode(), host.random) for t in topics}
+        self._timer.set(now + DAY_CHECK_INTERVAL)
+        self.review(now)
+
+    def _relays_for(self, topic: Topic) -> list[Relay]:
+        relays = self.announcer.follower.current
+        if relays is None:
+            return []
+        chosen: list[Relay] = []
+        sound, hot = 0, False
+        for relay in relays.ring(topic.position, REPLICAS + RESERVES):
+            if sound < REPLICAS:
+                placement = self._placements.get((topic, relay.id))
+                chosen.append(relay)
+                sound += placement is None or not placement.failing
+                hot |= placement is not None and placement.hot
+        if hot:
+            further = relays.ring(topic.position, HOT_REPLICAS)[REPLICAS:]
+            further.sort(key=lambda relay: derive(self.secret, b"extra" + relay.id))
+            chosen += further if self.origin else further[:HOT_EXTRAS]
+        return chosen
+
+
+class _Placement:
+    """One topic at one ring relay. It goes round: rest, work if need be, queue, build."""
+
+    def __init__(self, notice: Notice, topic: Topic, relay: Relay, now: float) -> None:
+        self.topic = topic
+        self.relay = relay
+        self.stored = False
+        self.failing = False
+        self.hot = False
+        self.contested = False
+        self.refused = False
+        self.alarm_until = self._modest_until = now
+        self._notice = notice
+        self._announcer = notice.announcer
+        self._claim = derive(notice.secret, b"claim" + topic.position + relay.id, CLAIM_SIZE)
+        self._proof: Proof | None = None
+        self._salt, self._target = NO_SALT, ADMISSION_SCORE
+        self._failures = 0
+        self._sent = b""
+        self._search: Search | None = None
+        self._circuit: Circuit | None = None
+        self._closed = False
+        self._rest = self._announcer.host.timer(self._prepare, now)
+        self._announcer.placement_count += 1
+
+    @property
+    def bidding(self) -> bool:
+        return self._target > TOKEN_BID
+
+    def renew(self, now: float) -> None:
+        """One under way is left to finish, so that the old record cannot arrive after the new."""
+        if self._rest.armed:
+            self._rest.set(now)
+
+    def close(self, now: float) -> None:
+        self._closed = True
+        self._announcer.placement_count -= 1
+        self._rest.cancel()
+        if self._search is not None:
+            self._search.cancel()
+        self._land(now)
+
+    def _prepare(self, now: float) -> None:
+        if self._proof is not None:
+            self._announcer.enqueue(self, now)
+        else:
+            subject = self.topic.position + self._claim
+            self._search = Search(self._announcer.host, subject, self._salt, self._target, self._proved)
+
+    def _proved(self, proof: Proof, now: float) -> None:
+        self._proof, self._search = proof, None
+        self._announcer.enqueue(self, now)
+
+    def start(self, now: float) -> bool:
+        if self._closed:
+            return False
+        assert self._proof is not None
+        announcer = self._announcer
+        path = announcer.path_to(self.relay, now)
+        if path is None:  # it may be our only entry relay
+            self._fail(True, now)
+            return False
+        self._sent = self._notice.sealed(self.topic)
+        lifetime = min(int(announcer.interval * INTERVALS_PER_LIFETIME), LONGEST_LIFETIME)
+        announcement = Announcement(self.topic.position, self._claim, lifetime, self._proof, self._sent)
+        request = bytes([Request.ANNOUNCE]) + announcement.encode()
+        self._circuit = announcer.circuits.build(
+            path, request, now, on_open=self._answered, on_cell=ignore, on_close=self._broke
+        )
+        return True
+
+    def _answered(self, reply: bytes, now: float) -> None:
+        self._land(now)
+        try:
+            receipt = Receipt.read(Reader(reply))
+        except Malformed:
+            self._announcer.host.drops["malformed receipt"] += 1
+            self._fail(True, now)
+            return
+        self.stored, self.hot, self.failing, self._failures = receipt.stored, receipt.hot, False, 0
+        pause = self._announcer.interval * self._announcer.host.random.uniform(0.75, 1.25)
+        self.contested, self.refused = bool(receipt.price.score or not receipt.stored), not receipt.stored
+        self.alarm_until = now + ALARM_LASTS * receipt.alarm
+        if not (self._notice.origin and self.contested):
+            self._target = ADMISSION_SCORE
+        elif self._notice.must_bid(self.topic, now):
+            if not self.bidding:
+                self._notice.rouse(self.topic, now)
+            pause = self._bid(receipt.price)
+        else:
+            pause = self._take_turns(receipt.price, now)
+        self._rest.set(now + pause if self._sent == self._notice.sealed(self.topic) else now)
+        self._notice.take_stock(now)
+
+    def _take_turns(self, price: Price, now: float) -> float:
+        """A token bid spares origins their turns while they are few. Returns the pause to take."""
+        self._target = TOKEN_BID
+        if price.score > 1:  # most slots are bid for
+            if self.refused:  # all of them are, so we leave it to others
+                self._modest_until = now + PATIENCE
+        elif self._salt != price.salt and (self.refused or now >= self._modest_until):
+            self._salt, self._proof = price.salt, None
+            return OUTBID_PAUSE
+        return CONTESTED_INTERVAL if self.stored else BIDDING_PAUSE
+
+    def _bid(self, price: Price) -> float:
+        """Stays above the median bid, and doubles whenever that was not enough. Returns the pause to take."""
+        lost_a_bid = not self.stored and self._salt == price.salt
+        # The lowest bid is usually about half the median, and beating that soon may be all that is needed.
+        needed = price.score + 1 if self.bidding else price.score // 2
+        target = min(HIGHEST_BID, max(LOWEST_BID, needed, 2 * self._target * lost_a_bid))
+        enough = self._target >= HIGHEST_BID or (self.stored and self._target > price.score)
+        if enough and self._salt == price.salt:
+            return CONTESTED_INTERVAL if self.stored else BIDDING_PAUSE
+        pause = BIDDING_PAUSE if self.stored and self.bidding else OUTBID_PAUSE
+        self._salt, self._target, self._proof = price.salt, target, None
+        return pause
+
+    def _broke(self, why: Closed, now: float) -> None:
+        assert self._circuit is not None
+        its_fault = last_hop_failed(self._circuit, why)
+        self._land(now)
+        self._fail(its_fault or (self._failures > 0 and why is not Closed.ENTRY_LOST), now)
+
+    def _fail(self, its_fault: bool, now: float) -> None:
+        self._failures += 1
+        self.failing |= its_fault
+        # A large seeder's interval is hours, and a collection that nobody can find yet cannot wait that long.
+        dispensable = self.failing and self._notice.is_stored
+        patience = self._announcer.interval / SHORTEST_INTERVAL if dispensable else 1.0
+        self._rest.set(now + patience * min(SHORTEST_INTERVAL / 2, FIRST_RETRY * 2 ** min(self._failures, 8)))
+        self._notice.take_stock(now)
+
+    def _land(self, now: float) -> None:
+        if self._circuit is not None:
+            self._circuit.close(now)
+            self._circuit = None
+            self._announcer.landed(now)

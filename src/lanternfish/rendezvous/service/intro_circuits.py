@@ -1,0 +1,141 @@
+"""A seeder's mailboxes: circuits that it holds open to three introduction points, and keeps in repair."""
+
+from collections.abc import Callable
+
+from lanternfish.directory import Relay, RelayList, Side
+from lanternfish.host import Host
+from lanternfish.onion import Circuit, Circuits, Closed
+from lanternfish.rendezvous.descriptors import MAILBOXES, Mailbox, mailbox_id
+from lanternfish.rendezvous.messages import CLAIM_SIZE, Command, Request, last_hop_failed
+from lanternfish.wire import Malformed, Reader
+
+WATCH_INTERVAL = 5.0
+TRIES_PER_POINT = 3  # a new point has to be announced, so a new circuit to the old one comes first
+DRAWS = 8  # for a relay that is not one of our points already
+LONGEST_PAUSE = 5.0
+SHORTEST_PAUSE = 1.0  # between circuits: whoever closes one at once must not make us spin
+
+
+class MailboxSet:
+    def __init__(
+        self,
+        host: Host,
+        circuits: Circuits,
+        public: bool,
+        now: float,
+        *,
+        on_introduction: Callable[[bytes, float], None],
+        on_change: Callable[["MailboxSet", float], None],
+    ) -> None:
+        self._host = host
+        self._circuits = circuits
+        self._public = public
+        self._on_introduction = on_introduction
+        self._on_change = on_change  # a mailbox has opened or moved
+        self.spells = 0  # how often a mailbox has opened while no other was open
+        self._members = [_OwnMailbox(self, now) for _ in range(MAILBOXES)]
+
+    @property
+    def current(self) -> tuple[Mailbox, ...]:
+        """Those still being built are included, so that announcing them can go on at the same time."""
+        return tuple(Mailbox(m.relay.id, mailbox_id(m.claim)) for m in self._members if m.relay is not None)
+
+    @property
+    def is_open(self) -> bool:
+        return any(member.is_open for member in self._members)
+
+    def review(self, relays: RelayList, now: float) -> None:
+        """Downloaders cannot reach a point that has left the list, however well it works for us."""
+        for member in self._members:
+            if member.relay is None or relays.get(member.relay.id) is None:
+                member.move(now)
+
+    def close(self, now: float) -> None:
+        for member in self._members:
+            member.close(now)
+
+    def _path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
+        if self._public:
+            return (relay,)
+        return self._circuits.paths.choose(now, last=relay, busy=self._circuits.busy)
+
+    def _path_to_new_point(self, now: float) -> tuple[Relay, ...] | None:
+        taken = [member.relay for member in self._members if member.relay is not None]
+        if self._public:
+            relay = self._circuits.paths.pick(now, side=Side.SEED, avoid=taken)
+            return None if relay is None else (relay,)
+        for _ in range(DRAWS):
+            path = self._circuits.paths.choose(now, busy=self._circuits.busy)
+            if path is not None and all(path[-1].id != relay.id for relay in taken):
+                return path
+        return None
+
+
+class _OwnMailbox:
+    """One mailbox as its seeder keeps it: the introduction point, the claim, and the circuit to it."""
+
+    def __init__(self, owner: MailboxSet, now: float) -> None:
+        self.relay: Relay | None = None
+        self.claim = b""
+        self.circuit: Circuit | None = None
+        self._owner = owner
+        self._failures = 0  # in a row, at this relay
+        self._built_at = now
+        self._timer = owner._host.timer(self._build, now)
+
+    @property
+    def is_open(self) -> bool:
+        return self.circuit is not None and self.circuit.is_open
+
+    def move(self, now: float) -> None:
+        self.close(now)
+        self.relay = None
+        self._timer.set(now)
+
+    def close(self, now: float) -> None:
+        self._timer.cancel()
+        if self.circuit is not None:
+            self.circuit.close(now)
+            self.circuit = None
+
+    def _build(self, now: float) -> None:
+        owner = self._owner
+        path = None
+        if self.relay is not None and self._failures < TRIES_PER_POINT:
+            path = owner._path_to(self.relay, now)
+        if path is None:
+            path = owner._path_to_new_point(now)
+            if path is None:
+                self._failures = 0  # there is nowhere better, so the old one gets another chance
+                self._timer.set(now + LONGEST_PAUSE)
+                return
+            self.relay, self.claim, self._failures = path[-1], owner._host.random.randbytes(CLAIM_SIZE), 0
+        self._built_at = now
+        request = bytes([Request.LISTEN]) + self.claim
+        self.circuit = owner._circuits.build(
+            path, request, now, on_open=self._opened, on_cell=self._receive, on_close=self._broke
+        )
+        self.circuit.watch(WATCH_INTERVAL, now)
+        owner._on_change(owner, now)
+
+    def _opened(self, _reply: bytes, now: float) -> None:
+        owner, self._failures = self._owner, 0
+        owner.spells += not any(member.is_open for member in owner._members if member is not self)
+        owner._on_change(owner, now)
+
+    def _receive(self, command: int, payload: bytes, now: float) -> None:
+        reader = Reader(payload)
+        try:
+            while command == Command.INTRODUCTIONS and reader.remaining > 2 and (each := reader.sized()):
+                self._owner._on_introduction(each, now)
+        except Malformed:
+            self._owner._host.drops["malformed introductions"] += 1
+
+    def _broke(self, why: Closed, now: float) -> None:
+        assert self.circuit is not None
+        if last_hop_failed(self.circuit, why):
+            self._failures = TRIES_PER_POINT
+        elif why is not Closed.ENTRY_LOST:
+            self._failures += 1
+        self.circuit = None
+        self._timer.set(max(now, self._built_at + SHORTEST_PAUSE))

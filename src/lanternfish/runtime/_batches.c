@@ -1,0 +1,187 @@
+/* Many IPv4 datagrams in one system call, for udp.py, which does without if this is not built. Linux only.
+ *
+ * What strangers send is copied, at the length that the kernel reports, and never looked at. The sockets do not
+ * block, so the interpreter's lock is kept throughout, and it guards the static buffers.
+ */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <arpa/inet.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+enum {
+    AT_ONCE = 64,       /* datagrams in one call */
+    LONGEST = 1408,     /* bytes read of each */
+    MOST_SEGMENTS = 44, /* as in udp.py */
+    SOURCE_BITS = 10,
+};
+
+/* Spelling an address costs more than reading a datagram, so each is kept until another takes its slot. */
+static struct source {
+    uint64_t key;
+    PyObject *spelled;
+} sources[1 << SOURCE_BITS];
+
+/* Returns a borrowed reference. */
+static PyObject *spell(const struct sockaddr_in *address) {
+    uint64_t key = (uint64_t)address->sin_addr.s_addr << 16 | address->sin_port;
+    struct source *slot = &sources[key * 0x9E3779B97F4A7C15u >> (64 - SOURCE_BITS)];
+    if (!slot->spelled || slot->key != key) {
+        char text[INET_ADDRSTRLEN];
+        inet_ntop(AF_INET, &address->sin_addr, text, sizeof text);
+        PyObject *spelled = Py_BuildValue("si", text, ntohs(address->sin_port));
+        if (!spelled)
+            return NULL;
+        slot->key = key;
+        Py_XSETREF(slot->spelled, spelled);
+    }
+    return slot->spelled;
+}
+
+/* receive(descriptor, most, longest): the waiting datagrams, each cut to `longest`, with their sources. */
+static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
+    static char buffers[AT_ONCE][LONGEST];
+    static struct sockaddr_in names[AT_ONCE];
+    static struct iovec parts[AT_ONCE];
+    static struct mmsghdr messages[AT_ONCE];
+    static int used = AT_ONCE; /* messages that the kernel may have changed */
+    int descriptor, most, longest;
+    if (!PyArg_ParseTuple(args, "iii", &descriptor, &most, &longest))
+        return NULL;
+    if (longest < 0 || longest > LONGEST)
+        return PyErr_Format(PyExc_ValueError, "at most %d bytes are read", LONGEST);
+
+    PyObject *batch = PyList_New(0);
+    for (; batch && most > 0; most -= AT_ONCE) {
+        for (int i = 0; i < used; i++) {
+            parts[i] = (struct iovec){buffers[i], LONGEST};
+            messages[i].msg_hdr = (struct msghdr){
+                .msg_name = &names[i], .msg_namelen = sizeof names[i], .msg_iov = &parts[i], .msg_iovlen = 1};
+        }
+        /* An error means nothing more to read, or word of an earlier datagram that did not arrive. */
+        int count = used = recvmmsg(descriptor, messages, Py_MIN(most, AT_ONCE), MSG_DONTWAIT, NULL);
+        for (int i = 0; batch && i < count; i++) {
+            PyObject *datagram = PyBytes_FromStringAndSize(buffers[i], Py_MIN((int)messages[i].msg_len, longest));
+            PyObject *source = datagram ? Py_XNewRef(spell(&names[i])) : NULL;
+            PyObject *pair = source ? PyTuple_Pack(2, datagram, source) : NULL;
+            if (!pair || PyList_Append(batch, pair) < 0)
+                Py_CLEAR(batch);
+            Py_XDECREF(datagram);
+            Py_XDECREF(source);
+            Py_XDECREF(pair);
+        }
+        if (count < AT_ONCE)
+            break;
+    }
+    return batch;
+}
+
+/* False unless it is a numeric IPv4 address and a port. */
+static int parse(PyObject *address, struct sockaddr_in *name) {
+    const char *text;
+    int port;
+    if (!PyTuple_Check(address) || !PyArg_ParseTuple(address, "si", &text, &port)) {
+        PyErr_Clear();
+        return 0;
+    }
+    *name = (struct sockaddr_in){.sin_family = AF_INET, .sin_port = htons((uint16_t)port)};
+    return port == (uint16_t)port && inet_pton(AF_INET, text, &name->sin_addr) == 1;
+}
+
+#define DATAGRAM(pair) PyTuple_GET_ITEM(pair, 0)
+#define ADDRESS(pair) PyTuple_GET_ITEM(pair, 1)
+
+/* Sends up to AT_ONCE pairs, and appends to `unsent` those that did not leave. */
+static int send_some(int descriptor, PyObject **pairs, int count, int cell_size, PyObject *unsent) {
+    struct sockaddr_in names[AT_ONCE];
+    struct iovec parts[AT_ONCE];
+    struct mmsghdr messages[AT_ONCE];
+    PyObject *owners[AT_ONCE]; /* of `parts` */
+    char taken[AT_ONCE] = {0};
+    union {
+        char space[CMSG_SPACE(sizeof(uint16_t))];
+        struct cmsghdr header;
+    } segmenting = {{0}};
+    segmenting.header = (struct cmsghdr){CMSG_LEN(sizeof(uint16_t)), SOL_UDP, UDP_SEGMENT};
+    memcpy(CMSG_DATA(&segmenting.header), &(uint16_t){(uint16_t)cell_size}, sizeof(uint16_t));
+
+    int message_count = 0, part_count = 0;
+    for (int first = 0; first < count; first++) {
+        if (taken[first])
+            continue;
+        if (!parse(ADDRESS(pairs[first]), &names[message_count])) {
+            if (PyList_Append(unsent, pairs[first]) < 0)
+                return -1;
+            continue;
+        }
+        /* A neighbour's cells go as one message, which the kernel cuts up again. Another size ends the run. */
+        int start = part_count;
+        for (int i = first; i < count && part_count - start < MOST_SEGMENTS; i++) {
+            if (taken[i] || ADDRESS(pairs[i]) != ADDRESS(pairs[first]))
+                continue;
+            Py_ssize_t size = PyBytes_GET_SIZE(DATAGRAM(pairs[i]));
+            if (size == cell_size || i == first) {
+                taken[i] = 1;
+                owners[part_count] = pairs[i];
+                parts[part_count++] = (struct iovec){PyBytes_AS_STRING(DATAGRAM(pairs[i])), (size_t)size};
+            }
+            if (size != cell_size)
+                break;
+        }
+        messages[message_count].msg_hdr = (struct msghdr){
+            .msg_name = &names[message_count],
+            .msg_namelen = sizeof *names,
+            .msg_iov = &parts[start],
+            .msg_iovlen = part_count - start,
+            .msg_control = &segmenting,
+            .msg_controllen = part_count - start > 1 ? sizeof segmenting : 0,
+        };
+        message_count++;
+    }
+
+    for (int next = 0; next < message_count;) {
+        int sent = sendmmsg(descriptor, &messages[next], message_count - next, MSG_DONTWAIT);
+        if (sent > 0) {
+            next += sent;
+            continue;
+        }
+        struct msghdr *refused = &messages[next++].msg_hdr;
+        for (size_t i = 0; i < refused->msg_iovlen; i++)
+            if (PyList_Append(unsent, owners[refused->msg_iov - parts + i]) < 0)
+                return -1;
+    }
+    return 0;
+}
+
+/* send(descriptor, outbox, cell_size): returns what it could not send, for the caller to try, and to explain. */
+static PyObject *send_all(PyObject *Py_UNUSED(module), PyObject *args) {
+    int descriptor, cell_size;
+    PyObject *outbox;
+    if (!PyArg_ParseTuple(args, "iO!i", &descriptor, &PyList_Type, &outbox, &cell_size))
+        return NULL;
+    PyObject *pairs = PyList_AsTuple(outbox); /* which nobody can change meanwhile */
+    PyObject *unsent = pairs ? PyList_New(0) : NULL;
+    Py_ssize_t count = unsent ? PyTuple_GET_SIZE(pairs) : 0;
+    for (Py_ssize_t i = 0; unsent && i < count; i++) {
+        PyObject *pair = PyTuple_GET_ITEM(pairs, i);
+        if (!PyTuple_Check(pair) || PyTuple_GET_SIZE(pair) != 2 || !PyBytes_Check(DATAGRAM(pair))) {
+            PyErr_SetString(PyExc_TypeError, "an outbox holds pairs of bytes and an address");
+            Py_CLEAR(unsent);
+        }
+    }
+    for (Py_ssize_t at = 0; unsent && at < count; at += AT_ONCE)
+        if (send_some(descriptor, &PyTuple_GET_ITEM(pairs, at), (int)Py_MIN(count - at, AT_ONCE), cell_size, unsent))
+            Py_CLEAR(unsent);
+    Py_XDECREF(pairs);
+    return unsent;
+}
+
+static PyModuleDef definition = {
+    PyModuleDef_HEAD_INIT,
+    .m_name = "lanternfish.runtime._batches",
+    .m_size = -1,
+    .m_methods = (PyMethodDef[]){{"receive", receive, METH_VARARGS, NULL}, {"send", send_all, METH_VARARGS, NULL}, {0}},
+};
+
+PyMODINIT_FUNC PyInit__batches(void) { return PyModule_Create(&definition); }

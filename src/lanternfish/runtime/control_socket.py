@@ -1,0 +1,140 @@
+"""The private Unix socket on which a running command answers questions (docs/api.md).
+
+A connection carries one line of JSON each way. The sockets are in the home's `run` folder, and that
+folder's permissions are the whole of the access control.
+"""
+
+import contextlib
+import json
+import os
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from lanternfish.runtime.errors import Refused, excuse, explain
+from lanternfish.runtime.home import Home
+
+Answerer = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> result; raises Refused
+
+LONGEST_REQUEST = 16 << 20  # room to choose among 100,000 files
+LONGEST_SOCKET_PATH = 100  # `sun_path` holds 108 bytes on Linux, and 104 on the BSDs
+MOST_FIXED_CIRCUITS = 64  # that a download may be told to use
+MOST_CONVERSATIONS = 64  # any more wait in the socket's backlog
+ACCEPT_RETRY_AFTER = 0.1
+TIMEOUT = 30
+SURVEY_TIMEOUT = 5
+
+
+def daemon_socket(home: Home) -> Path:
+    return home.path / "run" / "daemon.sock"
+
+
+class ControlServer:
+    """Each connection gets a thread, on which `answer` is called."""
+
+    def __init__(self, home: Home, name: str, answer: Answerer) -> None:
+        self._answer = answer
+        self._room = threading.Semaphore(MOST_CONVERSATIONS)
+        self._closed = False
+        self._path = home.folder("run") / f"{name}.sock"
+        self._socket = socket.socket(socket.AF_UNIX)
+        # `survey` deletes sockets that refuse connections, so this one gets its name once it accepts them.
+        draft = self._path.with_suffix(".new")
+        draft.unlink(missing_ok=True)
+        with _short(draft) as address:
+            self._socket.bind(address)
+        draft.chmod(0o600)
+        self._socket.listen()
+        draft.replace(self._path)
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def close(self) -> None:
+        self._closed = True
+        self._path.unlink(missing_ok=True)
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)  # wakes the thread in `accept`
+        self._socket.close()
+
+    def _accept(self) -> None:
+        while self._room.acquire() and not self._closed:
+            try:
+                threading.Thread(target=self._converse, args=(self._socket.accept()[0],), daemon=True).start()
+            except (OSError, RuntimeError):  # no descriptor or no thread to spare, which passes
+                self._room.release()
+                time.sleep(ACCEPT_RETRY_AFTER)
+
+    def _converse(self, connection: socket.socket) -> None:
+        try:
+            with contextlib.suppress(OSError), connection, connection.makefile("rb") as lines:
+                connection.settimeout(TIMEOUT)
+                connection.sendall(_line(self._reply(lines.readline(LONGEST_REQUEST))))
+        finally:
+            self._room.release()
+
+    def _reply(self, line: bytes) -> dict[str, Any]:
+        try:
+            request = json.loads(line)
+        except (ValueError, RecursionError):
+            request = None
+        match request:
+            case {"method": str(method)} if isinstance(params := request.get("params", {}), dict):
+                try:
+                    return {"result": self._answer(method, params)}
+                except Refused as refusal:
+                    return {"error": str(refusal)}
+                except Exception as error:
+                    reason = explain(error) if isinstance(error, OSError) else excuse(error)
+                    return {"error": f"That failed: {reason}."}
+        return {"error": 'Send one line of JSON, such as {"method": "status", "params": {}}.'}
+
+
+def ask(path: Path, method: str, params: dict[str, Any] | None = None, timeout: float = TIMEOUT) -> Any:
+    """Raises Refused for an answer of no, and OSError for no answer."""
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(timeout)
+        with _short(path) as address:
+            connection.connect(address)
+        connection.sendall(_line({"method": method, "params": params or {}}))
+        with connection.makefile("rb") as lines:
+            line = lines.readline()
+    if not line.endswith(b"\n"):
+        raise ConnectionResetError("the command ended before it answered")
+    reply = json.loads(line)
+    if "error" in reply:
+        raise Refused(reply["error"])
+    return reply["result"]
+
+
+def survey(home: Home) -> list[dict[str, Any]]:
+    """The status of every command that is running in a home."""
+    found = []
+    for path in sorted((home.path / "run").glob("*.sock")):
+        try:
+            found.append(ask(path, "status", timeout=SURVEY_TIMEOUT))
+        except ConnectionRefusedError:
+            path.unlink(missing_ok=True)  # left by a process that was killed
+        except (TimeoutError, BlockingIOError):
+            found.append({"command": path.stem.partition("-")[0], "answering": False})
+        except (FileNotFoundError, ConnectionError):
+            pass  # it has just ended
+    return found
+
+
+def _line(message: dict[str, Any]) -> bytes:
+    return json.dumps(message).encode() + b"\n"
+
+
+@contextlib.contextmanager
+def _short(path: Path) -> Iterator[str]:
+    """A name for the socket that fits in an address, however deep the home lies."""
+    if len(os.fsencode(path)) <= LONGEST_SOCKET_PATH:
+        yield str(path)
+        return
+    import tempfile
+
+    with tempfile.TemporaryDirectory(dir="/tmp") as nearby:
+        os.symlink(path.parent, f"{nearby}/run")
+        yield f"{nearby}/run/{path.name}"

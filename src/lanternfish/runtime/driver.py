@@ -1,0 +1,177 @@
+"""The loop that gives one node a real clock, real sockets and a real disk.
+
+The node is only ever touched from this loop. Other threads reach it through `post` and `call`.
+It is a plain `poll` loop: asyncio would add nothing here, and its import alone delays every download.
+"""
+
+import contextlib
+import gc
+import math
+import select
+import socket
+import sys
+from collections import deque
+from collections.abc import Callable
+from queue import SimpleQueue
+from random import SystemRandom
+from time import monotonic, sleep, time
+from typing import TypeVar
+
+from lanternfish.host import Event, Host, Node
+from lanternfish.runtime.loop_pacer import Rhythm
+from lanternfish.runtime.saved_state import Memory
+from lanternfish.runtime.udp import BATCH, Udp
+from lanternfish.runtime.workers import Callback, Workers
+
+T = TypeVar("T")
+
+SAVE_RETRY_AFTER = 30
+
+# How long a worker thread may keep the interpreter from the loop. The default, 5 ms, is paid again after
+# each system call, and so for each datagram.
+SWITCH_INTERVAL = 0.0002
+
+# Rarer collections than the default, yet frequent enough that each is short and that closed circuits,
+# which are cycles, do not pile up.
+GC_THRESHOLDS = (5000, 5, 5)
+
+
+class Driver:
+    def __init__(self, udp: Udp, memory: Memory) -> None:
+        self.udp = udp
+        self.host = Host(SystemRandom(), time() - monotonic(), memory.load())
+        self.listeners: list[Callable[[Event, float], object]] = []  # each hears all that the node reports
+        self._memory = memory
+        self._saving = False
+        self._save_timer = self.host.timer(self._save)
+        self._workers = Workers(self.post)
+        self._posted: deque[Callback] = deque()
+        self._bell, self._bell_pull = socket.socketpair()
+        self._bell_pull.setblocking(False)
+        self._stop_timer = self.host.timer(self._halt)
+        self._halted = False
+
+    @staticmethod
+    def now() -> float:
+        return monotonic()
+
+    def post(self, callback: Callback) -> None:
+        """Has the loop call `callback(now)` soon. Safe in any thread, and in a signal handler."""
+        self._posted.append(callback)
+        with contextlib.suppress(OSError):  # the bell is ringing already, or the loop has ended
+            self._bell_pull.send(b"\0")
+
+    def call(self, function: Callable[[float], T]) -> T:
+        """From another thread: runs `function(now)` on the loop, and returns or raises what it does."""
+        outcome: SimpleQueue[tuple[T] | Exception] = SimpleQueue()
+
+        def run(now: float) -> None:
+            try:
+                outcome.put((function(now),))
+            except Exception as error:
+                outcome.put(error)
+
+        self.post(run)
+        result = outcome.get()
+        if isinstance(result, Exception):
+            raise result
+        return result[0]
+
+    def stop(self, when: float) -> None:
+        """On the loop: makes `run` return at that time, unless it is already due to return sooner."""
+        self._stop_timer.set_by(when)
+
+    def run(self, node: Node) -> None:
+        sys.setswitchinterval(SWITCH_INTERVAL)
+        gc.freeze()  # what was imported lives for ever, and need not be searched again
+        gc.set_threshold(*GC_THRESHOLDS)
+        gc.enable()
+        try:
+            self._loop(node)
+        finally:
+            self._memory.note(self.host.unsaved)
+            self._memory.save()
+
+    def close(self) -> None:
+        self.udp.close()
+        self._bell.close()
+        self._bell_pull.close()
+
+    def _loop(self, node: Node) -> None:
+        host, udp, timers, posted, receive = self.host, self.udp, self.host.timers, self._posted, node.receive
+        bell = self._bell.fileno()
+        poller = select.poll()
+        for descriptor in bell, *udp.sockets:
+            poller.register(descriptor, select.POLLIN)
+        rest_until = began = monotonic()
+        rhythm = Rhythm(host, began)
+        self._empty_host(began)
+        while not self._halted:
+            now = monotonic()
+            rhythm.busy += now - began
+            if now < rest_until:
+                sleep(rest_until - now)
+                now = monotonic()
+                rhythm.woke(now - rest_until)
+            wait = timers.deadline() - now
+            wait_ms = math.ceil(1000 * min(wait, 1)) if wait > 0 else 0
+            ready = poller.poll(wait_ms)
+            began = monotonic()
+            if wait_ms and not ready:
+                rhythm.woke(began - now - wait_ms / 1000)
+            rest_until = began + rhythm.turn
+
+            if began >= rhythm.review_at:
+                rhythm.review(udp.sent + udp.received, began)
+                host.unix_offset = time() - monotonic()  # the clock may be set, or the machine may have slept
+
+            for descriptor, _ in ready:
+                if descriptor == bell:
+                    self._bell.recv(4096)
+                    continue
+                batch = udp.receive(descriptor)
+                if len(batch) >= BATCH:
+                    rest_until = 0
+                # Read the clock after the socket. Were the process stopped between the two in the other
+                # order, cells would seem to arrive before they were sent, and spoil every delay estimate.
+                now = monotonic()
+                for datagram, source in batch:
+                    receive(datagram, source, now)
+            for _ in range(len(posted)):
+                posted.popleft()(monotonic())
+            now = monotonic()
+            timers.expire(now)
+            self._empty_host(now)
+
+    def _empty_host(self, now: float) -> None:
+        host = self.host
+        while host.events:  # a listener may cause more of anything
+            events = host.events.copy()
+            host.events.clear()
+            for event in events:
+                for listener in self.listeners:
+                    listener(event, now)
+        if host.outbox:
+            self.udp.send(host.outbox, host.drops)
+            host.outbox.clear()
+        if host.unsaved:
+            self._memory.note(host.unsaved)
+            host.unsaved.clear()
+            self._save(now)
+        if host.jobs:
+            for job in host.jobs:
+                self._workers.submit(job)
+            host.jobs.clear()
+
+    def _save(self, now: float) -> None:
+        if not self._saving:
+            self._saving = True
+            self.host.run("memory", self._memory.save, self._saved)
+
+    def _saved(self, worked: bool, now: float) -> None:
+        self._saving = False
+        if self._memory.behind:
+            self._save_timer.set(now if worked else now + SAVE_RETRY_AFTER)
+
+    def _halt(self, now: float) -> None:
+        self._halted = True

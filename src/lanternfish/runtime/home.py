@@ -1,0 +1,115 @@
+"""A node's state folder, which only its owner may read.
+
+directory.key, relay.key    secrets, in hexadecimal
+settings.toml               optional; written by hand
+network.toml                a copy of the network file that was named last
+ROLE.db                     what a directory, relay or user remembers: lists, entry relays
+library.json                the daemon's downloads and shares
+progress.json               how far each unfinished download is
+ROLE-usage.db               the traffic in each month
+disk-*                      one for each mount point that has been saved to, named by a hash of its path
+hashes/                     hashes of shared files, and the links that they were given
+fixity/, fixity.log         what each of one's own collections held at its first check, and the checks since
+catalogues.db               the catalogues followed, each with the newest edition ever seen
+catalogue.key, edition/     a publisher's signing key, and the edition that it shares
+catalogue-working.key       takes the place of catalogue.key, once that has been moved elsewhere
+NAME.damaged-N              a file that was found damaged, and set aside
+run/                        a control socket for each running command, and locks
+"""
+
+import contextlib
+import fcntl
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.saved_state import Memory
+
+SECRET_BYTES = 32
+
+
+class Home:
+    def __init__(self, path: Path | None = None) -> None:
+        """Makes nothing yet, so that a command that is refused leaves no trace."""
+        if path is None:
+            import platformdirs
+
+            path = platformdirs.user_state_path("lanternfish")
+        self.path = path.absolute()
+
+    def folder(self, name: str = "") -> Path:
+        """The home itself or a folder in it, made if missing."""
+        try:
+            self.path.mkdir(0o700, parents=True, exist_ok=True)
+            (self.path / name).mkdir(0o700, exist_ok=True)
+        except OSError as error:
+            raise Refused(
+                f"Cannot use the home folder: {explain(error)}. Name another with --home."
+            ) from None
+        return self.path / name
+
+    def refuse_to_share(self, path: Path) -> None:
+        """Raises Refused if the path holds this home, or is in it."""
+        path, home = Path(os.path.realpath(path)), self.path.resolve()
+        if home.is_relative_to(path) or path.is_relative_to(home):
+            raise Refused(f"{path} holds this node's keys and history. Share only folders that do not.")
+
+    def memory(self, role: str) -> Memory:
+        return Memory(self.folder() / f"{role}.db")
+
+    def secret(self, role: str) -> bytes:
+        """The role's secret key, which is made on first use and never replaced."""
+        path = self.path / f"{role}.key"
+        if not path.exists():
+            # Linking fails if another process got there first, and then both use that one's key.
+            with (
+                self._draft(os.urandom(SECRET_BYTES).hex() + "\n") as draft,
+                contextlib.suppress(FileExistsError),
+            ):
+                os.link(draft, path)
+        with contextlib.suppress(OSError):  # a key that was restored from a backup may have lost its mode
+            if path.stat().st_mode & 0o077:
+                path.chmod(0o600)
+        with contextlib.suppress(ValueError):
+            secret = bytes.fromhex(path.read_text())
+            if len(secret) == SECRET_BYTES:
+                return secret
+        raise Refused(f"{path} is damaged. Restore it from a backup, or delete it to become a new {role}.")
+
+    def write(self, name: str, text: str) -> None:
+        """Replaces a file in the home, durably and all at once."""
+        with self._draft(text) as draft:
+            draft.replace(self.path / name)
+
+    @contextlib.contextmanager
+    def exclusive(self, role: str) -> Iterator[None]:
+        """For roles that one home can play only once. The system frees the lock however the process ends."""
+        with open(self.folder("run") / f"{role}.lock", "w") as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise Refused(
+                    f"A {role} is already running in {self.path}. Stop it, or name another home with --home."
+                ) from None
+            yield
+
+    @contextlib.contextmanager
+    def _draft(self, text: str) -> Iterator[Path]:
+        """A synced, private file, for the caller to give its real name."""
+        draft = self.folder() / f".draft-{os.urandom(8).hex()}"
+        try:
+            with open(
+                os.open(draft, os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600), "w", encoding="utf-8"
+            ) as file:
+                file.write(text)
+                file.flush()
+                os.fsync(file.fileno())
+            yield draft
+        finally:
+            draft.unlink(missing_ok=True)
+        folder = os.open(self.path, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)

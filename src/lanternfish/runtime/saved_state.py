@@ -1,0 +1,126 @@
+"""What a node remembers across restarts, in SQLite. Several processes may share one file."""
+
+import contextlib
+import logging
+import os
+import sqlite3
+import threading
+import zlib
+from pathlib import Path
+
+from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
+
+log = logging.getLogger(__name__)
+
+BUSY_TIMEOUT = 10
+
+# As the first release made it. The column of checksums is added at the next save.
+_FIRST_TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
+_TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INTEGER)"
+
+
+class Memory:
+    """A failing disk must not stop a node, so trouble is logged, and the values wait for the next save."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._unsaved: dict[str, bytes] = {}
+        self._noting = threading.Lock()  # never held while waiting for the disk
+        self._saving = threading.Lock()
+        self._failing = False
+
+    def load(self) -> dict[str, bytes]:
+        """What is sound in a damaged file is kept, since each new entry relay is a chance for an attacker."""
+        if not self._path.exists():
+            return {}
+        values: dict[str, bytes] = {}
+        try:
+            sound = self._read(values)
+        except DATABASE_ERRORS as error:
+            if not is_damage(error):
+                raise OSError(None, str(error), str(self._path)) from None
+            sound = False
+        if not sound:
+            set_aside(
+                self._path, "What was sound in it is kept, and the rest will be learnt or chosen again."
+            )
+            self.note(values)
+            self.save()
+        return values
+
+    def _read(self, values: dict[str, bytes]) -> bool:
+        """Adds each sound row to `values`, and says whether that was all."""
+        with open(self._path, "rb") as file:
+            sound = file.read(19)[18:] <= b"\2"  # SQLite would read a later format, but never write to it
+        with contextlib.closing(sqlite3.connect(self._path, timeout=BUSY_TIMEOUT)) as database:
+            database.text_factory = bytes
+            tables = database.execute("SELECT sql FROM sqlite_master WHERE type = 'table'").fetchall()
+            if not database.execute("SELECT 1 FROM sqlite_master").fetchall():
+                return sound  # it has only just been made
+            sound &= tables in ([(f"CREATE TABLE {table}".encode(),)] for table in (_FIRST_TABLE, _TABLE))
+            query = f"SELECT key, value, {'crc' if _has_checksums(database) else 'NULL'} FROM memory"
+            for key, value, crc in database.execute(query):
+                readable = isinstance(key, bytes) and isinstance(value, bytes) and key.isascii()
+                if readable and crc in (None, _crc(key, value)):
+                    values[key.decode()] = value
+                else:
+                    sound = False
+            return sound and database.execute("PRAGMA integrity_check").fetchall() == [(b"ok",)]
+
+    def note(self, values: dict[str, bytes]) -> None:
+        """Never blocks. A newer value replaces one that is still waiting, so a slow disk grows no queue."""
+        with self._noting:
+            self._unsaved.update(values)
+
+    @property
+    def behind(self) -> bool:
+        return bool(self._unsaved)
+
+    def save(self) -> bool:
+        """Writes all that was noted, in one transaction, and says whether that worked. Blocks."""
+        with self._saving:
+            with self._noting:
+                values, self._unsaved = self._unsaved, {}
+            if not values:
+                return True
+            try:
+                with contextlib.closing(self._connect()) as database, database:
+                    rows = [(key, value, _crc(key.encode(), value)) for key, value in values.items()]
+                    database.executemany("REPLACE INTO memory VALUES (?, ?, ?)", rows)
+                self._failing = False
+            except (*DATABASE_ERRORS, OSError) as error:
+                if not self._failing:
+                    log.warning(
+                        "Cannot save to %s: %s. Carrying on, and trying again later.", self._path, error
+                    )
+                self._failing = True
+                with self._noting:
+                    self._unsaved = values | self._unsaved
+            return not self._failing
+
+    def _connect(self) -> sqlite3.Connection:
+        if not self._path.exists():
+            os.close(os.open(self._path, os.O_CREAT | os.O_WRONLY, 0o600))  # it names the entry relays
+        database = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT)
+        try:
+            if not _has_checksums(database):
+                with database:
+                    database.execute("BEGIN IMMEDIATE")  # another process may be doing the same
+                    database.execute(f"CREATE TABLE IF NOT EXISTS {_FIRST_TABLE}")
+                    if not _has_checksums(database):
+                        database.execute("ALTER TABLE memory ADD COLUMN crc INTEGER")
+                        database.create_function("crc", 2, _crc)
+                        database.execute("UPDATE memory SET crc = crc(CAST(key AS BLOB), value)")
+        except DATABASE_ERRORS:
+            database.close()
+            raise
+        return database
+
+
+def _has_checksums(database: sqlite3.Connection) -> bool:
+    return len(database.execute("PRAGMA table_info(memory)").fetchall()) > 2
+
+
+def _crc(key: bytes, value: bytes) -> int:
+    """SQLite notices no damage inside a value, where one bit could stop a directory voting for ever."""
+    return zlib.crc32(value, zlib.crc32(key))

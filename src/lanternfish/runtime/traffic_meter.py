@@ -1,0 +1,117 @@
+"""Counts what a home sends and receives in each calendar month (UTC), for people whose line has a cap.
+
+Commands that run side by side each add their own bytes to one total, so they share one limit.
+"""
+
+import calendar
+import contextlib
+import logging
+import sqlite3
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
+from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.home import Home
+from lanternfish.runtime.units import show_size
+from lanternfish.wire import sizes
+
+log = logging.getLogger(__name__)
+
+DATAGRAM_BYTES = sizes.CELL + 48  # with IPv6's headers, so as never to count less than a provider does
+CHECK_INTERVAL = 0.5
+SAVE_INTERVAL = 10  # a crash forgets no more traffic than this
+
+
+class Meter:
+    def __init__(
+        self, driver: Driver, home: Home, role: str, limit: int | None, on_change: Callable[[float], object]
+    ) -> None:
+        """`on_change` is called when `spent` changes. It may be true from the start."""
+        self.limit = limit
+        self._driver = driver
+        self._on_change = on_change
+        self._path = home.folder() / f"{role}-usage.db"
+        now = driver.now()
+        self._month = self._month_at(now)
+        self._recorded = _add(self._path, self._month, 0) or 0  # by every process
+        self._counted = 0  # our own datagrams that are in `_recorded`
+        self._saving = False
+        self._save_at = now + SAVE_INTERVAL
+        self.spent = limit is not None and self.used >= limit
+        self._timer = driver.host.timer(self._check, now + CHECK_INTERVAL)
+
+    @property
+    def used(self) -> int:
+        return self._recorded + self._uncounted() * DATAGRAM_BYTES
+
+    def renews_in(self, now: float) -> float:
+        year, month = divmod(self._month + 1, 12)
+        return calendar.timegm((year, month + 1, 1, 0, 0, 0)) - self._driver.host.unix_time(now)
+
+    def wait(self, now: float) -> dict[str, object] | None:
+        """What to tell a user whose limit is reached."""
+        if not self.spent:
+            return None
+        cause = f"all of this month's {show_size(self.limit or 0)} is used; --monthly-limit raises it"
+        return {"stage": "monthly limit", "cause": cause, "retry_s": round(self.renews_in(now))}
+
+    def close(self) -> None:
+        """After the loop has ended."""
+        _add(self._path, self._month, self._uncounted() * DATAGRAM_BYTES)
+
+    def _uncounted(self) -> int:
+        return self._driver.udp.sent + self._driver.udp.received - self._counted
+
+    def _month_at(self, now: float) -> int:
+        date = time.gmtime(self._driver.host.unix_time(now))
+        return 12 * date.tm_year + date.tm_mon - 1
+
+    def _check(self, now: float) -> None:
+        self._timer.set(now + CHECK_INTERVAL)
+        if not self._saving:
+            if (month := self._month_at(now)) != self._month:
+                self._counted += self._uncounted()
+                self._month, self._recorded, self._save_at = month, 0, now
+            if now >= self._save_at:
+                self._save(now)
+        if (spent := self.limit is not None and self.used >= self.limit) != self.spent:
+            self.spent = spent
+            self._on_change(now)
+
+    def _save(self, now: float) -> None:
+        def saved(total: int | None, now: float) -> None:
+            self._saving = False
+            if total is None:
+                self._counted -= datagrams
+                self._recorded -= datagrams * DATAGRAM_BYTES
+            else:
+                self._recorded = total
+
+        datagrams = self._uncounted()
+        self._counted += datagrams
+        self._recorded += datagrams * DATAGRAM_BYTES
+        self._saving, self._save_at = True, now + SAVE_INTERVAL
+        self._driver.host.run(
+            "memory", partial(_add, self._path, self._month, datagrams * DATAGRAM_BYTES), saved
+        )
+
+
+def _add(path: Path, month: int, size: int) -> int | None:
+    """Returns the month's new total, or None if the disk failed."""
+    try:
+        path.touch(0o600)
+        with contextlib.closing(sqlite3.connect(path)) as database, database:
+            database.execute("CREATE TABLE IF NOT EXISTS usage (month INTEGER PRIMARY KEY, bytes INTEGER)")
+            database.execute("INSERT OR IGNORE INTO usage VALUES (?, 0)", (month,))
+            database.execute("UPDATE usage SET bytes = bytes + ? WHERE month = ?", (size, month))
+            return int(database.execute("SELECT bytes FROM usage WHERE month = ?", (month,)).fetchone()[0])
+    except (*DATABASE_ERRORS, OSError, TypeError) as error:
+        if not is_damage(error):
+            log.warning("Cannot record this month's traffic in %s: %s.", path, error)
+        else:
+            with contextlib.suppress(OSError):
+                set_aside(path, "This month's traffic is counted from now.")
+        return None

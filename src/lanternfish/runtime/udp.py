@@ -1,0 +1,158 @@
+"""The node's UDP sockets: the only code that touches the network that carries circuits.
+
+There is one socket for each address family. A single dual-stack socket would spell IPv4 addresses as
+`::ffff:a.b.c.d`, and translating them would cost every cell some time.
+
+Where `_batches.c` could be built, it moves a turn's IPv4 datagrams in one system call each way.
+"""
+
+import contextlib
+import errno
+import socket
+import struct
+import sys
+from collections import Counter
+
+from lanternfish.host import budget
+from lanternfish.runtime.errors import Refused, explain
+from lanternfish.wire import Address, sizes
+
+try:
+    from lanternfish.runtime import _batches
+except ImportError:  # installed without a compiler, or not on Linux
+    _batches = None  # type: ignore[assignment]
+
+# Carries a node over a pause of about 200 ms at 150 Mbit/s. The kernel may grant less.
+BUFFER_BYTES = budget.SOCKET_BUFFERS.entries
+
+# The most that is read from a socket before timers get their turn: a few milliseconds of work.
+BATCH = 192
+
+# One byte more than a cell, so that a longer datagram is not mistaken for one.
+_READ_BYTES = sizes.CELL + 1
+
+# Linux cuts a buffer of up to 64 KB into datagrams of one size (UDP_SEGMENT, which Python does not name).
+_SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if sys.platform == "linux" else []
+MOST_SEGMENTS = 44
+
+_ADVICE = {
+    errno.EADDRINUSE: "Stop the program that uses it, or choose another port.",
+    errno.EADDRNOTAVAIL: "Give an address that belongs to this machine.",
+    errno.EACCES: "Choose a port above 1023.",
+}
+
+
+class Udp:
+    def __init__(self, listen: Address | None = None, listen6: Address | None = None) -> None:
+        """Without `listen`, and in the family that it is not in, the system picks the port."""
+        if listen6 and (":" not in listen6[0] or not listen or ":" in listen[0]):
+            raise Refused(
+                "To listen in both families, give --listen an IPv4 address and --listen6 an IPv6 one."
+            )
+        self.sent = 0  # datagrams
+        self.received = 0
+        self._v4 = _open(socket.AF_INET, listen)
+        self._v6 = _open(socket.AF_INET6, listen6 or listen)
+        self.sockets = {sock.fileno(): sock for sock in (self._v4, self._v6) if sock}
+        if not self.sockets:
+            raise Refused("Cannot open a UDP socket. Check that this program may use the network.")
+
+    def receive(self, descriptor: int) -> list[tuple[bytes, Address]]:
+        """Up to BATCH datagrams that are waiting in one of `sockets`."""
+        sock = self.sockets[descriptor]
+        if _batches and sock is self._v4:
+            batch = _batches.receive(descriptor, BATCH, _READ_BYTES)
+            self.received += len(batch)
+            return batch
+        read = sock.recvfrom
+        batch = []
+        try:
+            for _ in range(BATCH):
+                batch.append(read(_READ_BYTES))
+        except OSError:  # nothing more to read, or word of an earlier datagram that did not arrive
+            pass
+        self.received += len(batch)
+        if sock is self._v6:
+            return [(datagram, source[:2]) for datagram, source in batch]
+        return batch
+
+    def send(self, outbox: list[tuple[bytes, Address]], drops: Counter[str]) -> None:
+        """A datagram that the system refuses is lost like any other: networks come and go."""
+        if _batches and self._v4:
+            self.sent += len(outbox)
+            outbox = _batches.send(self._v4.fileno(), outbox, sizes.CELL)
+            self.sent -= len(outbox)
+        runs: dict[Address, list[bytes]] = {}
+        for datagram, address in outbox:
+            if address in runs:
+                runs[address].append(datagram)
+            else:
+                runs[address] = [datagram]
+        for address, datagrams in runs.items():
+            sock = self._v6 if ":" in address[0] else self._v4
+            if sock is None:
+                drops["send: no such address family"] += len(datagrams)
+                continue
+            done = self._send_segmented(sock, datagrams, address) if len(datagrams) > 1 else 0
+            for datagram in datagrams[done:]:
+                try:
+                    sock.sendto(datagram, address)
+                    self.sent += 1
+                except OSError as error:
+                    drops[f"send: {error.strerror}"] += 1
+
+    def _send_segmented(self, sock: socket.socket, datagrams: list[bytes], address: Address) -> int:
+        """Hands the system many cells in one call, where it can take them. Returns how many it took."""
+        done = 0
+        if _SEGMENTING and set(map(len, datagrams)) == {sizes.CELL}:
+            with contextlib.suppress(OSError):  # an old kernel, or a device that cannot: one by one will do
+                while run := datagrams[done : done + MOST_SEGMENTS]:
+                    sock.sendmsg(run, _SEGMENTING, 0, address)
+                    done += len(run)
+        self.sent += done
+        return done
+
+    def close(self) -> None:
+        for sock in self.sockets.values():
+            sock.close()
+
+
+def has_route(address: Address) -> bool:
+    """Whether this machine knows a way there. Nothing is sent."""
+    try:
+        with socket.socket(
+            socket.AF_INET6 if ":" in address[0] else socket.AF_INET, socket.SOCK_DGRAM
+        ) as sock:
+            sock.connect(address)
+    except OSError:
+        return False
+    return True
+
+
+def _open(family: socket.AddressFamily, listen: Address | None) -> socket.socket | None:
+    if listen is None or (":" in listen[0]) != (family == socket.AF_INET6):
+        try:
+            return _bound(family, ("", 0))
+        except OSError:
+            return None  # this machine lacks the family
+    try:
+        return _bound(family, listen)
+    except OSError as error:
+        advice = _ADVICE.get(error.errno or 0, "Check the address.")
+        raise Refused(f"Cannot listen on {listen[0]} port {listen[1]}: {explain(error)}. {advice}") from None
+
+
+def _bound(family: socket.AddressFamily, address: Address) -> socket.socket:
+    sock = socket.socket(family, socket.SOCK_DGRAM)
+    try:
+        sock.setblocking(False)
+        if family == socket.AF_INET6:
+            sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
+        for option in socket.SO_RCVBUF, socket.SO_SNDBUF:
+            with contextlib.suppress(OSError):  # the BSDs refuse a size that Linux would just cap
+                sock.setsockopt(socket.SOL_SOCKET, option, BUFFER_BYTES)
+        sock.bind(address)
+    except OSError:
+        sock.close()
+        raise
+    return sock

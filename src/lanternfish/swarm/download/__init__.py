@@ -1,0 +1,12 @@
+"""Downloading: which peers, which pieces, and on which connection.
+
+`scheduler` asks for chunks, `request_table` puts them together, `fetch` has the piece verified, and
+`piece_writer` commits it.
+"""
+
+from lanternfish.swarm.download.connection_pool import Customer, Fleet
+from lanternfish.swarm.download.download import Download, store_queue
+from lanternfish.swarm.download.ping import Pinger
+from lanternfish.swarm.download.throttle import Throttle
+
+__all__ = ["Customer", "Download", "Fleet", "Pinger", "Throttle", "store_queue"]

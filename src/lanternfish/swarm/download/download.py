@@ -1,0 +1,253 @@
+"""One download, from a link to files on disk: what has been kept, what is still to fetch, and what to say."""
+
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import asdict
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from lanternfish.host import Host
+from lanternfish.manifest import BadManifest, Manifest, ShareLink
+from lanternfish.store import Destination, PieceSet, PieceStore, StoreError
+from lanternfish.swarm import bits
+from lanternfish.swarm.disk_queue import DISK_RETRY, DiskErrand
+from lanternfish.swarm.download.connection_pool import Customer, Fleet
+from lanternfish.swarm.download.fetch import Fetch
+from lanternfish.swarm.download.piece_writer import Keeper
+from lanternfish.swarm.download.throttle import Throttle
+from lanternfish.swarm.upload.seeding import Seeding
+from lanternfish.swarm.wait import Wait
+from lanternfish.wire.sizes import CHUNK
+
+WATCH_INTERVAL = 1.0
+
+# A pause is explained once it has lasted this long.
+PATIENCE = 4.0
+
+NewSeeding = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
+
+
+def store_queue(link: ShareLink) -> str:
+    """The job queue on which a download uses its destination."""
+    return f"store {link.info_hash[:4].hex()}"
+
+
+class Download:
+    def __init__(
+        self,
+        host: Host,
+        link: ShareLink,
+        destination: Destination,
+        now: float,
+        *,
+        new_fleet: Callable[[Customer, float], Fleet],
+        new_seeding: NewSeeding | None,
+        throttle: Throttle,
+        circuits: int | None,
+        files: Collection[int] | None,
+    ) -> None:
+        self.link = link
+        self.manifest: Manifest | None = None
+        self.store: PieceStore | None = None
+        self.seeding: Seeding | None = None
+        self.held = PieceSet()
+        self.saved: Path | None = None
+        self.closed = False
+        self.verified_bytes = self.total_bytes = 0
+        self._host = host
+        self._destination = destination
+        self._new_seeding = new_seeding
+        self._throttle = throttle
+        self._files = files
+        self._wanted = PieceSet()
+        self._set_aside = 0  # how many of the store's copies have been reported
+        self._keeper: Keeper | None = None
+        self._errand = DiskErrand(host, store_queue(link), self._fail)
+        self._new_fetch = partial(
+            Fetch,
+            host,
+            link,
+            new_fleet,
+            throttle,
+            seeding=new_seeding is not None,
+            circuits=circuits,
+            on_manifest=self._on_encoded_manifest,
+            on_piece=self._on_piece,
+        )
+        # Started before the disk has answered: finding seeders takes seconds, and is nearly always needed.
+        self.fetch: Fetch | None = self._new_fetch(now)
+        self._rate = 0.0
+        self._chunks_seen, self._moved_at = 0, now
+        self._waiting: Wait | None = None
+        self._timer = host.timer(self._watch, now + WATCH_INTERVAL)
+        self._errand.run(destination.stored_manifest, self._on_stored_manifest)
+
+    def choose(self, files: Collection[int] | None, now: float) -> None:
+        """Goes on from the manifest, in a download that began with no files."""
+        assert self.manifest and self._files is not None and not self._files
+        self._files, self._moved_at = files, now
+        self._errand.run(partial(self._open, self.manifest), self._on_open)
+
+    def prefer(self, pieces: Iterable[int], now: float) -> None:
+        """These are fetched before any others, in order."""
+        if self.fetch:
+            self.fetch.prefer(pieces)
+
+    def is_throttled(self, now: float) -> bool:
+        """The user's own limit is why nothing more is being asked for."""
+        return self._throttle.left(now) <= 0
+
+    def status(self, now: float) -> dict[str, Any]:
+        feeds = self.fetch.fleet.feeds if self.fetch else []
+        return {
+            "name": self.manifest.name if self.manifest else None,
+            "verified_bytes": self.verified_bytes,
+            "total_bytes": self.total_bytes,
+            "saved": str(self.saved) if self.saved else None,
+            "rate": round(self._rate),
+            "waiting": asdict(self._waiting) if self._waiting else None,
+            "seeders": len(self.fetch.fleet.suppliers) if self.fetch else 0,
+            "circuits": [feed.status(now) for feed in feeds],
+            "seeding": self.seeding.status(now) if self.seeding else None,
+        }
+
+    def close(self, now: float) -> None:
+        if self.closed:
+            return
+        self.closed = True
+        self._timer.cancel()
+        self._stop_fetching(now)
+        if self._keeper:
+            self._keeper.close()
+        if self.seeding:
+            self.seeding.close(now)
+        self._errand.close(self._destination.close)
+
+    def _on_stored_manifest(self, manifest: Manifest | None, now: float) -> None:
+        if manifest:
+            self._on_manifest(manifest, now)
+        elif self.fetch:
+            self.fetch.want_manifest()
+
+    def _on_encoded_manifest(self, encoded: bytes, now: float) -> None:
+        def parse() -> Manifest:
+            try:
+                return Manifest.parse(encoded, self.link)
+            except BadManifest as error:
+                # It matches the link, so every seeder would send the same.
+                raise StoreError(f"This collection is refused: {error}") from error
+
+        self._errand.run(parse, self._on_manifest)
+
+    def _on_manifest(self, manifest: Manifest, now: float) -> None:
+        self.manifest = manifest
+        self._report(
+            "manifest", name=manifest.name, files=len(manifest.files), total_bytes=manifest.total_bytes
+        )
+        if self._files is not None and not self._files:
+            self._stop_fetching(now)
+        else:
+            self._errand.run(partial(self._open, manifest), self._on_open)
+
+    def _open(self, manifest: Manifest) -> tuple[PieceStore, PieceSet, PieceSet]:
+        store = self._destination.open(manifest, self._files)
+        return store, store.pieces(), store.wanted()
+
+    def _on_open(self, opened: tuple[PieceStore, PieceSet, PieceSet], now: float) -> None:
+        self.store, self.held, self._wanted = opened
+        self.total_bytes = self._size(self._wanted)
+        self._progress(self._size(self.held))
+        self._want(self._wanted - self.held, now)
+        self._keeper = Keeper(
+            self._host, self._errand, self._destination, self.store, self.held, self._wanted, self
+        )
+        if self._new_seeding:
+            self.seeding = self._new_seeding(self.store, bits.of(self.held), now, self._keeper.forget)
+            if self.fetch:
+                self.fetch.fleet.leave_out(self.seeding.key)
+        self._keeper.proceed(now)
+
+    def _want(self, pieces: Collection[int], now: float) -> None:
+        assert self.manifest
+        if pieces:
+            self.fetch = self.fetch or self._new_fetch(now)
+            self.fetch.want(self.manifest, bits.of(pieces), now)
+
+    def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
+        assert self._keeper
+        self._keeper.keep(piece, parcel, now)
+
+    def on_durable(self, pieces: list[int], now: float) -> None:
+        self.held.update(pieces)
+        self._progress(self._size(pieces))
+        if self.fetch:
+            self.fetch.table.finish(len(pieces))
+        if self.seeding:
+            self.seeding.gain(bits.of(pieces), now)
+
+    def on_damaged(self, pieces: list[int], now: float) -> None:
+        self.held.difference_update(pieces)
+        self.saved = None
+        self._report_set_aside()
+        message = f"{len(pieces)} stored pieces were damaged, and will be fetched again."
+        self._report("repairing", pieces=len(pieces), message=message)
+        self._progress(-self._size(pieces))
+        self._want(self._wanted.among(pieces), now)
+        if self.seeding:
+            self.seeding.lose(bits.of(pieces))
+
+    def on_sound(self, pieces: list[int], now: float) -> None:
+        """They could not be served, and yet have passed a second reading."""
+        if self.seeding:
+            self.seeding.gain(bits.of(pieces), now)
+
+    def on_saved(self, path: Path, now: float) -> None:
+        self.saved = path
+        self._stop_fetching(now)
+        self._report("saved", path=str(path))
+
+    def _report_set_aside(self) -> None:
+        assert self.store
+        for copy in self.store.set_aside[self._set_aside :]:
+            self._set_aside += 1
+            message = f"{copy.name} has changed since it was saved. It will be fetched again, and "
+            message += f"the changed version is kept as {copy}"
+            self._report("set_aside", path=str(copy), message=message)
+
+    def _stop_fetching(self, now: float) -> None:
+        if self.fetch:
+            self.fetch.close(now)
+        self.fetch, self._waiting, self._rate, self._chunks_seen = None, None, 0, 0
+
+    def _fail(self, message: str, now: float) -> None:
+        self.close(now)
+        self._report("failed", message=message)
+
+    def _size(self, pieces: Iterable[int]) -> int:
+        assert self.manifest
+        return sum(self.manifest.piece_bytes(piece) for piece in pieces if piece in self._wanted)
+
+    def _progress(self, gained: int) -> None:
+        self.verified_bytes += gained
+        self._report("progress", verified_bytes=self.verified_bytes, total_bytes=self.total_bytes)
+
+    def _watch(self, now: float) -> None:
+        """Keeps the rate up to date, and explains any wait when its cause changes."""
+        self._timer.set(now + WATCH_INTERVAL)
+        chunks = self.fetch.table.received_chunks if self.fetch else 0
+        self._rate += ((chunks - self._chunks_seen) * CHUNK / WATCH_INTERVAL - self._rate) / 2
+        if chunks != self._chunks_seen:
+            self._chunks_seen, self._moved_at = chunks, now
+        waiting = None
+        if self._errand.trouble:
+            waiting = Wait("disk", self._errand.trouble, DISK_RETRY)
+        elif self.store and self.verified_bytes == self.total_bytes and not self.saved:
+            waiting = Wait("checking", "making sure that the stored pieces are intact")
+        elif self.fetch and now > self._moved_at + PATIENCE:
+            waiting = self.fetch.fleet.waiting(now)
+        if waiting and waiting != self._waiting:
+            self._report("waiting", **asdict(waiting))
+        self._waiting = waiting
+
+    def _report(self, event: str, **fields: object) -> None:
+        self._host.report(event, link=str(self.link), **fields)

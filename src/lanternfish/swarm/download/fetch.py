@@ -1,0 +1,195 @@
+"""Gets parcels from the swarm: joins a fleet to a schedule, and has what arrives checked.
+
+Nothing leaves here unless it matches the link.
+"""
+
+import hashlib
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from lanternfish.host import Host
+from lanternfish.manifest import Manifest, ShareLink
+from lanternfish.swarm import bits
+from lanternfish.swarm.download import sizing
+from lanternfish.swarm.download.connection import Feed
+from lanternfish.swarm.download.connection_pool import Customer, Fleet
+from lanternfish.swarm.download.partial_piece import Assembly
+from lanternfish.swarm.download.picker import Picker
+from lanternfish.swarm.download.request_table import Worktable
+from lanternfish.swarm.download.scheduler import Schedule
+from lanternfish.swarm.download.throttle import Throttle
+from lanternfish.swarm.messages import manifest_parts
+from lanternfish.wire.sizes import CHUNK, LARGEST_PARCEL
+
+ASSIGN_INTERVAL = 0.1
+REVIEW_INTERVAL = 0.3
+
+# A manifest this small is asked for in every invitation, which saves a round trip.
+SMALL_MANIFEST = 16 * CHUNK
+
+# When a manifest from several seeders is wrong, they get turns alone: this long, and then twice as long.
+FIRST_TURN = 20.0
+
+
+class Fetch:
+    def __init__(
+        self,
+        host: Host,
+        link: ShareLink,
+        new_fleet: Callable[[Customer, float], Fleet],
+        throttle: Throttle,
+        now: float,
+        *,
+        seeding: bool,
+        circuits: int | None,
+        on_manifest: Callable[[bytes, float], None],
+        on_piece: Callable[[int, bytes, float], None],
+    ) -> None:
+        self._host = host
+        self._link = link
+        self._circuits = circuits
+        self._on_manifest = on_manifest
+        self._on_piece = on_piece
+        self._parts = manifest_parts(link)
+        self._manifest: Manifest | None = None
+        self._manifest_parts: dict[int, Assembly] | None = None  # while the manifest is being fetched
+        self._pieces = 0
+        self._turn = 0.0
+        self._turn_ends = now
+        self._closed = False
+        self._review_at = now
+        self.table = Worktable(Picker(host.random, seeding), throttle, self._size_of)
+        self._schedule = Schedule(self.table)
+        self.fleet = new_fleet(self, now)
+        self.fleet.seeds = seeding
+        self.fleet.size = circuits or sizing.FIRST_CIRCUITS
+        self._timer = host.timer(self._tick, now)
+
+    def want_manifest(self) -> None:
+        self._manifest_parts = {}
+        self.table.start_over(bits.first(self._parts))
+
+    def want(self, manifest: Manifest, pieces: int, now: float) -> None:
+        self._manifest = manifest
+        self.table.picker.unstarted |= pieces << self._parts
+        self._pieces += pieces.bit_count()
+        self._timer.set_by(now)
+
+    def prefer(self, pieces: Iterable[int]) -> None:
+        self._schedule.awaited = [piece + self._parts for piece in pieces]
+        self.table.picker.preferred = bits.of(self._schedule.awaited)
+
+    def close(self, now: float) -> None:
+        self._closed = True
+        self._timer.cancel()
+        self.fleet.close(now)
+
+    def wants_manifest(self) -> bool:
+        return self._manifest_parts is not None and self._link.manifest_size <= SMALL_MANIFEST
+
+    def on_enclosure(self, encoded: bytes, now: float) -> None:
+        if self._manifest_parts is not None and hashlib.sha256(encoded).digest() == self._link.info_hash:
+            self._manifest_parts = self.table.only = None
+            self.table.start_over(0)
+            self._on_manifest(encoded, now)
+
+    def on_chunk(self, feed: Feed, number: int, index: int, chunk: bytes, now: float) -> None:
+        if whole := self.table.receive(feed, number, index, chunk):
+            self._on_whole(whole)
+
+    def on_holdings(self, feed: Feed, now: float) -> None:
+        supplier = feed.supplier
+        supplier.has |= bits.first(self._parts)
+        if self._manifest:  # a peer that claims millions of pieces would make every operation on them slow
+            real = bits.first(self._parts + self._manifest.piece_count)
+            supplier.has, supplier.taken = supplier.has & real, supplier.taken & real
+        self.table.release(feed, ~supplier.has)
+        self._timer.set_by(now)
+
+    def on_lost(self, feed: Feed, now: float) -> None:
+        self.table.release(feed)
+
+    def _size_of(self, number: int) -> int:
+        if self._manifest is None:
+            return min(LARGEST_PARCEL, self._link.manifest_size - number * LARGEST_PARCEL)
+        return self._manifest.parcel_size(number - self._parts)
+
+    def _tick(self, now: float) -> None:
+        self._timer.set(now + ASSIGN_INTERVAL)
+        if now >= self._review_at:
+            self._review_at = now + REVIEW_INTERVAL
+            if self._circuits is None:
+                self.fleet.resize(self._pieces or None, self.table.parcels_left, now)
+            suppliers, picker = self.fleet.suppliers, self.table.picker
+            picker.survey([s.has for s in suppliers], [s.taken for s in suppliers])
+            for supplier in suppliers:
+                supplier.irreplaceable = picker.has_rarities(supplier.has)
+            self.fleet.review(now)
+        if self._turn and self._manifest_parts is not None:
+            self._give_turns(now)
+        # Every channel brings a small manifest anyway, and more copies would use up its relays' credit.
+        self._schedule.may_hurry = not self.wants_manifest()
+        self._schedule.assign(self.fleet.feeds, now)
+
+    def _on_whole(self, assembly: Assembly) -> None:
+        if self._manifest_parts is not None:
+            self._manifest_parts[assembly.number] = assembly
+            self.table.finish()
+            if len(self._manifest_parts) == self._parts:
+                parts = [self._manifest_parts[number] for number in range(self._parts)]
+                self._manifest_parts = None
+                self._host.run("check", partial(self._join, parts), partial(self._on_joined, parts))
+        elif self._manifest is not None:
+            check = partial(self._check, self._manifest, assembly)
+            self._host.run("check", check, partial(self._on_checked, assembly))
+
+    def _check(self, manifest: Manifest, assembly: Assembly) -> tuple[bytes, list[range]]:
+        parcel = assembly.parcel()
+        return parcel, manifest.check(assembly.number - self._parts, parcel)
+
+    def _on_checked(self, assembly: Assembly, result: tuple[bytes, list[range]], now: float) -> None:
+        if self._closed:
+            return
+        parcel, wrong = result
+        if wrong:
+            self._host.drops["wrong block"] += len(wrong)
+            liars = assembly.reject(wrong)
+            self.table.reopen(assembly)
+        else:
+            liars = assembly.liars()
+            self._on_piece(assembly.number - self._parts, parcel, now)
+        for liar in liars:
+            self.fleet.ban(liar, now)
+
+    def _join(self, parts: list[Assembly]) -> bytes | None:
+        encoded = b"".join(part.parcel() for part in parts)
+        return encoded if hashlib.sha256(encoded).digest() == self._link.info_hash else None
+
+    def _on_joined(self, parts: list[Assembly], encoded: bytes | None, now: float) -> None:
+        if self._closed:
+            return
+        self.table.only = None
+        if encoded is not None:
+            self._on_manifest(encoded, now)
+            return
+        # A manifest has one hash, so a wrong one names its sender only if it had just one.
+        self._host.drops["wrong manifest"] += 1
+        senders = list(dict.fromkeys(sender for part in parts for sender in part.senders if sender))
+        if len(senders) == 1:
+            self.fleet.ban(senders[0], now)
+        self._turn = self._turn or FIRST_TURN
+        self.want_manifest()
+        self._give_turns(now)
+
+    def _give_turns(self, now: float) -> None:
+        current = self.table.only
+        if current and current.feeds and now < self._turn_ends:
+            return
+        if current and current.feeds:
+            self._turn *= 2
+        suppliers = self.fleet.suppliers
+        if others := [supplier for supplier in suppliers if supplier is not current] or suppliers:
+            self.table.only = self._host.random.choice(others)
+            self._turn_ends = now + self._turn
+            if self.table.only is not current:
+                self.want_manifest()

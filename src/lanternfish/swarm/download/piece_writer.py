@@ -1,0 +1,163 @@
+"""A download's dealings with its store, off the network loop: commit, audit, publish.
+
+It does one thing at a time. When the disk fails it keeps what it was given, says so, and tries again.
+"""
+
+import math
+from functools import partial
+from pathlib import Path
+from typing import Protocol
+
+from lanternfish.host import Host
+from lanternfish.store import Damaged, Destination, PieceSet, PieceStore
+from lanternfish.swarm.disk_queue import DiskErrand
+
+# A sync costs the same for one piece as for fifty.
+COMMIT_INTERVAL = 0.25
+
+# When the disk is what is slow, one commit of the whole backlog would show no progress for seconds.
+LARGEST_COMMIT = 24
+
+# Pieces are read back between commits, this many at a time.
+AUDIT_BATCH = 64
+
+# Reading back begins when a disk this slow would finish together with the download. Pieces a second.
+SLOW_DISK = 400
+
+# If the download then outlasts the reading by this much, and twice that disk's time, all is read again.
+FRESH_FOR = 5.0
+
+
+class Owner(Protocol):
+    def on_durable(self, pieces: list[int], now: float) -> None: ...
+
+    def on_damaged(self, pieces: list[int], now: float) -> None: ...
+
+    def on_sound(self, pieces: list[int], now: float) -> None: ...
+
+    def on_saved(self, path: Path, now: float) -> None: ...
+
+
+class Keeper:
+    def __init__(
+        self,
+        host: Host,
+        errand: DiskErrand,
+        destination: Destination,
+        store: PieceStore,
+        held: PieceSet,
+        wanted: PieceSet,
+        owner: Owner,
+    ) -> None:
+        self._errand = errand
+        self._destination = destination
+        self._store = store
+        self._wanted = wanted
+        self._lacking = wanted - held
+        self._owner = owner
+        self._checked: dict[int, bytes] = {}  # bounded by the worktable, which counts these as in memory
+        self._suspected: list[int] = []
+        self._audited = False
+        self._fresh_until = -math.inf  # of the last reading back; infinite while that is under way
+        self._fetched = 0  # pieces, in this run
+        self._began_at = math.inf
+        self._saved = False
+        self._committed_at = -math.inf
+        self._timer = host.timer(self.proceed)
+
+    def keep(self, piece: int, parcel: bytes, now: float) -> None:
+        self._checked[piece] = parcel
+        self._began_at = min(self._began_at, now)
+        self._timer.set_by(now)
+
+    def forget(self, piece: int, now: float) -> None:
+        """The piece was found damaged while it was being served."""
+        self._suspected.append(piece)
+        self._timer.set_by(now)
+
+    def proceed(self, now: float) -> None:
+        if self._errand.busy:
+            return
+        urgent = len(self._checked) >= min(len(self._lacking), LARGEST_COMMIT)
+        commit_at = now if urgent else self._committed_at + COMMIT_INTERVAL
+        if self._checked and now >= commit_at:
+            parcels = {piece: self._checked.pop(piece) for piece in list(self._checked)[:LARGEST_COMMIT]}
+            self._committed_at = now
+            self._errand.run(partial(self._store.commit, parcels), partial(self._on_committed, list(parcels)))
+        elif self._suspected:
+            pieces, self._suspected = self._suspected, []
+            self._errand.run(partial(self._forget, pieces), self._on_forgotten)
+        elif now > self._fresh_until and self._is_ending(now):
+            # A download can take days, and its disk can rot meanwhile.
+            self._audited, self._fresh_until = False, math.inf
+            self._errand.run(self._store.doubt_everything, lambda _, now: self.proceed(now))
+        elif not self._audited:
+            self._errand.run(self._audit, self._on_audited)
+        elif self._checked:
+            self._timer.set_by(commit_at)
+        elif not self._lacking and not self._saved:
+            self._errand.run(self._publish, self._on_published)
+
+    def close(self) -> None:
+        self._timer.cancel()
+
+    @property
+    def _reading_time(self) -> float:
+        return (len(self._wanted) - len(self._lacking)) / SLOW_DISK
+
+    def _is_ending(self, now: float) -> bool:
+        if self._saved or not self._fetched:
+            return False
+        return len(self._lacking) * (now - self._began_at) / self._fetched <= self._reading_time
+
+    def _on_committed(self, pieces: list[int], _: None, now: float) -> None:
+        self._fetched += len(pieces)
+        self._audited &= now > self._fresh_until  # once reading back has begun, it keeps up
+        self._lacking.difference_update(pieces)
+        self._owner.on_durable(pieces, now)
+        self.proceed(now)
+
+    def _forget(self, suspects: list[int]) -> tuple[list[int], list[int]]:
+        suspects = list(dict.fromkeys(suspects))
+        self._destination.wake()
+        damaged = self._store.forget(*suspects)
+        if self._saved and not damaged:
+            self._destination.rest()
+        return damaged, self._store.pieces().among(suspects)
+
+    def _on_forgotten(self, result: tuple[list[int], list[int]], now: float) -> None:
+        damaged, sound = result
+        if sound:
+            self._owner.on_sound(sound, now)
+        self._on_damaged(damaged, now)
+
+    def _audit(self) -> tuple[list[int], bool]:
+        pieces = self._store.unaudited(AUDIT_BATCH + 1)
+        return self._store.audit(pieces[:AUDIT_BATCH]), len(pieces) <= AUDIT_BATCH
+
+    def _on_audited(self, result: tuple[list[int], bool], now: float) -> None:
+        damaged, self._audited = result
+        if self._audited and self._fresh_until == math.inf:
+            self._fresh_until = now + FRESH_FOR + 2 * self._reading_time
+        self._on_damaged(damaged, now)
+
+    def _on_damaged(self, pieces: list[int], now: float) -> None:
+        if pieces:
+            self._saved = False
+            self._lacking.update(self._wanted.among(pieces))
+            self._owner.on_damaged(pieces, now)
+        self.proceed(now)
+
+    def _publish(self) -> list[int]:
+        try:
+            self._store.publish()
+        except Damaged as damage:
+            return damage.pieces
+        self._destination.rest()
+        return []
+
+    def _on_published(self, damaged: list[int], now: float) -> None:
+        if not damaged:
+            self._saved = True
+            self._owner.on_saved(self._store.path, now)
+        self._on_damaged(damaged, now)

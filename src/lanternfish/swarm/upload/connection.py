@@ -1,0 +1,265 @@
+"""The seeder's end of one channel: turns requests into chunks, and tells of changes in what it holds."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from lanternfish.host import Host
+from lanternfish.rendezvous import Channel
+from lanternfish.swarm import bits, messages
+from lanternfish.swarm.messages import Down, Hello, Up
+from lanternfish.swarm.upload.piece_reader import Stock
+from lanternfish.transport import Sender
+from lanternfish.wire import Malformed, Reader
+from lanternfish.wire.sizes import CHUNK
+
+# An honest downloader has far fewer requests open; one that goes beyond loses the channel.
+MOST_WANTED_PARCELS = 1024
+
+# Chunks are cut this far ahead of the pace, so that the sender never waits for the disk.
+READ_AHEAD = 0.15
+LEAST_READ_AHEAD = 24
+
+# News of holdings takes a cell from content on every relay of the path. A downloader that has work for
+# us can wait for it; one that has none is waiting for exactly this.
+NEWS_WHEN_IDLE = 0.7
+NEWS_WHEN_BUSY = 3.0
+
+COPIES_IN_A_HURRY = 2
+
+HARDLY_EVER = 0.1
+FULL_INTERVAL = 6.0
+
+
+class Outlet:
+    def __init__(
+        self,
+        host: Host,
+        channel: Channel,
+        stock: Stock,
+        now: float,
+        *,
+        on_introduction: Callable[[bytes, float], None],
+        on_close: Callable[["Outlet", float], None],
+    ) -> None:
+        hello = Hello.decode(channel.hello)
+        self.token = hello.token
+        self.circuit = channel.circuit
+        self.sent_chunks = 0
+        self.asked_at = now
+        self._host = host
+        self._stock = stock
+        self._on_introduction = on_introduction
+        self._on_close = on_close
+        self._wanted: dict[int, int] = {}  # chunks not yet cut, by parcel, oldest request first
+        self._ready: deque[bytes] = deque()
+        self._cancelled: dict[int, int] = {}  # in this turn
+        self._purge_timer = host.timer(self._purge)
+        self._low = LEAST_READ_AHEAD
+        self._loading = False
+        self._closed = False
+        self._watched = hello.watch
+        self._told = messages.read_greeting(channel.greeting) & stock.everything
+        self._seeds = hello.seeds
+        self._knows_taken = 0
+        self._turns = self._turns_passed = 0
+        self._say_full = False
+        self._said_full_at = -math.inf
+        self._news_at = now
+        self._news_due = hello.watch
+        self._sender = Sender(
+            host,
+            channel.keys,
+            now,
+            wake=self.circuit.wake,
+            supply=self._supply,
+            on_message=self._on_message,
+            on_dead=self.close,
+            share=min(hello.share, self.circuit.share),
+            rtt=min(hello.rtt, 3) + self.circuit.rtt,
+        )
+        self.circuit.source = self._poll
+        channel.attach(self._sender.receive, self.close)
+        if hello.wants_manifest:
+            self._want([(0, bits.first(messages.CHUNKS_IN_PARCEL))])
+        self._refill(now)
+        self._sender.nudge(now)
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._wanted or self._ready)
+
+    @property
+    def in_flight(self) -> int:
+        return self._sender.unacknowledged
+
+    @property
+    def only_copying(self) -> bool:
+        return self._sender.copies > 1 and not self.busy
+
+    def delivery(self, now: float) -> float | None:
+        return self._sender.delivery(now)
+
+    def waited_for_uplink(self) -> bool:
+        """Since the last call, it had a cell ready at nearly every turn: its path was not the limit."""
+        turns, passed, self._turns, self._turns_passed = self._turns, self._turns_passed, 0, 0
+        return passed < turns * HARDLY_EVER
+
+    def say_full(self, now: float) -> None:
+        if self._watched and now > self._said_full_at + FULL_INTERVAL:
+            self._say_full = self._news_due = True
+            self._said_full_at = now
+
+    def offer_news(self, now: float) -> None:
+        wait = NEWS_WHEN_BUSY if self.busy else NEWS_WHEN_IDLE
+        changed = self._told != self._stock.held or self._newly_taken()
+        if self._watched and changed and now >= self._news_at + wait:
+            self._news_due = True
+            self._sender.nudge(now)
+
+    def status(self) -> dict[str, Any]:
+        return {
+            "relays": [relay.id.hex()[:8] for relay in self.circuit.path],
+            "health": "flowing" if self.busy else "idle",
+            "rate": round(self._sender.rate * CHUNK) if self.busy else 0,
+            "rtt_ms": round(self._sender.rtt * 1000),
+        }
+
+    def close(self, now: float) -> None:
+        if not self._closed:
+            self._closed = True
+            self._purge_timer.cancel()
+            self._sender.close()
+            self.circuit.close(now)
+            self._on_close(self, now)
+
+    def _on_message(self, message: bytes, now: float) -> None:
+        reader = Reader(message)
+        try:
+            match reader.uint(1):
+                case Up.WANT:
+                    self.asked_at = now
+                    self._want(messages.read_spans(reader))
+                case Up.CANCEL:
+                    self._cancel(messages.read_spans(reader), now)
+                case Up.WATCH if not self._watched:
+                    self._watched = self._news_due = True
+                case Up.WATCH if not self._news_due:
+                    self._told &= ~self._stock.held  # other channels may have said otherwise
+                case Up.HURRY:
+                    self._sender.copies = COPIES_IN_A_HURRY
+                case Up.INTRODUCE:
+                    self._on_introduction(reader.rest(), now)
+        except Malformed:
+            self._host.drops["malformed request"] += 1
+            self.close(now)
+        else:
+            self._refill(now)
+            self._sender.nudge(now)
+
+    def _want(self, spans: list[tuple[int, int]]) -> None:
+        for number, chunks in spans:
+            if number >= self._stock.everything.bit_length() or len(self._wanted) >= MOST_WANTED_PARCELS:
+                raise Malformed("request beyond the collection or the limit")
+            self._wanted[number] = self._wanted.get(number, 0) | chunks
+            if number in self._cancelled:
+                self._cancelled[number] &= ~chunks
+
+    def _cancel(self, spans: list[tuple[int, int]], now: float) -> None:
+        for number, chunks in spans:
+            self._cancelled[number] = self._cancelled.get(number, 0) | chunks
+            self._strike(number, chunks)
+        self._purge_timer.set_by(now)
+
+    def _purge(self, now: float) -> None:
+        """Once for all the cancellations in a cell, since it looks at everything in flight."""
+        cancelled, self._cancelled = self._cancelled, {}
+
+        def unwanted(message: bytes) -> bool:
+            chunks = cancelled.get(int.from_bytes(message[1:4]), 0)
+            return message[0] == Down.CHUNK and bool(chunks >> message[4] & 1)
+
+        self._ready = deque(message for message in self._ready if not unwanted(message))
+        self._sender.withdraw(unwanted)
+        self._refill(now)
+
+    def _strike(self, number: int, chunks: int) -> None:
+        if left := self._wanted.get(number, 0) & ~chunks:
+            self._wanted[number] = left
+        else:
+            self._wanted.pop(number, None)
+
+    def _refill(self, now: float) -> None:
+        self._low = max(LEAST_READ_AHEAD, int(self._sender.rate * READ_AHEAD))
+        while self._wanted and not self._loading and len(self._ready) < self._low:
+            number = next(iter(self._wanted))
+            if not self._stock.held >> number & 1:
+                del self._wanted[number]
+                self._told |= 1 << number  # it evidently believes so, and must hear otherwise
+                self._news_due = True
+            elif (parcel := self._stock.at_hand(number)) is not None:
+                self._cut(number, parcel)
+            else:
+                self._loading = True
+                self._stock.load(number, partial(self._loaded, number))
+
+    def _loaded(self, number: int, parcel: bytes | None, now: float) -> None:
+        self._loading = False
+        if not self._closed:
+            if parcel is not None:
+                self._cut(number, parcel)
+            self._refill(now)
+            self._sender.nudge(now)
+
+    def _cut(self, number: int, parcel: bytes) -> None:
+        real = bits.first(messages.chunk_count(len(parcel)))
+        # A slow channel takes only a little, or hundreds of them would each pin a whole parcel.
+        chunks = bits.head(self._wanted.get(number, 0) & real, 4 * self._low)
+        self._strike(number, chunks | ~real)
+        if self._seeds:  # not when it is asked for: a new channel cancels most of its first requests
+            self._stock.taken |= 1 << number
+            self._knows_taken |= 1 << number
+        self._ready.extend(messages.chunk_messages(number, parcel, chunks))
+
+    def _poll(self, now: float) -> bytes | None:
+        payload = self._sender.poll(now)
+        self._turns += 1
+        if payload is None:
+            self._turns_passed += 1
+        return payload
+
+    def _supply(self, now: float) -> bytes | None:
+        if len(self._ready) < self._low and self._wanted and not self._loading:
+            self._refill(now)
+        if self._news_due and (news := self._news(now)):
+            return news
+        if not self._ready:
+            return None
+        self.sent_chunks += 1
+        return self._ready.popleft()
+
+    def _news(self, now: float) -> bytes | None:
+        held = self._stock.held
+        for kind, changed in (Down.LACK, self._told & ~held), (Down.HAVE, held & ~self._told):
+            if changed:
+                encoded, left = messages.write_set(changed, messages.WORDS_IN_MESSAGE)
+                self._told ^= changed ^ left
+                return bytes([kind]) + encoded
+        if self._say_full:
+            self._say_full = False
+            return bytes([Down.FULL, 0])
+        if taken := self._newly_taken():
+            encoded, _ = messages.write_set(taken, messages.WORDS_IN_MESSAGE)
+            self._knows_taken |= taken  # only a hint, so what does not fit is not worth another cell
+            return bytes([Down.TAKEN]) + encoded
+        self._news_due = False
+        self._news_at = now
+        return None
+
+    def _newly_taken(self) -> int:
+        """Until the first copy is out, the swarm waits on the origin, which should send nothing twice."""
+        stock = self._stock
+        first_copy = self._watched and stock.is_origin and (stock.held & ~stock.taken) >> stock.parts
+        return stock.taken & ~self._knows_taken if first_copy else 0

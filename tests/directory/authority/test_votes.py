@@ -1,0 +1,121 @@
+"""The merge, against every kind of vote that one hostile directory of three can cast."""
+
+from collections import Counter
+from dataclasses import replace
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from lab.rigs.directory import edition_of, made_up, network_of, records_of, secret
+from lanternfish.directory import Side
+from lanternfish.directory.authority.gossip import FRAGMENT_SIZE, MOST_FRAGMENTS
+from lanternfish.directory.authority.votes import MOST_CHANGES, Vote, commit, limit_changes, merge
+from lanternfish.directory.consensus import Signed
+from lanternfish.directory.records import decode_relay
+
+REVEALS = [secret(f"reveal {seat}")[:16] for seat in range(3)]
+
+
+def base_of(relays):
+    edition = edition_of(relays, 1)
+    return replace(
+        edition, signed=Signed(replace(edition.header, commitments=tuple(map(commit, REVEALS))), {})
+    )
+
+
+def merged(listed, *opinions, reveals=REVEALS):
+    """An opinion of None is a directory that does not vote."""
+    votes = {
+        seat: Vote(records_of(opinion), reveals[seat], bytes(16))
+        for seat, opinion in enumerate(opinions)
+        if opinion is not None
+    }
+    return {relay.key: relay for relay in map(decode_relay, merge(base_of(listed), votes, 2)[1])}
+
+
+def opinions(**liberties):
+    relay = st.builds(
+        made_up, st.integers(0, 5), capacity=st.integers(1, 9), stable=st.booleans(), **liberties
+    )
+    return st.lists(relay, unique_by=lambda relay: relay.key)
+
+
+hostile = opinions(
+    side=st.sampled_from(Side),
+    address=st.sampled_from([made_up(number).address for number in range(7)]),
+    place=st.binary(min_size=4, max_size=4),
+    family=st.sampled_from([b"", b"12345678"]),
+    address6=st.sampled_from([None, ("2600::1", 7)]),
+)
+
+
+@settings(max_examples=300, deadline=None, derandomize=True)
+@given(opinions(), opinions(), opinions(), st.none() | hostile)
+def test_the_outcome_lies_between_the_honest_opinions(listed, one, other, lie):
+    outcome = merged(listed, one, other, lie)
+    before, one, other = ({relay.key: relay for relay in relays} for relays in (listed, one, other))
+    assert one.keys() & other.keys() <= outcome.keys() <= one.keys() | other.keys()
+    for key, relay in outcome.items():
+        honest = [opinion[key] for opinion in (one, other) if key in opinion]
+        capacities = [each.capacity for each in honest]
+        assert (min(capacities) if len(honest) == 2 else 1) <= relay.capacity <= max(capacities)
+        assert relay.stable in [each.stable for each in honest] + [False] * (2 - len(honest))
+        assert (relay.addresses, relay.side, relay.family) == (honest[0].addresses, honest[0].side, b"")
+        assert key not in before or relay.place == before[key].place
+
+
+def test_with_an_honest_directory_away_a_cheat_can_only_keep_things_as_they_are():
+    listed = [made_up(0), made_up(1)]
+    outcome = merged(listed, listed, None, [replace(listed[0], capacity=1), made_up(2)])
+    assert outcome == {relay.key: relay for relay in listed}
+
+
+def test_not_even_a_majority_moves_a_relay_to_the_other_side():
+    turncoat = [made_up(0, Side.SEED)]
+    assert not merged([made_up(0, Side.DOWNLOAD)], turncoat, turncoat, turncoat)
+
+
+def test_a_cheat_cannot_join_two_half_vouched_relays_to_put_one_address_on_both_sides():
+    one, other = (made_up(n, address=("40.0.0.1", 7000 + n)) for n in range(2))
+    assert len(merged([], [one], [other], [one, other])) == 1
+
+
+def test_a_newcomers_place_does_not_follow_from_its_key_or_from_any_vote():
+    newcomer = [made_up(0)]
+    places = Counter()
+    for attempt in range(200):
+        REVEALS[0], kept = secret(attempt)[:16], REVEALS[0]
+        places[merged([], newcomer, newcomer, newcomer)[newcomer[0].key].place[0] // 64] += 1
+        REVEALS[0] = kept
+    assert len(places) == 4 and min(places.values()) > 30
+
+
+def test_a_cheat_that_votes_last_has_a_choice_of_only_two_places():
+    newcomer = [made_up(0)]
+    tries = [REVEALS[2], *(secret(attempt)[:16] for attempt in range(100))]
+    outcomes = [merged([], newcomer, newcomer, newcomer, reveals=[*REVEALS[:2], reveal]) for reveal in tries]
+    assert len({outcome[newcomer[0].key].place for outcome in outcomes}) == 2
+
+
+def test_newcomers_wait_when_only_a_cheat_knows_the_draw():
+    newcomer = [made_up(0)]
+    assert not merged([], newcomer, newcomer, newcomer, reveals=[bytes(16), bytes(16), REVEALS[2]])
+
+
+def test_the_largest_vote_fits_its_messages():
+    base = base_of([])
+    relays = [made_up(n, family=bytes(8), address6=("2600::1", 7)) for n in range(MOST_CHANGES + 100)]
+    records = limit_changes(base.records, records_of(relays))
+    assert len(records) == MOST_CHANGES
+    vote = Vote(records, bytes(16), bytes(16), network_of("abcdefghi"))
+    assert Vote.decode(vote.encode(base), base) == vote
+    assert len(vote.encode(base)) <= MOST_FRAGMENTS * FRAGMENT_SIZE
+
+
+def test_changes_that_are_outvoted_keep_neither_newcomers_nor_other_changes_waiting():
+    numbers = range(2 * MOST_CHANGES)
+    base, newcomers = records_of(map(made_up, numbers)), records_of(made_up(-n) for n in range(1, 20))
+    rerated = records_of(made_up(n, capacity=1000) for n in numbers)
+    votes = [limit_changes(base, tuple(sorted(rerated + newcomers)), serial) for serial in range(30)]
+    assert all(set(vote) >= set(newcomers) for vote in votes)
+    assert set().union(*votes) >= set(rerated)

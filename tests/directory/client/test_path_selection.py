@@ -1,0 +1,162 @@
+"""Entry relays, a seeder's middles, and the rules and weights of path choice."""
+
+from collections import Counter
+from dataclasses import replace
+from itertools import combinations
+from random import Random
+
+import pytest
+
+from lab import MBIT
+from lab.rigs.directory import Reader, made_up
+from lanternfish.directory import Side
+from lanternfish.directory.client import Paths
+from lanternfish.directory.client.guards import ALONE_AFTER, FIRST_REST
+from lanternfish.directory.periods import DAY, HOUR
+from lanternfish.wire import sizes
+from tests.attackers.lying_relay import haul
+
+RELAYS = [made_up(number) for number in range(60)]
+
+
+def paths_over(relays, side=Side.DOWNLOAD, **options):
+    reader = Reader(relays, **options)
+    return reader, Paths(reader.host, reader.follower, side)
+
+
+def test_three_relays_are_enough_for_a_public_seeder():
+    seed, download, other = relays = [made_up(1), made_up(2), made_up(3)]
+    _, paths = paths_over(relays)
+    paths.failed(seed, 0)
+    paths.entry_failed(download, 0)
+    assert paths.choose(0, last_side=Side.SEED) in [(download, seed, other), (download, other, seed)]
+    assert paths.choose(0, last=download) is None
+    assert paths_over(relays, Side.SEED)[1].choose(0, last=seed) == (other, download, seed)
+
+
+@pytest.mark.parametrize("side", Side)
+def test_no_path_repeats_a_relay_family_or_subnet(side):
+    relays = [
+        made_up(
+            n,
+            address=(f"40.{n % 7}.{n}.1", 7),
+            family=bytes([n % 6]) * 8 if n < 12 else b"",
+            address6=(f"2600:{n % 5}:{n}::1", 7) if n % 3 else None,
+        )
+        for n in range(30)
+    ]
+    for seed in range(10):
+        _, paths = paths_over(relays, side, seed=seed)
+        chosen = [paths.choose(0, last=last) for last in relays + [None] * 30]
+        assert sum(map(bool, chosen)) > 50
+        for path in filter(None, chosen):
+            assert path[0].side is side
+            for one, other in combinations(path, 2):
+                assert one.address[0][:5] != other.address[0][:5]
+                assert not one.family or one.family != other.family
+                assert not (one.address6 and other.address6) or one.address6[0][:7] != other.address6[0][:7]
+
+
+def test_entries_are_fast_and_stable_and_survive_a_restart():
+    relays = [made_up(n, capacity=(50 if n < 24 else 1) * MBIT, stable=n >= 8) for n in range(60)]
+    for seed in range(20):
+        reader, paths = paths_over(relays, seed=seed)
+        entries = paths.entries(0)
+        assert len(entries) == 3 and all(entry in relays[8:24] for entry in entries)
+        assert paths_over(relays, seed=seed + 1, memory=reader.host.unsaved)[1].entries(DAY) == entries
+
+
+def test_circuits_are_spread_over_the_entries_by_capacity():
+    entries = [made_up(n, Side.DOWNLOAD, n * 10 * MBIT) for n in (1, 2, 3)]
+    _, paths = paths_over(entries + [made_up(n, Side.SEED) for n in range(10, 30)])
+    busy = Counter()
+    for _ in range(60):
+        busy.update(relay.id for relay in paths.choose(0, last_side=Side.SEED, busy=busy))
+    assert [busy[entry.id] for entry in entries] == pytest.approx([10, 20, 30], abs=2)
+
+
+def test_a_dead_entry_is_stood_in_for_as_soon_as_anybody_else_answers_and_later_returns():
+    _, paths = paths_over(RELAYS)
+    dead, *others = entries = paths.entries(0)
+    paths.entry_failed(dead, 1)
+    assert paths.entries(1) == others
+    paths.observed(others[0], 100, 1.3)
+    assert len(paths.entries(1.3)) == 3 and dead not in paths.entries(1.3)
+    assert paths.entries(2 + FIRST_REST) == entries
+
+
+def test_a_short_outage_of_our_own_brings_in_no_stand_in():
+    _, paths = paths_over(RELAYS)
+    entries = paths.entries(0)
+    for entry in entries:
+        paths.entry_failed(entry, 1)
+    assert paths.entries(ALONE_AFTER) == entries
+    paths.observed(entries[1], 100, ALONE_AFTER)
+    assert paths.entries(2 * ALONE_AFTER) == entries
+
+
+def test_when_all_three_die_at_once_the_stand_ins_get_their_turn():
+    _, paths = paths_over(RELAYS)
+    entries = paths.entries(0)
+    for entry in entries:
+        paths.entry_failed(entry, 1)
+    assert len(set(paths.entries(1 + ALONE_AFTER)) - set(entries)) == 3
+
+
+def test_a_month_of_broken_links_herds_a_seeder_nowhere():
+    _, paths = paths_over(RELAYS, Side.SEED)
+    random, entries, middles = Random(1), set(), set()
+    for now in range(0, 30 * DAY, HOUR):
+        for second in range(now, now + 40, 10):
+            entry, middle, meeting = paths.towards(random.choice(RELAYS), second)
+            entries.add(entry)
+            if now < 3 * DAY:
+                middles.add(middle)
+            paths.entry_failed(entry, second)
+            paths.failed(middle, second)
+            paths.observed(meeting, 100, second)
+    assert len(entries) == 6 and len(middles) == 8
+
+
+def test_even_delisting_draws_new_entries_only_slowly():
+    relays = [made_up(number) for number in range(400)]
+    reader, paths = paths_over(relays)
+    seen = set()
+    for now in range(0, DAY, 600):
+        seen.update(paths.entries(now))
+        reader.publish(relay for relay in relays if relay not in seen)
+    assert 20 <= len(seen) <= 24  # two samples saved up, and one draw every two hours
+
+
+def test_an_entry_that_turns_up_on_the_other_side_is_never_used():
+    reader, paths = paths_over(RELAYS)
+    turncoat = paths.entries(0)[0]
+    reader.publish(replace(relay, side=Side.SEED) if relay == turncoat else relay for relay in RELAYS)
+    assert turncoat.id not in [entry.id for entry in paths.entries(1)]
+
+
+def test_a_seeder_chooses_the_same_hops_whichever_meeting_is_named():
+    own = paths_over(RELAYS, Side.SEED)[1].towards(RELAYS[0], 0)[:2]
+    for meeting in own:
+        assert paths_over(RELAYS, Side.SEED)[1].towards(meeting, 0) == (*own, meeting)
+
+
+def test_a_hint_can_lower_a_relays_chance_but_not_raise_it_above_an_idle_ones():
+    def chance(share):
+        _, paths = paths_over(RELAYS[:4])
+        if share:
+            paths.observed(RELAYS[0], share, 0)
+        return sum(paths.pick(0, side=None) == RELAYS[0] for _ in range(500))
+
+    assert chance(1) < chance(None) / 2
+    assert chance(1e9 / sizes.CELL) == chance(None)
+
+
+def test_relays_that_always_claim_to_be_idle_are_drawn_about_four_times_as_often_at_most():
+    assert 2.5 < haul(100, 20, mbit=20, busy=True, lying=True).drawn < 4.5
+
+
+def test_without_ipv4_a_user_enters_only_through_second_addresses():
+    relays = [made_up(n, address6=(f"2600:{n}::1", 7) if n < 10 else None) for n in range(60)]
+    _, paths = paths_over(relays, has_ipv4=False)
+    assert all(paths.choose(0)[0].address[0].startswith("2600:") for _ in range(20))

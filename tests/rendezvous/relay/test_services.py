@@ -1,0 +1,159 @@
+import pytest
+
+from lanternfish.rendezvous import proof_of_work
+from lanternfish.rendezvous.messages import Command, Delivery, Request
+from lanternfish.rendezvous.relay import descriptor_store, introduction_point
+from lanternfish.wire import Reader
+from lanternfish.wire.reader import sized
+from tests.rendezvous.counter import CLAIM, HERE, THERE, Counter, End
+
+
+@pytest.fixture
+def relay(monkeypatch):
+    monkeypatch.setattr(proof_of_work, "score", lambda subject, salt, nonce: int.from_bytes(nonce))
+    return Counter()
+
+
+def delivered(end):
+    numbers = []
+    for _, payload in end.sent:
+        reader = Reader(payload)
+        while reader.remaining:
+            numbers.append(int.from_bytes(reader.sized()))
+    return numbers
+
+
+def test_an_announcement_needs_work(relay):
+    assert relay.announce(1, score=15) is None
+    assert relay.read_all() == []
+
+
+def test_a_slot_is_replaced_by_its_owner_and_lapses(relay):
+    relay.announce(1, lifetime=30)
+    relay.announce(2, lifetime=90)
+    relay.announce(1, lifetime=30, text=3)
+    assert relay.read_all() == [2, 3]
+    relay.wait(45)
+    assert relay.read_all() == [2]
+
+
+def test_a_full_topic_keeps_its_seniors_and_bidders_and_the_rest_take_turns(relay):
+    limit, seniors = descriptor_store.MOST_SLOTS_PER_TOPIC, descriptor_store.SENIOR_SLOTS
+    salt = [relay.announce(n) for n in range(limit)][-1].price.salt
+    relay.announce(20, salt=salt)
+    relay.announce(21, score=10**6)  # unsalted, so it could have been saved up
+    assert all(relay.announce(n).stored for n in range(1000, 1100))
+    assert relay.read_all() == [*range(seniors), 20, *range(1100 - limit + seniors + 1, 1100)]
+
+
+def test_bids_lapse_with_their_salt(relay):
+    salt = relay.announce(0).price.salt
+    for n in range(descriptor_store.MOST_SLOTS_PER_TOPIC):
+        relay.announce(n, 5000, salt)
+    refusal = relay.announce(1000, 4000, salt)
+    assert (refusal.stored, refusal.price.score) == (False, 5000)
+    relay.wait(2 * proof_of_work.SALT_PERIOD)
+    receipt = relay.announce(1000)
+    assert (receipt.stored, receipt.price.score) == (True, 1)
+
+
+def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
+    monkeypatch.setattr(descriptor_store, "MOST_SLOTS", 50)
+    receipts = [relay.announce(n, position=n.to_bytes(32)) for n in range(200)]
+    assert sum(receipt.stored for receipt in receipts) == 50
+    assert relay.announce(1, salt=receipts[-1].price.salt).stored
+    assert sum(len(relay.read_all(n.to_bytes(32))) for n in range(200)) == 49
+
+
+def test_a_full_store_takes_a_small_topics_newcomer_when_it_is_that_topics_turn(relay, monkeypatch):
+    monkeypatch.setattr(descriptor_store, "MOST_SLOTS", 2)
+    relay.announce(1)
+    salt = relay.announce(2, position=THERE).price.salt
+    assert relay.announce(3, salt=salt).stored
+    assert relay.read_all() == [1, 3]
+
+
+def test_readers_share_a_bounded_stream_of_pages_evenly(relay):
+    for n in range(60):
+        relay.announce(n)
+    readers = [End() for _ in range(50)]
+    for end in readers:
+        relay.ask(Request.LOOK_UP, HERE, end)
+    for _ in range(1000):
+        for end in readers[1:]:
+            end.on_cell(Command.POLL, bytes(4), relay.now)
+        relay.wait(0.002)
+    assert (
+        sum(len(end.sent) for end in readers)
+        <= 2 * descriptor_store.PAGES_PER_SECOND + descriptor_store.PAGE_BURST + 1
+    )
+    assert len(readers[0].sent) >= 3  # its even share
+
+
+def test_many_lookups_make_a_topic_hot_for_a_while(relay):
+    assert not relay.announce(1).hot
+    for _ in range(150):
+        end = End()
+        relay.ask(Request.LOOK_UP, HERE, end)
+        end.on_close(relay.now)
+    assert relay.announce(1).hot
+    assert not relay.announce(1, position=THERE).hot
+    relay.wait(60)
+    assert not relay.announce(1).hot
+
+
+def test_introductions_share_cells_and_follow_the_newest_circuit(relay):
+    assert relay.introduce(1) == bytes([Delivery.NO_MAILBOX])
+    old, new = End(), End()
+    relay.ask(Request.LISTEN, CLAIM, old)
+    relay.ask(Request.LISTEN, CLAIM, new)
+    old.on_close(relay.now)
+    assert all(relay.introduce(n)[0] == Delivery.ACCEPTED for n in range(40))
+    relay.wait(2)
+    assert (delivered(new), len(new.sent), old.sent) == (list(range(40)), 4, [])
+    new.on_close(relay.now)
+    assert relay.introduce(1) == bytes([Delivery.NO_MAILBOX])
+
+
+def test_a_bid_jumps_a_full_mailbox_once(relay):
+    end = End()
+    relay.ask(Request.LISTEN, CLAIM, end)
+    replies = [relay.introduce(n) for n in range(500)]
+    assert [reply[0] for reply in replies].count(
+        Delivery.ACCEPTED
+    ) == introduction_point.MOST_WAITING_PER_MAILBOX
+    salt = proof_of_work.Price.read(Reader(replies[-1][1:])).salt
+    assert relay.introduce(999, 100, salt)[0] == Delivery.ACCEPTED
+    assert relay.introduce(999, 100, salt)[0] == Delivery.BUSY
+    relay.wait(0.1)
+    assert delivered(end)[0] == 999
+
+
+def test_whoever_is_let_in_behind_bidders_is_told_their_price(relay):
+    relay.ask(Request.LISTEN, CLAIM)
+    price = proof_of_work.Price.read(Reader(relay.introduce(0)[1:]))
+    for n in range(20):
+        relay.introduce(n, 500 + n, price.salt)
+    relay.wait(0.1)
+    reply = relay.introduce(99)
+    assert (price.score, reply[0], proof_of_work.Price.read(Reader(reply[1:])).score) == (
+        0,
+        Delivery.ACCEPTED,
+        506,
+    )
+
+
+def test_a_cookie_joins_two_circuits_and_no_third(relay):
+    downloader, seeder = End(), End()
+    assert relay.ask(Request.JOIN, CLAIM + sized(b"hi")) is None
+    assert relay.ask(Request.WAIT, CLAIM, downloader) == b""
+    assert relay.ask(Request.WAIT, CLAIM) is None
+    assert relay.ask(Request.JOIN, CLAIM + sized(b"hi"), seeder) == b""
+    assert downloader.partner is seeder and (Command.GREETING, sized(b"hi")) in downloader.sent
+    assert relay.ask(Request.JOIN, CLAIM + sized(b"hi")) is None
+
+
+@pytest.mark.parametrize("request_", list(Request))
+def test_a_short_request_is_refused_and_counted(relay, request_):
+    assert relay.ask(request_, b"short") is None
+    assert relay.host.drops["malformed rendezvous request"] == 1

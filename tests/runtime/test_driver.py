@@ -1,0 +1,162 @@
+"""The driver on real loopback sockets, with a node that only echoes."""
+
+import contextlib
+import socket
+import threading
+import time
+
+import pytest
+
+from lanternfish.runtime import Driver, Memory, Refused, Udp
+from lanternfish.wire import sizes
+
+PATIENCE = 20
+
+
+class Echo:
+    def __init__(self, host):
+        self.host = host
+        self.heard = []
+
+    def receive(self, datagram, source, now):
+        self.heard.append((datagram, source))
+        self.host.outbox.append((datagram, source))
+
+    def status(self, now):
+        return {}
+
+
+@pytest.fixture
+def driver(tmp_path):
+    with contextlib.closing(Driver(Udp(), Memory(tmp_path / "memory.db"))) as driver:
+        yield driver
+
+
+@contextlib.contextmanager
+def running(driver):
+    node = Echo(driver.host)
+    thread = threading.Thread(target=driver.run, args=(node,))
+    thread.start()
+    try:
+        yield node
+    finally:
+        driver.post(driver.stop)
+        thread.join()
+
+
+def port(driver, family):
+    ports = [sock.getsockname()[1] for sock in driver.udp.sockets.values() if sock.family == family]
+    return ports[0] if ports else pytest.skip("this machine lacks the address family")
+
+
+@pytest.mark.parametrize(("family", "address"), [(socket.AF_INET, "127.0.0.1"), (socket.AF_INET6, "::1")])
+def test_datagrams_come_and_go_with_plain_addresses(driver, family, address):
+    with running(driver) as node, socket.socket(family, socket.SOCK_DGRAM) as other:
+        other.settimeout(PATIENCE)
+        try:
+            other.bind((address, 0))
+        except OSError:
+            pytest.skip("no such loopback address here")
+        for number in range(50):
+            other.sendto(bytes([number]) * sizes.CELL, (address, port(driver, family)))
+        assert [other.recv(2000) for _ in range(50)] == [bytes([n]) * sizes.CELL for n in range(50)]
+        assert {source for _, source in node.heard} == {(address, other.getsockname()[1])}
+
+
+def test_an_overlong_datagram_is_not_cut_down_to_a_cell(driver):
+    with running(driver), socket.socket(type=socket.SOCK_DGRAM) as other:
+        other.settimeout(PATIENCE)
+        other.sendto(bytes(5000), ("127.0.0.1", port(driver, socket.AF_INET)))
+        assert len(other.recv(9000)) > sizes.CELL
+
+
+def test_a_refused_send_is_counted_and_the_rest_leave(driver):
+    with running(driver), socket.socket(type=socket.SOCK_DGRAM) as other:
+        other.settimeout(PATIENCE)
+        other.bind(("127.0.0.1", 0))
+        outbox = [(b"lost", ("127.0.0.1", 0)), (b"next", other.getsockname())]
+        driver.call(lambda now: driver.host.outbox.extend(outbox))
+        assert other.recv(10) == b"next"
+    assert sum(driver.host.drops.values()) == 1
+
+
+def test_timers_never_fire_early(driver):
+    due, fired = driver.now() + 0.02, []
+    driver.host.timer(fired.append, due)
+    driver.stop(due + 0.01)
+    driver.run(Echo(driver.host))
+    assert len(fired) == 1
+    assert fired[0] >= due
+
+
+def test_a_datagram_is_never_stamped_before_it_was_read(driver, monkeypatch):
+    """As it would be if the process were stopped between reading the clock and reading the socket."""
+    receive, read_at, stamps = driver.udp.receive, [], []
+
+    def receive_after_a_pause(descriptor):
+        time.sleep(0.01)
+        read_at.append(driver.now())
+        return receive(descriptor)
+
+    def stamp(datagram, source, now):
+        stamps.append(now)
+        driver.stop(now)
+
+    node = Echo(driver.host)
+    monkeypatch.setattr(node, "receive", stamp)
+    monkeypatch.setattr(driver.udp, "receive", receive_after_a_pause)
+    with socket.socket(type=socket.SOCK_DGRAM) as other:
+        other.sendto(b"cell", ("127.0.0.1", port(driver, socket.AF_INET)))
+    driver.run(node)
+    assert stamps[0] >= read_at[0]
+
+
+def test_a_stuck_queue_holds_up_only_itself_and_keeps_its_order(driver):
+    gate, order = threading.Event(), []
+
+    def done(name, now):
+        order.append((name, threading.current_thread()))
+        if name == "other":
+            gate.set()
+        elif name == "second":
+            driver.stop(now)
+
+    driver.host.run("disk", lambda: gate.wait(PATIENCE) and "first", done)
+    driver.host.run("disk", lambda: "second", done)
+    driver.host.run("elsewhere", lambda: "other", done)
+    driver.run(Echo(driver.host))
+    assert order == [(name, threading.current_thread()) for name in ("other", "first", "second")]
+
+
+def test_a_failure_goes_to_its_handler_or_else_ends_the_node(driver):
+    handled = []
+    driver.host.run("disk", lambda: 1 / 0, pytest.fail, lambda error, now: handled.append(type(error)))
+    driver.host.run("disk", lambda: [][0], pytest.fail)
+    with pytest.raises(IndexError):
+        driver.run(Echo(driver.host))
+    assert handled == [ZeroDivisionError]
+
+
+def test_a_call_from_another_thread_brings_back_its_exception_and_spares_the_loop(driver):
+    with running(driver):
+        with pytest.raises(ZeroDivisionError):
+            driver.call(lambda now: 1 / 0)
+        assert driver.call(lambda now: threading.current_thread()) is not threading.current_thread()
+
+
+def test_what_was_remembered_in_the_last_turn_is_recalled_after_a_restart(driver, tmp_path):
+    def last_words(now):
+        driver.host.remember("entries", b"abc")
+        driver.stop(now)
+
+    driver.post(last_words)
+    driver.run(Echo(driver.host))
+    assert Memory(tmp_path / "memory.db").load() == {"entries": b"abc"}
+    assert (tmp_path / "memory.db").stat().st_mode & 0o077 == 0
+
+
+def test_a_port_in_use_is_refused_with_advice():
+    with socket.socket(type=socket.SOCK_DGRAM) as holder:
+        holder.bind(("127.0.0.1", 0))
+        with pytest.raises(Refused, match="choose another port"):
+            Udp(holder.getsockname())

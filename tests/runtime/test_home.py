@@ -1,0 +1,100 @@
+import contextlib
+import errno
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from lanternfish.runtime import ControlServer, Home, Memory, Refused, ask, survey
+
+
+def test_racing_processes_agree_on_one_private_key(tmp_path):
+    with ThreadPoolExecutor(8) as pool:
+        secrets = set(pool.map(lambda _: Home(tmp_path / "home").secret("relay"), range(8)))
+    assert len(secrets) == 1
+    assert [path.name for path in (tmp_path / "home").iterdir()] == ["relay.key"]
+    assert (tmp_path / "home").stat().st_mode & 0o077 == 0
+    assert (tmp_path / "home" / "relay.key").stat().st_mode & 0o077 == 0
+
+
+def test_a_damaged_key_is_never_replaced(tmp_path):
+    (tmp_path / "relay.key").write_text("abc")
+    with pytest.raises(Refused, match="damaged"):
+        Home(tmp_path).secret("relay")
+    assert (tmp_path / "relay.key").read_text() == "abc"
+
+
+def test_a_role_is_played_once_in_a_home(tmp_path):
+    with Home(tmp_path).exclusive("relay"), pytest.raises(Refused), Home(tmp_path).exclusive("relay"):
+        pass
+    with Home(tmp_path).exclusive("relay"):
+        pass
+
+
+def test_damaged_memory_is_set_aside(tmp_path):
+    (tmp_path / "user.db").write_bytes(b"not a database" * 100)
+    memory = Memory(tmp_path / "user.db")
+    assert memory.load() == {}
+    memory.note({"list": b"1"})
+    assert memory.save()
+    assert memory.load() == {"list": b"1"}
+
+
+def test_values_outlast_a_failing_disk_and_newer_ones_win(tmp_path):
+    memory = Memory(tmp_path / "away" / "user.db")
+    memory.note({"list": b"1", "entries": b"a"})
+    assert not memory.save()
+    memory.note({"list": b"2"})
+    (tmp_path / "away").mkdir()
+    assert memory.save()
+    assert memory.load() == {"list": b"2", "entries": b"a"}
+
+
+def test_control_works_in_a_home_whose_path_is_too_long_for_a_socket_address(tmp_path):
+    home = Home(tmp_path / ("deep" * 40))
+    with contextlib.closing(ControlServer(home, "get-1", lambda method, params: {"asked": method})):
+        assert survey(home) == [{"asked": "status"}]
+    assert survey(home) == []
+
+
+def test_the_socket_of_a_killed_process_is_swept_away(tmp_path, monkeypatch):
+    monkeypatch.chdir(Home(tmp_path).folder("run"))
+    with socket.socket(socket.AF_UNIX) as dead:
+        dead.bind("relay-1.sock")
+    assert survey(Home(tmp_path)) == []
+    assert not list((tmp_path / "run").iterdir())
+
+
+@pytest.mark.parametrize(
+    "line", [b"", b"{", b"[]", b'{"method": 1}', b'{"method": "a", "params": []}', b"\xff"]
+)
+def test_a_bad_request_gets_an_error_and_the_next_an_answer(tmp_path, monkeypatch, line):
+    with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda method, params: params)):
+        monkeypatch.chdir(tmp_path / "run")
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect("daemon.sock")
+            connection.sendall(line + b"\n")
+            assert connection.recv(1000).startswith(b'{"error"')
+        assert ask(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == {"a": 1}
+
+
+def test_a_key_restored_with_a_loose_mode_is_made_private(tmp_path):
+    (tmp_path / "relay.key").write_text("ab" * 32)
+    (tmp_path / "relay.key").chmod(0o644)
+    assert Home(tmp_path).secret("relay") == b"\xab" * 32
+    assert (tmp_path / "relay.key").stat().st_mode & 0o077 == 0
+
+
+def test_control_outlives_a_lack_of_descriptors_and_a_fault_in_one_answer(tmp_path, monkeypatch):
+    accept, failures = socket.socket.accept, [OSError(errno.EMFILE, "Too many open files")] * 3
+
+    def unreliable(listener):
+        if failures:
+            raise failures.pop()
+        return accept(listener)
+
+    monkeypatch.setattr(socket.socket, "accept", unreliable)
+    with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda method, params: params["a"])):
+        with pytest.raises(Refused, match="KeyError"):
+            ask(tmp_path / "run" / "daemon.sock", "echo")
+        assert ask(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == 1

@@ -1,0 +1,73 @@
+"""Sockets must behave alike whether `_batches` moves their datagrams or Python does."""
+
+import contextlib
+import select
+from collections import Counter
+from random import Random
+
+import pytest
+
+from lanternfish.runtime import udp
+from lanternfish.wire import sizes
+
+PATIENCE = 20
+SIZES = [sizes.CELL] * 20 + [0, 1, sizes.CELL - 1, sizes.CELL + 1, 5000]
+
+
+@pytest.fixture(params=["in C", "in Python"])
+def new_socket(request, monkeypatch):
+    if request.param == "in Python":
+        monkeypatch.setattr(udp, "_batches", None)
+    elif not udp._batches:
+        pytest.skip("the C module is not built")
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(contextlib.closing(udp.Udp(("127.0.0.1", 0))))
+
+
+def address_of(end):
+    return end._v4.getsockname()
+
+
+def read(end, count):
+    heard = []
+    while len(heard) < count and select.select([end._v4], [], [], PATIENCE)[0]:
+        heard += end.receive(end._v4.fileno())
+    assert end.receive(end._v4.fileno()) == []
+    return heard
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_each_neighbour_gets_its_own_in_order_and_the_refused_are_counted(new_socket, seed):
+    random, sender, drops = Random(seed), new_socket(), Counter()
+    neighbours = {address_of(end): end for end in (new_socket() for _ in range(1 + seed))}
+    addresses = [*neighbours, ("127.0.0.1", 0)]
+    lengths = SIZES if seed % 2 else [sizes.CELL]
+    outbox = [
+        (random.randbytes(random.choice(lengths)), address)
+        for address in random.choices(addresses, k=40 * len(addresses))
+    ]
+    sender.send(outbox, drops)
+    for address, end in neighbours.items():
+        expected = [
+            (datagram[: sizes.CELL + 1], address_of(sender)) for datagram, to in outbox if to == address
+        ]
+        assert read(end, len(expected)) == expected
+    assert sender.sent == sum(end.received for end in neighbours.values()) == len(outbox) - drops.total()
+
+
+def test_more_cells_than_one_call_takes_all_arrive_and_are_read_a_batch_at_a_time(new_socket, monkeypatch):
+    monkeypatch.setattr(udp, "BATCH", 70)
+    sender, end = new_socket(), new_socket()
+    cells, address = [bytes([n]) * sizes.CELL for n in range(75)], address_of(end)
+    sender.send([(cell, address) for cell in cells], Counter())
+    first = end.receive(end._v4.fileno())
+    assert len(first) <= 70
+    assert [cell for cell, _ in first + read(end, 75 - len(first))] == cells
+
+
+def test_sources_are_told_apart_however_many(new_socket):
+    end = new_socket()
+    for number in range(2500):
+        with contextlib.closing(udp.Udp((f"127.0.{number // 250}.{1 + number % 250}", 0))) as other:
+            other.send([(b"hello", address_of(end))], Counter())
+            assert read(end, 1) == [(b"hello", address_of(other))]

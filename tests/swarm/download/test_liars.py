@@ -1,0 +1,151 @@
+"""Seeders that lie, trickle or rot, beside an honest one. `World` checks every saved byte."""
+
+import copy
+from collections.abc import Callable
+
+import pytest
+
+from lab import MBIT, Weather
+from lab.memory_disk import MemoryDisk
+from lab.world import SHELF, Original, User, World
+from lanternfish.manifest import Manifest
+from lanternfish.node.user import UserNode
+from lanternfish.store import Shelf
+from lanternfish.swarm.messages import Down
+from lanternfish.swarm.upload.connection import Outlet
+
+LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
+ATLAS = Original.make("atlas", [3_000_000, 70_000, 0, 900])
+OTHER = Original.make("other", [3_000_000, 70_000, 0, 900])
+
+
+def shelf_of(original: Original) -> Shelf:
+    disk = MemoryDisk()
+    disk.put(SHELF / original.name, original.files)
+    return Shelf.open(SHELF / original.name, None, disk=disk)
+
+
+class Forgery:
+    def __init__(self, forge: Callable[[int, bytes], bytes]) -> None:
+        self._shelf = shelf_of(ATLAS)
+        self._forge = forge
+        self.manifest: Manifest = self._shelf.manifest
+        self.pieces = self._shelf.pieces
+
+    def read(self, piece: int) -> bytes:
+        return self._forge(piece, self._shelf.read(piece))
+
+
+def flip(parcel: bytes, at: int) -> bytes:
+    return parcel[:at] + bytes([parcel[at] ^ 1]) + parcel[at + 1 :]
+
+
+def wrong_manifest() -> Forgery:
+    forgery = Forgery(lambda piece, parcel: parcel)
+    forgery.manifest = copy.copy(forgery.manifest)
+    forgery.manifest.encoded = flip(forgery.manifest.encoded, 40)
+    return forgery
+
+
+FORGERIES = {
+    "wrong blocks": lambda: Forgery(lambda piece, parcel: flip(parcel, len(parcel) // 2)),
+    "wrong proofs": lambda: Forgery(lambda piece, parcel: flip(parcel, 0)),
+    "another collection": lambda: Forgery(lambda piece, parcel: shelf_of(OTHER).read(piece)),
+    "wrong manifest": wrong_manifest,
+}
+
+
+def add_liar(world: World, forgery: Forgery) -> User:
+    liar = world.seeder()
+    assert isinstance(liar.machine.node, UserNode)
+    liar.seedings.append(liar.machine.node.share(forgery, world.sim.now, public=True))
+    return liar
+
+
+@pytest.mark.parametrize("lie", FORGERIES)
+def test_a_liar_is_dropped_and_an_honest_seeder_is_found(lie):
+    world = World(1, LOSSY)
+    add_liar(world, FORGERIES[lie]())
+    world.settle()
+    reader = world.downloader(ATLAS)
+    world.sim.run_until(lambda: reader.machine.host.drops["lying seeder"], 30)
+    world.sim.run(5)
+    assert not reader.download.fetch.fleet.feeds
+    world.seeder(ATLAS)
+    world.sim.run_until(lambda: reader.saved_at, 40)
+    assert reader.machine.host.drops["lying seeder"] == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_sharing_blocks_with_a_liar_does_not_get_an_honest_seeder_dropped(seed):
+    world = World(seed, LOSSY)
+    add_liar(world, Forgery(lambda piece, parcel: bytes(len(parcel)))).machine.up.rate = 0.4 * MBIT
+    world.seeder(ATLAS, up=1 * MBIT)
+    world.settle()
+    reader = world.downloader(ATLAS)
+    world.sim.run_until(lambda: reader.saved_at, 120)
+    assert reader.machine.host.drops["lying seeder"] == 1
+
+
+@pytest.mark.parametrize("one_in", [2, 50])
+def test_a_seeder_that_withholds_chunks_holds_nothing_hostage(one_in, monkeypatch):
+    world = World(2, LOSSY)
+    liar = add_liar(world, Forgery(lambda piece, parcel: parcel))
+    world.seeder(ATLAS, up=5 * MBIT)
+    world.settle()
+    withhold(liar, monkeypatch, lambda message: message[4] % one_in == 1)
+    reader = world.downloader(ATLAS)
+    world.sim.run_until(lambda: reader.saved_at, 35)
+
+
+def test_a_slow_trickle_does_not_hold_up_the_end(monkeypatch):
+    world = World(3, LOSSY)
+    liar = add_liar(world, Forgery(lambda piece, parcel: parcel))
+    world.seeder(ATLAS, up=5 * MBIT)
+    world.settle()
+    withhold(liar, monkeypatch, lambda message: message[4] % 40 != 0)
+    reader = world.downloader(ATLAS)
+    world.sim.run_until(lambda: reader.saved_at, 35)
+
+
+def withhold(liar: User, monkeypatch: pytest.MonkeyPatch, kept_back: Callable[[bytes], bool]) -> None:
+    honest = Outlet._supply
+
+    def supply(outlet: Outlet, now: float) -> bytes | None:
+        while (message := honest(outlet, now)) is not None:
+            if outlet._host is not liar.machine.host or message[0] != Down.CHUNK or not kept_back(message):
+                break
+        return message
+
+    monkeypatch.setattr(Outlet, "_supply", supply)
+
+
+def test_a_rotten_seeder_says_so_and_serves_the_rest():
+    world = World(4, LOSSY)
+    rotten = world.seeder(ATLAS)
+    world.settle()
+    for offset in 10, 1_000_000:
+        rotten.disk.rot(SHELF / "atlas" / next(iter(ATLAS.files)), offset)
+    reader = world.downloader(ATLAS)
+    world.sim.run(25)
+    assert rotten.machine.reported("damaged")[-1]["pieces"] == 2
+    assert reader.verified == reader.download.total_bytes - 2 * 256 * 1024
+    assert not reader.machine.host.drops["lying seeder"]
+    assert reader.machine.reported("waiting")[-1]["stage"] == "transfer"
+    world.seeder(ATLAS)
+    world.sim.run_until(lambda: reader.saved_at, 30)
+
+
+def test_pieces_that_were_damaged_are_offered_again_once_they_are_sound():
+    world = World(4, LOSSY)
+    seeder = world.seeder(ATLAS)
+    world.settle()
+    path = SHELF / "atlas" / next(iter(ATLAS.files))
+    seeder.disk.rot(path, 10)
+    reader = world.downloader(ATLAS)
+    world.sim.run(100)
+    assert seeder.machine.reported("damaged")
+    assert not reader.saved_at
+    seeder.disk.rot(path, 10)  # which flips it back
+    world.sim.run_until(lambda: reader.saved_at, 90)
+    assert seeder.seedings[0].status(world.sim.now)["damaged_pieces"] == 0

@@ -1,0 +1,67 @@
+"""How a seeder divides itself among downloaders."""
+
+from lab import MBIT, Weather
+from lab.world import Original, User, World
+from lanternfish.node.user import UserNode
+from lanternfish.swarm.upload import seeding
+
+LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
+FILM = Original.make("film", [12_000_000])
+
+
+def seeded(up: float) -> tuple[World, User]:
+    world = World(1, LOSSY)
+    seeder = world.seeder(FILM, up=up)
+    world.settle()
+    return world, seeder
+
+
+def test_more_channels_buy_no_more_of_the_uplink():
+    world, _ = seeded(3 * MBIT)
+    modest, greedy = world.downloader(FILM, circuits=2), world.downloader(FILM, circuits=12)
+    world.sim.run(25)
+    ratio = greedy.download.fetch.table.received_chunks / modest.download.fetch.table.received_chunks
+    assert 0.7 < ratio < 1.4
+
+
+def test_a_full_seeder_stays_within_its_limit_and_still_lets_a_newcomer_in(monkeypatch):
+    monkeypatch.setattr(seeding, "MOST_OUTLETS", 8)
+    world, seeder = seeded(3 * MBIT)
+    world.downloader(FILM, circuits=16)
+    world.sim.run(10)
+    assert seeder.machine.host.drops["no room for a downloader"] or channels(world, seeder) == 8
+    newcomer = world.downloader(FILM, circuits=2)
+    world.sim.run_until(lambda: newcomer.verified or channels(world, seeder) > 8, 30)
+    assert channels(world, seeder) <= 8
+
+
+def channels(world: World, seeder: User) -> int:
+    return seeder.seedings[0].status(world.sim.now)["channels"]
+
+
+def test_a_lone_download_takes_few_channels_to_a_seeder_whose_uplink_is_full():
+    world, seeder = seeded(5 * MBIT)
+    world.downloader(FILM)
+    world.sim.run(18)
+    assert channels(world, seeder) <= 8
+
+
+def test_a_seeder_that_appears_later_is_used_within_seconds():
+    world, _ = seeded(0.5 * MBIT)
+    reader = world.downloader(FILM)
+    world.sim.run(15)
+    world.seeder(FILM)
+    world.sim.run_until(lambda: len(reader.download.fetch.fleet.suppliers) == 2, 8)
+
+
+def test_ping_finds_a_new_circuit_when_its_relay_dies():
+    world, _ = seeded(3 * MBIT)
+    machine = world.seeder().machine
+    assert isinstance(machine.node, UserNode)
+    pinger = machine.node.ping(FILM.link, 0.5, world.sim.now)
+    world.sim.run_until(lambda: machine.reported("pong"), 10)
+    middle = pinger._fleet.feeds[0].circuit.path[1]
+    next(relay for relay in world.relays if relay.address == middle.address).kill()
+    world.sim.run(2)
+    before = len(machine.reported("pong"))
+    world.sim.run_until(lambda: len(machine.reported("pong")) > before, 15)
