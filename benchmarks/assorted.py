@@ -21,7 +21,7 @@ from lab.options import new_parser
 from lab.rehearsal import Rehearsal
 from lab.workload import Cast, Collection, Fault, Files, Group, Harm, Links, Role, Workload
 
-MOST_BYTES = 150e6  # over all downloads, which is what a run costs
+MAX_BYTES = 150e6  # over all downloads, which is what a run costs
 COLUMNS = "ratio", "seconds", "ideal_s", "first_verified_s", "longest_stall_s"
 
 
@@ -60,7 +60,7 @@ def draw_workload(seed: int) -> Workload:
         arrivals = (0, random.choice([0, seconds / 2]))
         downloaders.append(Group(count, **line(0.7, 30), wants={name: 1}, start_s=arrivals, stay=stay))
         mbit = min(_least(seeder.up_mbit) * seeder.count / count, _least(downloaders[-1].down_mbit))
-        size = min(mbit * MBIT * seconds, MOST_BYTES / count / len(names))
+        size = min(mbit * MBIT * seconds, MAX_BYTES / count / len(names))
         files = random.choice([1, 5, 300])
         collections.append(Collection(name, [Files(files, (int(size / files / 2), int(size / files * 1.5)))]))
     faults = [_draw_fault(random, seconds) for _ in range(random.choice([0, 1, 2, 4]))]

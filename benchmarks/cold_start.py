@@ -12,10 +12,10 @@ from lab.rehearsal import Rehearsal
 from lab.workload import Cast, Workload
 
 STEPS = {
-    "relay list": lambda user, fetch: user.machine.node.follower.current,
-    "first peer": lambda user, fetch: fetch.fleet._roster.suppliers,
-    "first invitation": lambda user, fetch: fetch.fleet._invited,
-    "first channel": lambda user, fetch: fetch.fleet.feeds,
+    "relay list": lambda user, fetch: user.machine.node.directory_client.current,
+    "first peer": lambda user, fetch: fetch.pool._peer_list.peers,
+    "first invitation": lambda user, fetch: fetch.pool._invited,
+    "first channel": lambda user, fetch: fetch.pool.connections,
     "manifest": lambda user, fetch: user.download.manifest,
     "first 100 chunks": lambda user, fetch: fetch.table.received_chunks >= 100,
     "first piece": lambda user, fetch: user.verified,

@@ -30,8 +30,8 @@ class Crowd:
         for name, size in {"bulk": 500_000_000, "flood": 200_000_000, "note": 1000, "page": 65536}.items():
             net.make_collection(name, [{"count": 1, "bytes": [size, size]}])
         net.start_relays([{"count": 3, "up_mbit": 50, "down_mbit": 200}])
-        shelves = [["bulk"]] * 8 + [["note", "page"]] + [["flood"]] * 2 * flood
-        net.start_seeders([AMPLE | {"collections": names} for names in shelves])
+        shared_paths = [["bulk"]] * 8 + [["note", "page"]] + [["flood"]] * 2 * flood
+        net.start_seeders([AMPLE | {"collections": names} for names in shared_paths])
         self.pingers = [
             net.add("pinger", AMPLE, argv=["ping", net.links["note"], "--interval", "1"]) for _ in range(10)
         ]
@@ -87,8 +87,8 @@ class Crowd:
 
     def _gaps(self, node: judge.Node, window: Window) -> list[float]:
         log, arrivals = (node.folder / "home.arrivals").read_bytes(), defaultdict(list)
-        for channel, at in ARRIVAL.iter_unpack(log[: len(log) - len(log) % ARRIVAL.size]):
-            arrivals[channel].append(at - self.net.epoch)
+        for connection, at in ARRIVAL.iter_unpack(log[: len(log) - len(log) % ARRIVAL.size]):
+            arrivals[connection].append(at - self.net.epoch)
         pairs = (pair for times in arrivals.values() for pair in itertools.pairwise(times))
         return [later - earlier for earlier, later in pairs if window[0] <= later < window[1]]
 

@@ -12,7 +12,7 @@ from lab.options import new_parser
 from lab.rehearsal import Rehearsal
 from lab.rigs.one_relay import without_sides
 from lab.workload import Cast, Workload
-from lanternfish.directory.client import Paths
+from lanternfish.directory.client import PathSelector
 from lanternfish.relay import admission
 
 
@@ -21,27 +21,30 @@ def without_lasting_middles() -> Iterator[None]:
     def any_middle(self, others, busy, now):
         return self._draw(None, others, busy, now)
 
-    with patch.object(Paths, "_middle", any_middle):
+    with patch.object(PathSelector, "_middle", any_middle):
         yield
 
 
 @contextmanager
-def without_lasting_entries() -> Iterator[None]:
+def without_lasting_guards() -> Iterator[None]:
     """Every relay of the side that is fit to be an entry is one."""
-    choose, towards, entries = Paths.choose, Paths.towards, Paths.entries
+    choose, towards, guards = PathSelector.choose, PathSelector.towards, PathSelector.guards
 
-    def every_entry(self, now):
-        entries(self, now)
-        return self._weights.entries[self.side].relays
+    def every_guard(self, now):
+        guards(self, now)
+        return self._weights.guards[self.side].relays
 
     def freely(method):
         def chosen(self, *arguments, **options):
-            with patch.object(Paths, "entries", every_entry):
+            with patch.object(PathSelector, "guards", every_guard):
                 return method(self, *arguments, **options)
 
         return chosen
 
-    with patch.object(Paths, "choose", freely(choose)), patch.object(Paths, "towards", freely(towards)):
+    with (
+        patch.object(PathSelector, "choose", freely(choose)),
+        patch.object(PathSelector, "towards", freely(towards)),
+    ):
         yield
 
 
@@ -49,8 +52,8 @@ WITHOUT = {
     "nothing": nullcontext,
     "sides": without_sides,
     "middles": without_lasting_middles,
-    "entries": without_lasting_entries,
-    "rations": lambda: patch.object(admission, "FEWEST_HANDSHAKES", 1e9),
+    "entries": without_lasting_guards,
+    "rations": lambda: patch.object(admission, "MIN_HANDSHAKES", 1e9),
 }
 
 

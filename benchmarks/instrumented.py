@@ -18,10 +18,10 @@ FLOOD_CELLS_PER_S = 90  # 100 such circuits offer twice a 50 Mbit/s uplink
 
 def note_arrivals() -> None:
     log = open(os.environ["LANTERNFISH_HOME"] + ".arrivals", "wb", buffering=1024)  # noqa: SIM115
-    record, channels = Receiver._record, {}
+    record, connections = Receiver._record, {}
 
     def noting(receiver, number, now):
-        log.write(ARRIVAL.pack(channels.setdefault(receiver, len(channels)), now))
+        log.write(ARRIVAL.pack(connections.setdefault(receiver, len(connections)), now))
         record(receiver, number, now)
 
     Receiver._record = noting

@@ -36,7 +36,7 @@ def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
         before = machine.up.bytes + machine.down.bytes
         sim.run(IDLE_TIMEOUT)
         idle = (machine.up.bytes + machine.down.bytes - before) / IDLE_TIMEOUT
-        machine.node.get(TAPE.link, Destination(TAPE.link, OUT, disk=user.disk), sim.now)
+        machine.node.get(TAPE.uri, Destination(TAPE.uri, OUT, disk=user.disk), sim.now)
     began = sim.now
     sim.run_until(lambda: user.saved_at, 120)
     return user.machine.reported("manifest")[0]["at"] - began, user.saved_at - began, idle

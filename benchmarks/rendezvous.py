@@ -8,10 +8,10 @@ from collections import Counter, defaultdict
 
 from lab import MBIT
 from lab.options import run_one_of
-from lab.rigs.rendezvous import Downloader, Seeder, link_for, machine_of, ring_of
+from lab.rigs.rendezvous import Downloader, Seeder, machine_of, ring_of, uri_for
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 
 
 def show(times: dict[str, list[float]]) -> None:
@@ -28,25 +28,25 @@ def steps() -> None:
     for seed in range(10):
         world = World(seed, ROUGH_WITHOUT_JITTER, relays=30)
         for n in range(12):
-            one_meeting(world, link_for(n), "public" if n % 2 else "hidden", times)
+            one_rendezvous(world, uri_for(n), "public" if n % 2 else "hidden", times)
     show(times)
 
 
-def one_meeting(world: World, link: ShareLink, kind: str, times: dict[str, list[float]]) -> None:
+def one_rendezvous(world: World, uri: ShareUri, kind: str, times: dict[str, list[float]]) -> None:
     sim = world.sim
-    seeder, early = Seeder(world, kind == "public"), Downloader(world, link).search()
+    seeder, early = Seeder(world, kind == "public"), Downloader(world, uri).search()
     sim.run(6)
-    offered_at, offer = sim.now, seeder.offer(link)
+    offered_at, offer = sim.now, seeder.offer(uri)
     sim.run_until(lambda: early.peers or seeder.findable)
     times[f"{kind}: offer to findable, or found"].append(sim.now - offered_at)
     sim.run_until(lambda: early.peers)
     times[f"{kind}: offer to found by a running search"].append(sim.now - offered_at)
-    late = Downloader(world, link).search()
-    times["cold start to relay list"].append(sim.run_until(lambda: late.node.follower.current))
+    late = Downloader(world, uri).search()
+    times["cold start to relay list"].append(sim.run_until(lambda: late.node.directory_client.current))
     times["relay list to first peer"].append(sim.run_until(lambda: late.peers))
     late.meet(late.peers[offer.key])
     times["meeting circuit"].append(sim.run_until(lambda: late.invited or late.failures))
-    times[f"{kind}: invitation to channel"].append(sim.run_until(lambda: late.channels or late.failures))
+    times[f"{kind}: invitation to channel"].append(sim.run_until(lambda: late.connections or late.failures))
     times["meetings that failed"].append(len(late.failures))
     for actor in seeder, early, late:
         actor.machine.kill()
@@ -67,7 +67,9 @@ def faults() -> None:
             seeder = Seeder(world)
             offer = seeder.offer()
             world.sim.run(10 + 3 * seed)
-            points = [machine_of(world, mailbox.relay_id) for mailbox in offer.peer.mailboxes]
+            points = [
+                machine_of(world, intro_circuit.relay_id) for intro_circuit in offer.descriptor.intro_circuits
+            ]
             ring = ring_of(world)
             doomed = {
                 "one point": points[:1],
@@ -101,11 +103,13 @@ def crowd() -> None:
     users = [Downloader(world).search() for _ in range(40)]
     world.sim.run_until(lambda: all(user.peers for user in users))
     for step in range(2000):
-        users[step % 40].meet(offer.peer)
+        users[step % 40].meet(offer.descriptor)
         world.sim.run(30 / 2000)
-    wait = world.sim.run_until(lambda: sum(len(user.channels + user.failures) for user in users) == 2000)
+    wait = world.sim.run_until(lambda: sum(len(user.connections + user.failures) for user in users) == 2000)
     failures = Counter(cause for user in users for cause in user.failures)
-    print(f"{sum(len(user.channels) for user in users)} open {wait:.1f} s after the last began; {failures}")
+    print(
+        f"{sum(len(user.connections) for user in users)} open {wait:.1f} s after the last began; {failures}"
+    )
 
 
 def budget() -> None:
@@ -114,7 +118,7 @@ def budget() -> None:
         world = World(1, ROUGH_WITHOUT_JITTER, relays=30)
         seeder = Seeder(world)
         for n in range(collections):
-            seeder.offer(link_for(n))
+            seeder.offer(uri_for(n))
         took = world.sim.run_until(lambda: len(seeder.findable) == collections, 900, 1)  # noqa: B023
         world.sim.run(60)
         machine, span = seeder.machine, 600 if collections == 1 else 5400

@@ -35,18 +35,23 @@ class Rush:
         self.users = 0
         self._reported_at, self._sent, self._received = self.sim.now, 0, 0
         self._serials: set[int] = set()
-        for machine in self.world.directories:
-            machine.node.office.follower.on_edition.append(lambda new, now: self._serials.add(new.serial))
+        for machine in self.world.authorities:
+            machine.node.authority.directory_client.on_consensus.append(
+                lambda new, now: self._serials.add(new.serial)
+            )
             if stalls:
                 self._stall(machine)
         self.sim.run(8)
 
     @property
     def listed(self) -> int:
-        return max(len(machine.node.office.follower.edition.records) for machine in self.world.directories)
+        return max(
+            len(machine.node.authority.directory_client.consensus.records)
+            for machine in self.world.authorities
+        )
 
     def throttle(self, mbit: float) -> None:
-        for machine in self.world.directories:
+        for machine in self.world.authorities:
             machine.up.rate = mbit * MBIT
 
     def add_relay(self) -> None:
@@ -61,7 +66,7 @@ class Rush:
         node, started = machine.start(lambda host, now: UserNode(host, self.world.network, now)), self.sim.now
 
         def served(now: float) -> None:
-            node.follower.listeners.remove(served)
+            node.directory_client.listeners.remove(served)
             self.waits.append(now - started)
             if len(self.residents) < RESIDENTS:
                 self.residents.append(machine)
@@ -70,7 +75,7 @@ class Rush:
                 del self.sim.machines[machine.name]
                 self.sim._schedule(now + 1, Machine.kill, machine)
 
-        node.follower.listeners.append(served)
+        node.directory_client.listeners.append(served)
 
     def spread(self, add, count: int, seconds: float) -> None:
         turns = round(seconds / TURN)
@@ -87,8 +92,8 @@ class Rush:
     def turn(self) -> None:
         self.sim.run(TURN)
         if (span := self.sim.now - self._reported_at) >= REPORT_EVERY:
-            directories = self.world.directories
-            sent, received = sum(m.up.bytes for m in directories), sum(m.down.bytes for m in directories)
+            authorities = self.world.authorities
+            sent, received = sum(m.up.bytes for m in authorities), sum(m.down.bytes for m in authorities)
             print(
                 f"  {self.sim.now:4.0f} s: {self.listed:4} listed, {self.ready():4} know it;"
                 f" {len(self._serials)} lists; {self.users - len(self.waits):5} users wait; each directory"

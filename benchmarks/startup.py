@@ -14,23 +14,23 @@ from pathlib import Path
 
 import lanternfish
 from lanternfish.directory import Network, public_word
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 
 TRIALS = 21
 
 
 def trial(program: list[str]) -> float:
-    with socket.socket(type=socket.SOCK_DGRAM) as directory, tempfile.TemporaryDirectory() as folder:
-        directory.bind(("127.0.0.1", 0))
-        directory.settimeout(30)
-        member = f"{public_word(bytes(32))}@127.0.0.1:{directory.getsockname()[1]}"
+    with socket.socket(type=socket.SOCK_DGRAM) as authority, tempfile.TemporaryDirectory() as folder:
+        authority.bind(("127.0.0.1", 0))
+        authority.settimeout(30)
+        member = f"{public_word(bytes(32))}@127.0.0.1:{authority.getsockname()[1]}"
         Path(folder, "net").write_text(Network.create([member], testing=True).to_toml())
-        get = ["get", str(ShareLink.of(b"anything")), f"--to={folder}", "--json"]
+        get = ["get", str(ShareUri.of(b"anything")), f"--to={folder}", "--json"]
         began = time.monotonic()
         with subprocess.Popen(
             [*program, *get, f"--home={folder}/home", f"--network={folder}/net"]
         ) as process:
-            directory.recv(1)
+            authority.recv(1)
             took = time.monotonic() - began
             process.kill()
         return took

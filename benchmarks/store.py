@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from lanternfish.manifest import Manifest
-from lanternfish.store import Destination, Shelf
+from lanternfish.store import Destination, SharedPath
 
 BATCH = 8  # pieces in a commit: a quarter of a second at 64 Mbit/s
 
@@ -33,19 +33,19 @@ def main(root, files, size):
         with open(path, "wb") as file:
             file.truncate(size)
     with timed("hash"):
-        Shelf.open(root / "shelf/maps", root / "hashes")
+        SharedPath.open(root / "shelf/maps", root / "hashes")
     with timed("share again"):
-        shelf = Shelf.open(root / "shelf/maps", root / "hashes")
-    manifest = shelf.manifest
+        shared_path = SharedPath.open(root / "shelf/maps", root / "hashes")
+    manifest = shared_path.manifest
     with timed("parse the manifest"):
-        Manifest.parse(manifest.encoded, manifest.link)
+        Manifest.parse(manifest.encoded, manifest.uri)
 
     commits = []
-    with contextlib.closing(Destination(manifest.link, root / "out")) as destination:
+    with contextlib.closing(Destination(manifest.uri, root / "out")) as destination:
         store = destination.open(manifest)
         for first in range(0, manifest.piece_count, BATCH):
             parcels = {
-                piece: shelf.read(piece) for piece in range(manifest.piece_count)[first : first + BATCH]
+                piece: shared_path.read(piece) for piece in range(manifest.piece_count)[first : first + BATCH]
             }
             began = time.perf_counter()
             store.commit(parcels)
@@ -55,7 +55,7 @@ def main(root, files, size):
     print(f"{'commit':26}{sum(commits):8.3f} s   each: median {median:.1f} ms, p99 {slow:.1f} ms")
 
     with timed("restart"):
-        destination = Destination(manifest.link, root / "out")
+        destination = Destination(manifest.uri, root / "out")
         store = destination.open(destination.stored_manifest())
     with timed("audit"):
         assert not store.audit(store.unaudited())

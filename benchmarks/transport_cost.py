@@ -19,7 +19,9 @@ def main() -> None:
     random = Random(1)
     host, down, up, message = Host(random), random.randbytes(32), random.randbytes(32), bytes(MESSAGE)
     common = {"wake": ignore, "on_message": ignore, "rtt": 0.05}
-    sender = Sender(host, Keys(down, up), 0, supply=lambda _: message, on_dead=ignore, share=RATE, **common)
+    sender = Sender(
+        host, Keys(down, up), 0, supply=lambda _: message, on_dead=ignore, fair_rate=RATE, **common
+    )
     receiver = Receiver(host, Keys(up, down), 0, **common)
     acks: deque[list[bytes]] = deque([] for _ in range(DELAY_BATCHES))
     sending = receiving = 0.0

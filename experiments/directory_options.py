@@ -14,36 +14,36 @@ from lanternfish.directory.relay import publisher
 
 
 def one_source_at_a_time():
-    begin = client.Follower._begin_round
+    begin = client.DirectoryClient._begin_round
 
     def in_turn(self, now):
         begin(self, now)
-        self._thorough &= self._mirrors is None
+        self._thorough &= self._caches is None
 
-    return patch.object(client.Follower, "_begin_round", in_turn)
+    return patch.object(client.DirectoryClient, "_begin_round", in_turn)
 
 
 def single_asks():
-    ask = request.Inquiry.ask
-    return patch.object(request.Inquiry, "ask", lambda self, now, copies: ask(self, now))
+    ask = request.DirectoryRequest.ask
+    return patch.object(request.DirectoryRequest, "ask", lambda self, now, copies: ask(self, now))
 
 
 def fair_trains():
     def send_train(link, circuit_id, cells, now):
-        lane = link.lane(circuit_id)
-        with patch.object(link, "lane", lambda _: lane):
+        flow_queue = link.flow_queue(circuit_id)
+        with patch.object(link, "flow_queue", lambda _: flow_queue):
             trains.send_train(link, circuit_id, cells, now)
-        lane.weight = 1
+        flow_queue.weight = 1
 
     return patch.object(publisher, "send_train", send_train)
 
 
-def even_entry_duty():
+def even_guard_duty():
     def duty(candidates, total):
         scale = total / max(1, sum(relay.capacity for relay in candidates))
         return {relay.id: relay.capacity * scale for relay in candidates}
 
-    return patch.object(weights, "_entry_duty", duty)
+    return patch.object(weights, "_guard_duty", duty)
 
 
 OPTIONS = {
@@ -60,8 +60,8 @@ OPTIONS = {
         benchmarks.ratings,
     ),
     "one attempt": (patch.object(bandwidth, "ATTEMPTS", 1), benchmarks.ratings),
-    "every position by plain capacity": (patch.object(weights, "ENTRY_DUTY", 0), benchmarks.filling),
-    "entry duty in proportion to capacity": (even_entry_duty(), benchmarks.filling),
+    "every position by plain capacity": (patch.object(weights, "GUARD_DUTY", 0), benchmarks.filling),
+    "entry duty in proportion to capacity": (even_guard_duty(), benchmarks.filling),
 }
 
 if __name__ == "__main__":

@@ -32,13 +32,13 @@ def main() -> None:
         return
     rule = rules[sys.argv.pop(1)]
 
-    def fleet_size(pieces: int | None, left: int, others: int, rivals: float) -> int:
+    def pool_size(pieces: int | None, left: int, others: int, rivals: float) -> int:
         if pieces is None:
             return sizing.first_circuits(rivals)
         size = min(rule(pieces, max(1, left), others, max(1, rivals)), pieces)
-        return max(sizing.FEWEST_CIRCUITS, round(size))
+        return max(sizing.MIN_CIRCUITS, round(size))
 
-    sizing.fleet_size = fleet_size
+    sizing.pool_size = pool_size
     swarm.main(__doc__)
 
 

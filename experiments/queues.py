@@ -21,29 +21,29 @@ ONE_WAY_DELAY = 0.095
 class RoundRobin(Uplink):
     """A lane joins at the back of the round."""
 
-    def _schedule(self, lane, now):
-        lane._tag = self._virtual + 1
-        super()._schedule(lane, now)
+    def _schedule(self, flow_queue, now):
+        flow_queue._tag = self._virtual + 1
+        super()._schedule(flow_queue, now)
 
 
 class SparseFirst(Uplink):
     """As in FQ-CoDel: a lane goes first if it has been empty for a whole round."""
 
-    def _schedule(self, lane, now):
-        lane._tag = max(lane._tag, self._virtual - 1e-9)
-        super()._schedule(lane, now)
+    def _schedule(self, flow_queue, now):
+        flow_queue._tag = max(flow_queue._tag, self._virtual - 1e-9)
+        super()._schedule(flow_queue, now)
 
 
 class Fifo(Uplink):
     """One queue of 250 ms, as in a modem."""
 
-    def __init__(self, host, governor):
-        super().__init__(host, governor)
+    def __init__(self, host, estimator):
+        super().__init__(host, estimator)
         self._line = deque()
 
-    def _enqueue(self, lane, head, body, now):
-        if len(self._line) * self.governor.spacing < 0.25:
-            self._line.append((lane, head, body))
+    def _enqueue(self, flow_queue, head, body, now):
+        if len(self._line) * self.estimator.spacing < 0.25:
+            self._line.append((flow_queue, head, body))
             self._start(now)
 
     def _serve(self, now):
@@ -60,7 +60,7 @@ def poisson(rig, relay, other, per_second):
     end = rig.circuit(relay, other)
 
     def push(now):
-        end.lane.push(Kind.DATA, round(now * 1e6).to_bytes(8), now)
+        end.flow_queue.push(Kind.DATA, round(now * 1e6).to_bytes(8), now)
         timer.set(now + rig.random.expovariate(per_second))
 
     timer = relay.host.timer(push, 1 + rig.random.expovariate(per_second))

@@ -24,7 +24,7 @@ TICK = 0.002
 LATE = 0.02  # a machine that often releases datagrams later than this is too busy to be trusted
 # A driver reads at once all that came while it rested, which has in truth been queueing since.
 RESTED = 0.005  # so a wait in the downlink as short as this is not served again
-MOST_ROUTES = 20_000  # forgetting a route is harmless: it is drawn again, the same
+MAX_ROUTES = 20_000  # forgetting a route is harmless: it is drawn again, the same
 
 Datagrams = list[tuple[bytes, Address]]
 
@@ -86,7 +86,7 @@ class EmulatedUdp(Udp):
     def route(self, other: Address) -> Route:
         route = self._routes.get(other)
         if route is None:
-            if len(self._routes) >= MOST_ROUTES:
+            if len(self._routes) >= MAX_ROUTES:
                 self._routes.clear()
             route = self._routes[other] = self._weather.route(self._seed, str(self._address), str(other))
         return route

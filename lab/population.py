@@ -6,7 +6,7 @@ from lab.workload import Collection, Fault, Files, Group, Links, Workload
 
 DOWNLOADS_A_COLLECTION = 20
 DOWNLOADS_A_SEEDER = 3
-FEWEST_SEEDERS = 4
+MIN_SEEDERS = 4
 STAYING = 0.7  # of the downloaders
 CHURN_AN_HOUR = 0.05
 CHURN_EVERY = 60
@@ -33,7 +33,7 @@ def population(
     zipf = {name: 1 / (rank + 1) for rank, name in enumerate(names)}
     seeders = []
     for name, weight in zipf.items():
-        count = max(FEWEST_SEEDERS, round(downloads / DOWNLOADS_A_SEEDER * weight / sum(zipf.values())))
+        count = max(MIN_SEEDERS, round(downloads / DOWNLOADS_A_SEEDER * weight / sum(zipf.values())))
         public = count // 4
         seeders += [user(count - public, (15, 30), (100, 100), collections=[name])]
         seeders += [user(public, (30, 60), (100, 100), collections=[name], public=True)]

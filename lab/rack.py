@@ -21,7 +21,7 @@ from lab.layout import Layout, address
 from lab.records import RACK, SAMPLE_INTERVAL, Recorder
 from lab.resident import Resident, Site
 from lab.workload import Member
-from lanternfish.store import Shelf
+from lanternfish.store import SharedPath
 from lanternfish.wire import Address
 
 TURN_TIME = 0.1
@@ -51,19 +51,19 @@ class Rack:
         cast, members = layout.cast, layout.machines[index]
         if any(member.corrupt_pct for member in members):
             raise ValueError("rotten disks are not emulated on real machines: use the simulator or the judge")
-        shelves = folder / "originals"
-        shelves.mkdir(parents=True, exist_ok=True)
+        shared_paths = folder / "originals"
+        shared_paths.mkdir(parents=True, exist_ok=True)
         links = {}
         for name in dict.fromkeys(name for member in members for name in member.collections):
-            originals.write(shelves / name, cast.files[name])
-            links[name] = Shelf.open(shelves / name, shelves / ".hashes").manifest.link
+            originals.write(shared_paths / name, cast.files[name])
+            links[name] = SharedPath.open(shared_paths / name, shared_paths / ".hashes").manifest.uri
         self.recorder = Recorder(folder, epoch)
         self.site = Site(
             layout.network(hosts),
             cast.workload.weather,
             cast.seed,
             homes,
-            shelves,
+            shared_paths,
             links,
             self.recorder,
             sample_s,

@@ -10,7 +10,7 @@ from typing import Any
 from lab.internet import MBIT
 from lab.simulator import Machine, Tap
 from lab.workload import Cast, Fault, Harm, Member, Outage, percentile, rounded
-from lab.world import SHELF, Original, User, World
+from lab.world import SHARED, Original, User, World
 from lanternfish.directory import Side
 from lanternfish.host import Event
 from lanternfish.manifest import BLOCK
@@ -29,7 +29,7 @@ class Rehearsal:
         )
         self.sim = world.sim
         self.originals = {name: Original.make(name, sizes) for name, sizes in cast.files.items()}
-        self.machines = dict(zip(cast.of("directory"), world.directories, strict=True))
+        self.machines = dict(zip(cast.of("directory"), world.authorities, strict=True))
         self.users: dict[Member, User] = {}
         for member in cast.of("relay"):
             self.machines[member] = world.relay(side=Side(member.side), **_shape(member))
@@ -156,7 +156,7 @@ class Rehearsal:
             for path, content in self.originals[name].files.items():
                 for at in range(0, len(content), BLOCK):
                     if self.cast.random.random() * 100 < member.corrupt_pct:
-                        self.users[member].disk.rot(SHELF / name / path, at)
+                        self.users[member].disk.rot(SHARED / name / path, at)
 
     def _sample(self) -> None:
         for member, machine in self.machines.items():

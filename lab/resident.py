@@ -16,13 +16,13 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side
 from lanternfish.directory.client.client import MEMORY as RELAY_LIST
 from lanternfish.host import Event, Node
-from lanternfish.manifest import ShareLink
-from lanternfish.node.authority import DirectoryNode
+from lanternfish.manifest import ShareUri
+from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.driver import Driver
-from lanternfish.runtime.saved_state import Memory
-from lanternfish.store import Destination, Shelf
+from lanternfish.runtime.saved_state import SavedState
+from lanternfish.store import Destination, SharedPath
 from lanternfish.wire import Address
 
 MEMORY_FILE = "memory.sqlite"
@@ -38,7 +38,7 @@ class Site:
     seed: int
     homes: Path
     originals: Path
-    links: dict[str, ShareLink]
+    links: dict[str, ShareUri]
     recorder: Recorder
     sample_s: float
 
@@ -51,7 +51,7 @@ class Resident:
         self._home = site.homes / member.name
         self._home.mkdir(parents=True, exist_ok=True)
         self._udp = EmulatedUdp(address, member, site.weather, site.seed)
-        memory = Memory(self._home / MEMORY_FILE)
+        memory = SavedState(self._home / MEMORY_FILE)
         if member.role == "idler" and not memory.load():
             memory.note(_borrowed_list(site.homes))
             memory.save()
@@ -68,7 +68,7 @@ class Resident:
     def _assemble(self, address: Address, now: float) -> Node:
         site, member, host = self._site, self._member, self._driver.host
         if member.role == "directory":
-            return DirectoryNode(host, site.network, secret(member), now)
+            return AuthorityNode(host, site.network, secret(member), now)
         if member.role == "relay":
             wipes = sum(at <= site.recorder.now() for at in member.wiped_at)
             identity = PrivateKey(secret(member, wipes))
@@ -78,21 +78,21 @@ class Resident:
         user = UserNode(host, site.network, now)
 
         def note_first_list(now: float) -> None:
-            user.follower.listeners.remove(note_first_list)
+            user.directory_client.listeners.remove(note_first_list)
             host.report("online")
 
-        user.follower.listeners.append(note_first_list)
-        if user.follower.current:
+        user.directory_client.listeners.append(note_first_list)
+        if user.directory_client.current:
             note_first_list(now)
         if member.role == "idler":
             user.circuits(Side.DOWNLOAD)  # gives it entry relays, through which it follows the list
         for name in member.collections:
             if member.role == "seeder":
-                shelf = Shelf.open(site.originals / name, site.originals / ".hashes")
-                user.share(shelf, self._driver.now(), public=member.public)
+                shared_path = SharedPath.open(site.originals / name, site.originals / ".hashes")
+                user.share(shared_path, self._driver.now(), public=member.public)
             else:
-                link = site.links[name]
-                user.get(link, Destination(link, self._home / "out"), now, seed=member.stay)
+                uri = site.links[name]
+                user.get(uri, Destination(uri, self._home / "out"), now, seed=member.stay)
         return user
 
     def _hear(self, event: Event, now: float) -> None:
@@ -129,6 +129,6 @@ class Resident:
 def _borrowed_list(homes: Path) -> dict[str, bytes]:
     """Idle users are not newcomers. Each begins with a recent list, as if from its last visit."""
     for home in homes.glob("relay*"):
-        if edition := Memory(home / MEMORY_FILE).load().get(RELAY_LIST):
-            return {RELAY_LIST: edition}
+        if consensus := SavedState(home / MEMORY_FILE).load().get(RELAY_LIST):
+            return {RELAY_LIST: consensus}
     return {}

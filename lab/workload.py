@@ -20,7 +20,7 @@ from lab.internet import Range, Weather, draw
 Role = Literal["directory", "relay", "seeder", "downloader", "idler"]
 Harm = Literal["kill", "wipe", "pause", "cut", "throttle"]
 
-DIRECTORIES = 3
+AUTHORITIES = 3
 IDEAL = Path(__file__).parents[1] / "yardstick" / "ideal.py"
 
 
@@ -144,7 +144,7 @@ class Cast:
         self.seed = seed
         self.scale = scale
         self.random = random = Random(seed)  # drawn from in the judge's order, to give the judge's cast
-        self.members = [Member(f"directory{n}", "directory", 100, 100) for n in range(DIRECTORIES)]
+        self.members = [Member(f"directory{n}", "directory", 100, 100) for n in range(AUTHORITIES)]
         self._counts: Counter[Role] = Counter()
         self.files = {
             collection.name: [

@@ -20,13 +20,13 @@ from lab.simulator import CALM, Machine, Simulator, Tap
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side, public_word, show_address
 from lanternfish.host import Event, Host, Node
-from lanternfish.manifest import ShareLink
-from lanternfish.node.authority import DirectoryNode
+from lanternfish.manifest import ShareUri
+from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
-from lanternfish.store import Destination, Shelf
+from lanternfish.store import Destination, SharedPath
 
-SHELF, HASHES, OUT = Path("/shelf"), Path("/hashes"), Path("/out")
+SHARED, HASHES, OUT = Path("/shelf"), Path("/hashes"), Path("/out")
 SETTLING_TIME = 300
 
 
@@ -34,7 +34,7 @@ SETTLING_TIME = 300
 class Original:
     name: str
     files: dict[str, bytes] = field(repr=False)
-    link: ShareLink
+    uri: ShareUri
 
     @classmethod
     def make(cls, name: str, sizes: Sequence[int]) -> "Original":
@@ -42,8 +42,8 @@ class Original:
             originals.file_path(n): b"".join(originals.content(name, n, size)) for n, size in enumerate(sizes)
         }
         disk = MemoryDisk()
-        disk.put(SHELF / name, files)
-        return cls(name, files, Shelf.open(SHELF / name, None, disk=disk).manifest.link)
+        disk.put(SHARED / name, files)
+        return cls(name, files, SharedPath.open(SHARED / name, None, disk=disk).manifest.uri)
 
 
 class User:
@@ -91,7 +91,7 @@ class World:
         weather: Weather = CALM,
         *,
         relays: int = 12,
-        directories: int = 3,
+        authorities: int = 3,
         taps: Iterable[Tap] = (),
     ) -> None:
         """Returns once the relays are listed. For uneven relays ask for none, add them, and `settle`."""
@@ -101,16 +101,16 @@ class World:
         self.relays: list[Machine] = []
         self.users: dict[Machine, User] = {}
         self._counts: Counter[str] = Counter()
-        self.directories = [
-            self._machine("directory", 100 * MBIT, 100 * MBIT, 0.25) for _ in range(directories)
+        self.authorities = [
+            self._machine("directory", 100 * MBIT, 100 * MBIT, 0.25) for _ in range(authorities)
         ]
-        secrets = {machine: self.sim.random.randbytes(32) for machine in self.directories}
+        secrets = {machine: self.sim.random.randbytes(32) for machine in self.authorities}
         words = [
             f"{public_word(secret)}@{show_address(machine.address)}" for machine, secret in secrets.items()
         ]
         self.network = Network.create(words, testing=True)
         for machine, secret in secrets.items():
-            self._start_directory(machine, secret)
+            self._start_authority(machine, secret)
         for _ in range(relays):
             self.relay()
         self.settle()
@@ -146,15 +146,17 @@ class World:
         """With nothing to share, it is a user who is merely online."""
         user = self._user("seeder", up, down, buffer)
         for original in shared:
-            user.disk.put(SHELF / original.name, original.files)
+            user.disk.put(SHARED / original.name, original.files)
 
         def make(host: Host, now: float) -> Node:
             user.disk.kill()
             node = UserNode(host, self.network, now)
             if not shared:
                 node.circuits(Side.DOWNLOAD)  # gives it entry relays, through which it follows the list
-            shelves = [Shelf.open(SHELF / original.name, HASHES, disk=user.disk) for original in shared]
-            user.seedings = [node.share(shelf, now, public=public) for shelf in shelves]
+            shared_paths = [
+                SharedPath.open(SHARED / original.name, HASHES, disk=user.disk) for original in shared
+            ]
+            user.seedings = [node.share(shared_path, now, public=public) for shared_path in shared_paths]
             return node
 
         user.machine.start(make)
@@ -175,9 +177,7 @@ class World:
         def make(host: Host, now: float) -> Node:
             user.disk.kill()
             node = UserNode(host, self.network, now)
-            user.download = node.get(
-                wanted.link, Destination(wanted.link, OUT, disk=user.disk), now, **options
-            )
+            user.download = node.get(wanted.uri, Destination(wanted.uri, OUT, disk=user.disk), now, **options)
             return node
 
         user.machine.start(make)
@@ -193,8 +193,8 @@ class World:
 
         self.sim.run_until(settled, SETTLING_TIME, step=0.1)
 
-    def _start_directory(self, machine: Machine, secret: bytes) -> None:
-        machine.start(lambda host, now: DirectoryNode(host, self.network, secret, now))
+    def _start_authority(self, machine: Machine, secret: bytes) -> None:
+        machine.start(lambda host, now: AuthorityNode(host, self.network, secret, now))
 
     def _machine(self, role: str, up: float, down: float, buffer: float, nat: bool = False) -> Machine:
         self._counts[role] += 1

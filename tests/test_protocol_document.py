@@ -45,7 +45,7 @@ def test_sealing_and_links():
     assert hashlib.blake2s(bytes(4 + 52), digest_size=16, key=KEY, person=b"hello").hexdigest() in DOCUMENT
 
 
-def test_directories():
+def test_authorities():
     def k(label: bytes) -> bytes:
         return hmac.digest(bytes(32), b"lanternfish directory " + label, "sha256")
 

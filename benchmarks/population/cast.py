@@ -8,11 +8,11 @@ from lab.simulator import Machine
 from lab.weather import ROUGH
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side, public_word, relay_id, show_address
-from lanternfish.manifest import ShareLink
-from lanternfish.node.authority import DirectoryNode
+from lanternfish.manifest import ShareUri
+from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous import Peer
+from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import Finder
 from lanternfish.rendezvous.service import Listener, Offer
 
@@ -29,12 +29,12 @@ class Population:
         self.cpu: dict[Machine, float] = {}  # seconds, of each directory
         self._numbers = itertools.count()
         secrets = {self.machine(100 * MBIT, 100 * MBIT): self.sim.random.randbytes(32) for _ in range(3)}
-        self.directories = list(secrets)
+        self.authorities = list(secrets)
         self.network = Network.create(
             f"{public_word(s)}@{show_address(m.address)}" for m, s in secrets.items()
         )
         for machine, secret in secrets.items():
-            machine.start(lambda host, now, secret=secret: DirectoryNode(host, self.network, secret, now))
+            machine.start(lambda host, now, secret=secret: AuthorityNode(host, self.network, secret, now))
             self._time(machine)
         for started in range(relays):
             self.add_relay()
@@ -89,27 +89,35 @@ class User:
     def listen(self, public: bool) -> Listener:
         host = self.machine.host
         return Listener(
-            host, self.node.circuits(Side.SEED), self.node.follower, host.random.randbytes(32), public
+            host, self.node.circuits(Side.SEED), self.node.directory_client, host.random.randbytes(32), public
         )
 
-    def search(self, link: ShareLink, on_peer, now: float) -> Finder:
+    def search(self, uri: ShareUri, on_descriptor, now: float) -> Finder:
         return Finder(
-            self.machine.host, self.node.circuits(Side.DOWNLOAD), self.node.follower, link, now, on_peer
+            self.machine.host,
+            self.node.circuits(Side.DOWNLOAD),
+            self.node.directory_client,
+            uri,
+            now,
+            on_descriptor,
         )
 
 
-def offer(listener: Listener, link: ShareLink, complete: bool, now: float) -> Offer:
+def offer(listener: Listener, uri: ShareUri, complete: bool, now: float) -> Offer:
     """Admits everybody, and hangs up on them a little later."""
 
-    def on_open(channel, now: float) -> None:
-        channel.attach(lambda *_: None, lambda now: None)
-        listener._host.timer(channel.circuit.close, now + 10)
+    def on_open(connection, now: float) -> None:
+        connection.attach(lambda *_: None, lambda now: None)
+        listener._host.timer(connection.circuit.close, now + 10)
 
     return listener.offer(
-        link, complete, now, admit=lambda *_: b"", on_open=on_open, on_findable=lambda now: None
+        uri, complete, now, admit=lambda *_: b"", on_open=on_open, on_findable=lambda now: None
     )
 
 
-def is_live(peer: Peer, offer: Offer, population: Population) -> bool:
+def is_live(descriptor: SeederDescriptor, offer: Offer, population: Population) -> bool:
     """Whether the record names a mailbox that the seeder still keeps, at a relay that still runs."""
-    return any(box in offer.peer.mailboxes and box.relay_id in population.relays for box in peer.mailboxes)
+    return any(
+        box in offer.descriptor.intro_circuits and box.relay_id in population.relays
+        for box in descriptor.intro_circuits
+    )

@@ -10,48 +10,48 @@ from collections import Counter
 from benchmarks.population.cast import Population, User, offer
 from benchmarks.population.steady import Meter, spread
 from lab import MBIT
-from lab.rigs.rendezvous import link_for
+from lab.rigs.rendezvous import uri_for
 from lanternfish.directory import Side
-from lanternfish.rendezvous.client import Meeting
+from lanternfish.rendezvous.client import RendezvousCircuit
 
-LINK = link_for("news")
+URI = uri_for("news")
 SEEDING = 0.1
 WINDOW = 5
-PATIENCE = 300
+TIMEOUT = 300
 
 
 class Fan(User):
     def __init__(self, population: Population) -> None:
         super().__init__(population)
-        self.peer_s = self.channel_s = math.inf
+        self.peer_s = self.connection_s = math.inf
         self._peers = {}
 
     def ask(self, now: float) -> None:
         self.started = now
-        self._finder = self.search(LINK, self._found, now)
+        self._finder = self.search(URI, self._found, now)
 
-    def _found(self, peer, now: float) -> None:
-        self._peers[peer.key] = peer
+    def _found(self, descriptor, now: float) -> None:
+        self._peers[descriptor.key] = descriptor
         if self.peer_s == math.inf:
             self.peer_s = now - self.started
             self._meet(None, now)
 
     def _meet(self, failed, now: float) -> None:
         circuits = self.node.circuits(Side.DOWNLOAD)
-        Meeting(
+        RendezvousCircuit(
             self.machine.host, circuits, now, seed_side=False, on_ready=self._invite, on_failed=self._meet
         )
 
-    def _invite(self, meeting: Meeting, now: float) -> None:
-        peer = self.machine.host.random.choice(list(self._peers.values()))
-        meeting.invite(peer, LINK, b"", now, on_open=self._opened)
+    def _invite(self, rendezvous: RendezvousCircuit, now: float) -> None:
+        descriptor = self.machine.host.random.choice(list(self._peers.values()))
+        rendezvous.invite(descriptor, URI, b"", now, on_open=self._opened)
 
-    def _opened(self, channel, now: float) -> None:
-        self.channel_s = now - self.started
+    def _opened(self, connection, now: float) -> None:
+        self.connection_s = now - self.started
         self._finder.eager = False
-        channel.circuit.close(now)
+        connection.circuit.close(now)
         if self.machine.host.random.random() < SEEDING:
-            offer(self.listen(public=False), LINK, False, now)
+            offer(self.listen(public=False), URI, False, now)
 
 
 def run(seed: int, relays: int, users: int) -> dict:
@@ -60,13 +60,13 @@ def run(seed: int, relays: int, users: int) -> dict:
     while len(fans) < users:
         fans += [Fan(population) for _ in range(min(20, users - len(fans)))]
         sim.run(1)
-    offer(User(population, 50 * MBIT, 100 * MBIT).listen(public=False), LINK, True, sim.now)
+    offer(User(population, 50 * MBIT, 100 * MBIT).listen(public=False), URI, True, sim.now)
     sim.run(20)
 
     began, busiest, queued = sim.now, Counter(), 0
     for fan in fans:
         fan.machine.host.timer(fan.ask, began + sim.random.uniform(0, 60))
-    while sim.now < began + PATIENCE and any(fan.channel_s == math.inf for fan in fans):
+    while sim.now < began + TIMEOUT and any(fan.connection_s == math.inf for fan in fans):
         meters = [Meter(machine, sim.now) for machine in population.relays.values()]
         sim.run(WINDOW)
         for meter in meters:
@@ -79,8 +79,8 @@ def run(seed: int, relays: int, users: int) -> dict:
         "relays": relays,
         "users": users,
         "first_seeder_known_s": spread([fan.peer_s for fan in fans if fan.peer_s < math.inf]),
-        "channel_open_s": spread([fan.channel_s for fan in fans if fan.channel_s < math.inf]),
-        "without_a_channel": sum(fan.channel_s == math.inf for fan in fans),
+        "channel_open_s": spread([fan.connection_s for fan in fans if fan.connection_s < math.inf]),
+        "without_a_channel": sum(fan.connection_s == math.inf for fan in fans),
         "fullest_relay_uplinks": [share for _, share in busiest.most_common(5)],
         "busiest_relay_mbit": max(share * machine.up.rate for machine, share in busiest.items()) / MBIT,
         "longest_relay_queue_cells": queued,

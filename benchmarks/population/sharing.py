@@ -9,7 +9,7 @@ from functools import lru_cache
 
 from lanternfish.directory.client import client, path_selection
 from lanternfish.directory.client.weights import Weights
-from lanternfish.directory.consensus import Edition
+from lanternfish.directory.consensus import Consensus
 from lanternfish.host import trim
 
 KEPT = 512
@@ -29,8 +29,10 @@ def _cached(function: Callable, key: Callable) -> Callable:
 
 
 def share_lists() -> None:
-    Edition.read_next = _cached(Edition.read_next, lambda held, document: (held.rank, document))
-    Edition.document = _cached(Edition.document, lambda held, since=0, base=None: (id(held), since, id(base)))
+    Consensus.read_next = _cached(Consensus.read_next, lambda held, document: (held.rank, document))
+    Consensus.document = _cached(
+        Consensus.document, lambda held, since=0, base=None: (id(held), since, id(base))
+    )
     client.decode_records = _cached(client.decode_records, lambda records, known: id(records))
     client.RelayList = _cached(client.RelayList, lambda serial, relays: serial)
     path_selection._weigh = lru_cache(KEPT)(Weights)

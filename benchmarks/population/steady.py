@@ -11,7 +11,7 @@ from statistics import mean, quantiles
 
 from benchmarks.population.cast import Population, User, is_live, offer
 from lab import MBIT
-from lab.rigs.rendezvous import link_for
+from lab.rigs.rendezvous import uri_for
 from lab.simulator import Machine
 
 HOUR = 3600
@@ -19,34 +19,34 @@ TICK = 5
 CHURN = 0.05  # of the relays, each hour
 ARCHIVE = 1000
 ANNOUNCING = 600
-LOOKUP_PATIENCE = 30
+LOOKUP_TIMEOUT = 30
 STRAGGLERS = 2  # seconds after its first list in which a user's bytes still count as spent on that list
 
 
 class Visitor(User):
     def __init__(self, population: Population, collection) -> None:
         super().__init__(population)
-        self.link, self.offer = collection
+        self.uri, self.offer = collection
         self.list_s = self.lookup_s = self.cold_bytes = math.inf
         self.done = False
         self.idle_from = None
         self._finder = None
-        self.node.follower.listeners.append(self._listed)
+        self.node.directory_client.listeners.append(self._listed)
 
     def _listed(self, now: float) -> None:
-        self.node.follower.listeners.remove(self._listed)
+        self.node.directory_client.listeners.remove(self._listed)
         self.list_s = now - self.started
         self.machine.host.timer(self._look_up, now + STRAGGLERS)
 
     def _look_up(self, began: float) -> None:
-        def on_peer(peer, now: float) -> None:
-            if is_live(peer, self.offer, self.population):
+        def on_descriptor(descriptor, now: float) -> None:
+            if is_live(descriptor, self.offer, self.population):
                 self.lookup_s = now - began
                 end.set(now)
 
         self.cold_bytes = self.machine.down.bytes
-        self._finder = self.search(self.link, on_peer, began)
-        end = self.machine.host.timer(self._finish, began + LOOKUP_PATIENCE)
+        self._finder = self.search(self.uri, on_descriptor, began)
+        end = self.machine.host.timer(self._finish, began + LOOKUP_TIMEOUT)
 
     def _finish(self, now: float) -> None:
         self._finder.close(now)
@@ -80,8 +80,8 @@ def run(seed: int, relays: int, users: int, collections: int, hours: int) -> Ite
     for first in range(0, collections, ARCHIVE):
         archives.append(User(population, 100 * MBIT, 100 * MBIT))
         listener = archives[-1].listen(public=len(archives) % 2 == 0)
-        for link in map(link_for, range(first, min(collections, first + ARCHIVE))):
-            catalogue.append((link, offer(listener, link, True, sim.now)))
+        for uri in map(uri_for, range(first, min(collections, first + ARCHIVE))):
+            catalogue.append((uri, offer(listener, uri, True, sim.now)))
     random.shuffle(catalogue)
     zipf = list(itertools.accumulate(1 / rank for rank in range(1, collections + 1)))
     sim.run(ANNOUNCING)
@@ -91,7 +91,7 @@ def run(seed: int, relays: int, users: int, collections: int, hours: int) -> Ite
     busy, staying, results, peak = [], [], [], 0.0
     arrived = replaced = 0
     for minute in range(1, 60 * hours + 1):
-        minutely = [Meter(machine, sim.now) for machine in population.directories]
+        minutely = [Meter(machine, sim.now) for machine in population.authorities]
         for _ in range(60 // TICK):
             elapsed = sim.now - began
             for _ in range(int(relays * CHURN * elapsed / HOUR) - replaced):
@@ -113,7 +113,7 @@ def run(seed: int, relays: int, users: int, collections: int, hours: int) -> Ite
             v.idle_from.rates(now) for v in staying if v.idle_from and now - v.idle_from.since > HOUR * 0.9
         ]
         found = [seconds for _, _, seconds in results if seconds < math.inf]
-        listed = population.directories[0].node.office.follower.current.relays
+        listed = population.authorities[0].node.authority.directory_client.current.relays
         rated = [r.capacity / population.relays[r.id].up.rate for r in listed if r.id in population.relays]
         yield {
             "seed": seed,
@@ -137,8 +137,8 @@ def run(seed: int, relays: int, users: int, collections: int, hours: int) -> Ite
             "relay_kbit": spread(
                 [sum(meters[m].rates(now)) / 125 for m in population.relays.values() if m in meters]
             ),
-            "directory_up_kbit": max(meters[m].rates(now)[0] for m in population.directories) / 125,
-            "directory_down_kbit": max(meters[m].rates(now)[1] for m in population.directories) / 125,
+            "directory_up_kbit": max(meters[m].rates(now)[0] for m in population.authorities) / 125,
+            "directory_down_kbit": max(meters[m].rates(now)[1] for m in population.authorities) / 125,
             "directory_busiest_minute_kbit": peak / 125,
             "directory_cores": max(population.cpu[m] - cpu_before[m] for m in cpu_before) / (now - began),
         }

@@ -11,22 +11,22 @@ from lanternfish.transport.signals import Baseline
 
 
 class Paced:
-    def __init__(self, share, rtt):
-        self.rate = min(FASTEST_START, max(1.0, share / 2))
+    def __init__(self, fair_rate, rtt):
+        self.rate = min(FASTEST_START, max(1.0, fair_rate / 2))
         self.window = 2 * self.rate * rtt + 16
         self.pace = self.rate
         self.count = 0
-        self.allowance = math.inf
+        self.max_rate = math.inf
 
     def sent(self, now):
         self.count += 1
-        return 1 / max(SLOWEST, min(self.pace, self.allowance))
+        return 1 / max(SLOWEST, min(self.pace, self.max_rate))
 
     def paused(self):
         pass
 
     def allow(self, rate):
-        self.allowance = rate
+        self.max_rate = rate
 
 
 class Ledbat(Paced):
@@ -38,8 +38,8 @@ class Ledbat(Paced):
     TARGET = 0.1
     fears_loss = True
 
-    def __init__(self, share, rtt):
-        super().__init__(share, rtt)
+    def __init__(self, fair_rate, rtt):
+        super().__init__(fair_rate, rtt)
         self.cwnd = max(2.0, self.rate * rtt)
         self.baseline = Baseline()
         self.recent = deque(maxlen=4)
@@ -76,8 +76,8 @@ class Bbr(Paced):
     CYCLE = (1.25, 0.75, 1, 1, 1, 1, 1, 1)
     makes_up_for_loss = False
 
-    def __init__(self, share, rtt):
-        super().__init__(share, rtt)
+    def __init__(self, fair_rate, rtt):
+        super().__init__(fair_rate, rtt)
         self.history = deque(maxlen=1024)
         self.best = deque([self.rate], maxlen=10)
         self.min_rtt = math.inf
@@ -134,8 +134,8 @@ class Hybrid(Paced):
     Lost cells count as progress. Its backstop for short buffers and its wall-clock drain pause are left out.
     """
 
-    def __init__(self, share, rtt):
-        super().__init__(share, rtt)
+    def __init__(self, fair_rate, rtt):
+        super().__init__(fair_rate, rtt)
         self.baseline = Baseline()
         self.history = deque(maxlen=1024)
         self.min_rtt = math.inf

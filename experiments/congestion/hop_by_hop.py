@@ -13,7 +13,7 @@ from collections import Counter
 from itertools import pairwise
 
 from experiments.congestion.controllers import Paced
-from lab.path_model.model import MBIT, Channel, Lane, Station, World
+from lab.path_model.model import MBIT, Connection, FlowQueue, Station, World
 from lab.path_model.scenarios import AMPLE, PATHS, between, quantile, wiring
 
 BULK = 20
@@ -31,7 +31,7 @@ class Stream:
         self.early = {}
 
 
-class RepairingLane(Lane):
+class RepairingFlowQueue(FlowQueue):
     def __init__(self, station, wire, to, deliver, *, streams, shared, held):
         super().__init__(station, wire, to, deliver)
         self.stream = streams((station, to) if shared else self)
@@ -73,10 +73,10 @@ class RepairingLane(Lane):
 
 
 class Steady(Paced):
-    def __init__(self, share, rtt):
-        super().__init__(share, rtt)
-        self.rate = self.pace = share
-        self.window = 20 * share * rtt
+    def __init__(self, fair_rate, rtt):
+        super().__init__(fair_rate, rtt)
+        self.rate = self.pace = fair_rate
+        self.window = 20 * fair_rate * rtt
 
     def acknowledged(self, samples, rtt, now):
         pass
@@ -88,12 +88,15 @@ def run(path, scheme, bulk):
     relays = [Station(world, RELAY_RATE) for _ in range(links - 1)]
     stations = [Station(world, AMPLE), *relays, Station(world, AMPLE)]
     streams = functools.cache(lambda key: Stream())
-    lane = functools.partial(RepairingLane, streams=streams, shared=scheme == "shared", held=held)
+    flow_queue = functools.partial(RepairingFlowQueue, streams=streams, shared=scheme == "shared", held=held)
     # Either way the busiest relay is equally loaded: by what survived one link, or by its own resending.
-    share = LOAD * RELAY_RATE / BULK * (1 / (1 - loss) if scheme == "end to end" else 1 - loss)
-    options = {"lane": Lane if scheme == "end to end" else lane}
-    crowd = [Channel(world, stations, wires, share=share, controller=Steady, **options) for _ in range(bulk)]
-    quiet = Channel(world, stations, wires, stock=0, **options)
+    fair_rate = LOAD * RELAY_RATE / BULK * (1 / (1 - loss) if scheme == "end to end" else 1 - loss)
+    options = {"flow_queue": FlowQueue if scheme == "end to end" else flow_queue}
+    crowd = [
+        Connection(world, stations, wires, fair_rate=fair_rate, controller=Steady, **options)
+        for _ in range(bulk)
+    ]
+    quiet = Connection(world, stations, wires, stock=0, **options)
     sent_at, rtts, most_held = [], [], 0
     quiet.receiver.on_pong = lambda seq, now: rtts.append(now - sent_at[seq])
     world.run(START)
@@ -108,8 +111,8 @@ def run(path, scheme, bulk):
     row = f"{path:7}{scheme:12}{bulk:5}  ping p50 {quantile(rtts, 0.5):.2f}s p99 {quantile(rtts, 0.99):.2f}s"
     row += f" lost {1 - len(rtts) / len(sent_at):4.0%}"
     if bulk:
-        delivered = sum(between(channel, START, END) for channel in crowd)
-        gaps = [b - a for channel in crowd for a, b in pairwise(channel.arrivals) if a > START]
+        delivered = sum(between(connection, START, END) for connection in crowd)
+        gaps = [b - a for connection in crowd for a, b in pairwise(connection.arrivals) if a > START]
         row += f"  goodput {delivered / (END - START) / RELAY_RATE:.0%}  gap p99 {quantile(gaps, 0.99):.2f}s"
         row += f"  relay cells/message {carried / delivered:.2f}  held {most_held}"
     return row

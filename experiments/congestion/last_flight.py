@@ -8,7 +8,7 @@ messages give them all, and coding takes no time. Lost ones are also resent, as 
 
 import math
 
-from lab.path_model.model import MBIT, Channel, World
+from lab.path_model.model import MBIT, Connection, World
 from lab.path_model.scenarios import line, quantile, wiring
 
 BLOCK = 160
@@ -24,21 +24,23 @@ SCHEMES = {"resend only": (1, 0), "duplicates": (2, 0), "code +25%": (1, 0.25), 
 def transfer(path, needed, rate, copies, parity, seed):
     """Seconds from the first sending of the last message until all is known, and the cells sent in excess."""
     world, block = World(seed), min(BLOCK, needed)
-    channel = Channel(world, line(world, path, rate), wiring(path), stock=needed + math.ceil(parity * block))
-    channel.sender.copies = copies
+    connection = Connection(
+        world, line(world, path, rate), wiring(path), stock=needed + math.ceil(parity * block)
+    )
+    connection.sender.copies = copies
 
     def complete():
-        plain = sum(number in channel.seen for number in range(1, needed - block + 1))
-        return plain == needed - block and len(channel.seen) >= needed
+        plain = sum(number in connection.seen for number in range(1, needed - block + 1))
+        return plain == needed - block and len(connection.seen) >= needed
 
-    while channel.supplied < needed:
+    while connection.supplied < needed:
         world.run(world.now + 0.02)
     since = world.now if needed > BLOCK else 0
     while not complete() and world.now < since + 120:
         world.run(world.now + 0.02)
     took = world.now - since
-    world.run(world.now + channel.sender.rtt / 2)  # until the seeder could be told to stop
-    return took, channel.down.sent - needed
+    world.run(world.now + connection.sender.rtt / 2)  # until the seeder could be told to stop
+    return took, connection.down.sent - needed
 
 
 def main():

@@ -6,10 +6,10 @@ from random import Random
 from statistics import quantiles
 
 from lab import MBIT
-from lab.rigs.directory import Federation, Reader, follower, listing, made_up, saturate
+from lab.rigs.directory import Federation, Reader, directory_client, listing, made_up, saturate
 from lab.weather import ROUGH, WORST_IN_PAIRS
 from lanternfish.directory import Side
-from lanternfish.directory.client import Paths
+from lanternfish.directory.client import PathSelector
 
 
 def show(name: str, values: list[float]) -> None:
@@ -26,7 +26,7 @@ def cold() -> None:
             times = []
             for _ in range(500):
                 user = federation.user()
-                times.append(federation.sim.run_until(lambda user=user: follower(user).current))
+                times.append(federation.sim.run_until(lambda user=user: directory_client(user).current))
                 user.kill()
             show(f"{name}, {state}", times)
             federation.c.kill()
@@ -35,7 +35,9 @@ def cold() -> None:
 def liveness() -> None:
     federation = Federation(1, WORST_IN_PAIRS, relays=20).settled()
     sizes = []
-    follower(federation.a).on_edition.append(lambda edition, now: sizes.append(len(edition.records)))
+    directory_client(federation.a).on_consensus.append(
+        lambda consensus, now: sizes.append(len(consensus.records))
+    )
     sent = sum(relay.up.bytes for relay in federation.relays)
     federation.periods(1200)
     sent = sum(relay.up.bytes for relay in federation.relays) - sent
@@ -89,7 +91,7 @@ def filling() -> None:
     reader = Reader(relays)
     for _ in range(4000):
         reader.host._memory.clear()
-        downloader, seeder = (Paths(reader.host, reader.follower, side) for side in Side)
+        downloader, seeder = (PathSelector(reader.host, reader.directory_client, side) for side in Side)
         ours, theirs = Counter(), Counter()
         for _ in range(12):
             path = downloader.choose(0, busy=ours)
@@ -103,7 +105,7 @@ def filling() -> None:
 
 def choosing() -> None:
     reader = Reader(heavy_tailed(3000))
-    paths = Paths(reader.host, reader.follower, Side.DOWNLOAD)
+    paths = PathSelector(reader.host, reader.directory_client, Side.DOWNLOAD)
     for name, count in ("the first path from a list of 3,000", 1), ("each further one", 10_000):
         started = time.process_time()
         for _ in range(count):

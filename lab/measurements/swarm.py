@@ -31,12 +31,13 @@ def timeline(rehearsal: Rehearsal) -> None:
         gained = sum(user.verified for user in users) - verified
         verified += gained
         fetches = [user.download.fetch for user in users if user.download.fetch and user.machine.running]
-        feeds = [feed for fetch in fetches for feed in fetch.fleet.feeds]
+        connections = [connection for fetch in fetches for connection in fetch.pool.connections]
         wasted = sum(fetch.table.wasted_chunks for fetch in fetches)
         received = sum(fetch.table.received_chunks for fetch in fetches)
         carried = sum(lately[relay] for relay in relays)
         print(
-            f"{rehearsal.now:4.0f} {len(fetches):6} {len(feeds):5} {sum(not f.outstanding for f in feeds):4}",
+            f"{rehearsal.now:4.0f} {len(fetches):6} {len(connections):5}",
+            f"{sum(not each.outstanding for each in connections):4}",
             f"{carried / seconds / sum(relays.values()):7.2f}",
             f"{sum(lately[relay] > 0.9 * seconds * rate for relay, rate in relays.items()):4}",
             f"{carried / max(1, gained):10.2f} {100 * wasted / max(1, received):5.1f} ",

@@ -17,7 +17,7 @@ from lanternfish.transport import Receiver, Sender
 MBIT = 1e6 / 8 / 1400  # cells a second
 
 CREDIT = 8
-PATIENCE = 1.5  # a lane's cells are dropped at this age...
+QUEUE_TIMEOUT = 1.5  # a lane's cells are dropped at this age...
 ALWAYS_KEPT = 8  # ...unless it has no more than these
 
 
@@ -95,49 +95,49 @@ class Station:
     def __init__(self, world, rate, downlink=None):
         self.world, self.rate, self.downlink = world, rate, downlink
         self.sent = self.dropped = 0
-        self.lanes = []  # a heap of those with something to send
+        self.flow_queues = []  # a heap of those with something to send
         self._virtual = 0.0
         self._busy = False
         self._order = itertools.count()
         self._usage = (0.0, 0, rate)
 
-    def share(self, now):
+    def fair_rate(self, now):
         """The hint: what one more channel would get."""
         since, sent, spare = self._usage
         if now - since > 1:
             spare = self.rate - (self.sent - sent) / (now - since)
             self._usage = (now, self.sent, spare)
-        return max(spare, self.rate / (1 + len(self.lanes)))
+        return max(spare, self.rate / (1 + len(self.flow_queues)))
 
-    def activate(self, lane, now):
-        lane.active = True
-        lane.tag = max(lane.tag, self._virtual - CREDIT)
-        heapq.heappush(self.lanes, (lane.tag, next(self._order), lane))
+    def activate(self, flow_queue, now):
+        flow_queue.active = True
+        flow_queue.tag = max(flow_queue.tag, self._virtual - CREDIT)
+        heapq.heappush(self.flow_queues, (flow_queue.tag, next(self._order), flow_queue))
         if not self._busy:
             self._busy = True
             self.world.at(now, self._serve)
 
     def _serve(self, _, now):
-        while self.lanes:
-            tag, _, lane = heapq.heappop(self.lanes)
-            cell = lane.take(now)
+        while self.flow_queues:
+            tag, _, flow_queue = heapq.heappop(self.flow_queues)
+            cell = flow_queue.take(now)
             if cell is None:
-                lane.active = False
+                flow_queue.active = False
                 continue
             self._virtual = max(self._virtual, tag)
-            lane.tag = tag + 1
-            if lane.cells or lane.source:
-                heapq.heappush(self.lanes, (lane.tag, next(self._order), lane))
+            flow_queue.tag = tag + 1
+            if flow_queue.cells or flow_queue.source:
+                heapq.heappush(self.flow_queues, (flow_queue.tag, next(self._order), flow_queue))
             else:
-                lane.active = False
+                flow_queue.active = False
             self.sent += 1
             self.world.at(now + 1 / self.rate, self._serve)
-            lane.transmit(cell, now)
+            flow_queue.transmit(cell, now)
             return
         self._busy = False
 
 
-class Lane:
+class FlowQueue:
     """One channel's place in one station's uplink, and the wire to the next station."""
 
     def __init__(self, station, wire, to, deliver):
@@ -154,7 +154,7 @@ class Lane:
 
     def push(self, cell, now):
         cells = self.cells
-        while len(cells) >= ALWAYS_KEPT and now - cells[0][0] > PATIENCE:
+        while len(cells) >= ALWAYS_KEPT and now - cells[0][0] > QUEUE_TIMEOUT:
             cells.popleft()
             self.station.dropped += 1
         cells.append((now, cell))
@@ -178,19 +178,32 @@ class Lane:
             self.station.world.at(done, self.deliver, cell)
 
 
-class Channel:
+class Connection:
     """Carries numbered messages from the first station to the last. `wires(a, b)` joins two of them."""
 
     def __init__(
-        self, world, stations, wires, *, stock=10**12, share=None, downlink=None, lane=Lane, **options
+        self,
+        world,
+        stations,
+        wires,
+        *,
+        stock=10**12,
+        fair_rate=None,
+        downlink=None,
+        flow_queue=FlowQueue,
+        **options,
     ):
         now = self.opened = world.now
         self.stock = stock
         self.supplied = self.duplicates = 0
         self.arrivals = []  # when each new message came
         self.seen = set()
-        self.down = self._chain(stations, wires, lambda cell, now: self.receiver.receive(cell, now), lane)
-        self.up = self._chain(stations[::-1], wires, lambda cell, now: self.sender.receive(cell, now), lane)
+        self.down = self._chain(
+            stations, wires, lambda cell, now: self.receiver.receive(cell, now), flow_queue
+        )
+        self.up = self._chain(
+            stations[::-1], wires, lambda cell, now: self.sender.receive(cell, now), flow_queue
+        )
         rtt = 2 * sum(wires(a, b).delay for a, b in itertools.pairwise(stations))
         one, other = world.random.randbytes(32), world.random.randbytes(32)
         self.sender = Sender(
@@ -199,7 +212,7 @@ class Channel:
             now,
             wake=self.down.wake,
             supply=self._supply,
-            share=share or min(station.share(now) for station in stations[1:-1]),
+            fair_rate=fair_rate or min(station.fair_rate(now) for station in stations[1:-1]),
             rtt=rtt,
             **{"on_message": lambda message, now: None, "on_dead": lambda now: None} | options,
         )
@@ -216,11 +229,11 @@ class Channel:
         self.sender.nudge(now)
 
     @staticmethod
-    def _chain(stations, wires, deliver, make_lane):
+    def _chain(stations, wires, deliver, make_flow_queue):
         for station, to in reversed(list(itertools.pairwise(stations))):
-            lane = make_lane(station, wires(station, to), to, deliver)
-            deliver = lane.push
-        return lane
+            flow_queue = make_flow_queue(station, wires(station, to), to, deliver)
+            deliver = flow_queue.push
+        return flow_queue
 
     def restock(self, count, now):
         self.stock += count

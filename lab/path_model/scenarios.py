@@ -4,7 +4,7 @@ import functools
 import statistics
 from bisect import bisect
 
-from lab.path_model.model import MBIT, Channel, Fifo, Station, Wire, World
+from lab.path_model.model import MBIT, Connection, Fifo, Station, Wire, World
 from lanternfish.transport import Downlink
 
 AMPLE = 1000 * MBIT
@@ -34,19 +34,19 @@ def survival(path, links=None):
     return (1 - loss) ** (count - 1 if links is None else links)
 
 
-def between(channel, start, end):
-    return bisect(channel.arrivals, end) - bisect(channel.arrivals, start)
+def between(connection, start, end):
+    return bisect(connection.arrivals, end) - bisect(connection.arrivals, start)
 
 
 def quantile(values, share):
     return sorted(values)[min(len(values) - 1, int(share * len(values)))]
 
 
-def reach(channels, rate, since, until):
+def reach(connections, rate, since, until):
     """Seconds until half a second's arrivals first come at that rate."""
     for tenth in range(int(10 * (until - since))):
         start = since + tenth / 10
-        if sum(between(channel, start, start + 0.5) for channel in channels) >= rate / 2:
+        if sum(between(connection, start, start + 0.5) for connection in connections) >= rate / 2:
             return start - since
     return until - since
 
@@ -65,15 +65,15 @@ def alone(path, seed, mbit=20, **options):
     """One channel through an idle relay for 40 s."""
     world = World(seed)
     stations = line(world, path, mbit * MBIT)
-    channel = Channel(world, stations, wiring(path), **options)
+    connection = Connection(world, stations, wiring(path), **options)
     world.run(40)
     limit = mbit * MBIT * survival(path)
     return {
-        "goodput%": 100 * between(channel, 0, 40) / 40 / limit,
-        "steady%": 100 * between(channel, 20, 40) / 20 / limit,
-        "to80_s": reach([channel], 0.8 * limit, 0, 40),
-        "drop%": 100 * stations[1].dropped / channel.down.sent,
-        "dup%": 100 * channel.duplicates / channel.down.sent,
+        "goodput%": 100 * between(connection, 0, 40) / 40 / limit,
+        "steady%": 100 * between(connection, 20, 40) / 20 / limit,
+        "to80_s": reach([connection], 0.8 * limit, 0, 40),
+        "drop%": 100 * stations[1].dropped / connection.down.sent,
+        "dup%": 100 * connection.duplicates / connection.down.sent,
     }
 
 
@@ -81,14 +81,14 @@ def step(path, seed, **options):
     """The relay falls from 10 to 2.5 Mbit/s for 15 s."""
     world = World(seed)
     stations = line(world, path, 10 * MBIT)
-    channel = Channel(world, stations, wiring(path), **options)
+    connection = Connection(world, stations, wiring(path), **options)
     for until, mbit in ((15, 2.5), (30, 10), (55, 10)):
         world.run(until)
         stations[1].rate = mbit * MBIT
     return {
-        "low%": 100 * between(channel, 17, 30) / 13 / (2.5 * MBIT * survival(path)),
+        "low%": 100 * between(connection, 17, 30) / 13 / (2.5 * MBIT * survival(path)),
         "dropped": stations[1].dropped,
-        "regain_s": reach([channel], 0.8 * 10 * MBIT * survival(path), 30, 55),
+        "regain_s": reach([connection], 0.8 * 10 * MBIT * survival(path), 30, 55),
     }
 
 
@@ -96,11 +96,11 @@ def thaw(seed, **options):
     """A crowd leaves, and a channel's share rises from 2 to 200 cells/s."""
     world = World(seed)
     stations = line(world, "mid4", 2)
-    channel = Channel(world, stations, wiring("mid4"), **options)
+    connection = Connection(world, stations, wiring("mid4"), **options)
     world.run(100)
     stations[1].rate = 200
     world.run(200)
-    return {"regain_s": reach([channel], 160 * survival("mid4"), 100, 200)}
+    return {"regain_s": reach([connection], 160 * survival("mid4"), 100, 200)}
 
 
 def shallow(seed, **options):
@@ -108,10 +108,10 @@ def shallow(seed, **options):
     world = World(seed)
     stations = line(world, "mid4", AMPLE)
     fifo = stations[2].downlink = Fifo(10 * MBIT, 0.02)
-    channel = Channel(world, stations, wiring("mid4"), **options)
+    connection = Connection(world, stations, wiring("mid4"), **options)
     world.run(60)
     return {
-        "goodput%": 100 * between(channel, 0, 60) / 60 / (fifo.rate * survival("mid4", 2)),
+        "goodput%": 100 * between(connection, 0, 60) / 60 / (fifo.rate * survival("mid4", 2)),
         "drop%": 100 * fifo.dropped / (fifo.dropped + fifo.passed),
     }
 
@@ -121,19 +121,19 @@ def downlink(seed, mbit=10, rationed=True, **options):
     world = World(seed)
     fifo = Fifo(mbit * MBIT, 0.8)
     rationing = Downlink(world.host, fifo.delay) if rationed else None
-    channels, delays = [], []
+    connections, delays = [], []
 
     def add():
         rtt = world.random.uniform(0.1, 0.25)
         wires = functools.cache(lambda a, b: Wire(rtt / 2, 0.03))
         stations = [Station(world, 30 * MBIT) for _ in range(4)] + [Station(world, AMPLE, fifo)]
-        channels.append(Channel(world, stations, wires, downlink=rationing, **options))
+        connections.append(Connection(world, stations, wires, downlink=rationing, **options))
 
     for _ in range(8):
         add()
     for oldest in range(18):
         delays += watch(world, fifo, 5 * oldest, 5 * oldest + 5)
-        channels[oldest].close()
+        connections[oldest].close()
         add()
     return {
         "used%": 100 * fifo.passed / 90 / fifo.rate,
@@ -149,15 +149,15 @@ def uplink(path, seed, **options):
     seeder, downloader = Station(world, 20 * MBIT), Station(world, 20 * MBIT)
     relays = [Station(world, 20 * MBIT) for _ in range(12)]
     wires, hops = wiring(path), PATHS[path][0] - 1
-    channels = [
-        Channel(world, [seeder, *world.random.sample(relays, hops), downloader], wires, **options)
+    connections = [
+        Connection(world, [seeder, *world.random.sample(relays, hops), downloader], wires, **options)
         for _ in range(6)
     ]
     world.run(30)
     limit = seeder.rate * survival(path, hops + 1)
     return {
-        "goodput%": 100 * sum(len(channel.arrivals) for channel in channels) / 30 / limit,
-        "to80_s": reach(channels, 0.8 * limit, 0, 30),
+        "goodput%": 100 * sum(len(connection.arrivals) for connection in connections) / 30 / limit,
+        "to80_s": reach(connections, 0.8 * limit, 0, 30),
     }
 
 
@@ -165,17 +165,17 @@ def crowd(count, seed, each=2.2, **options):
     """Channels that all cross the same three relays, and get `each` cells a second there."""
     world = World(seed)
     relays = [Station(world, count * each) for _ in range(3)]
-    wires, channels = wiring("mid4"), []
+    wires, connections = wiring("mid4"), []
     joined, start, end = (30, 90, 150) if each < 10 else (5, 15, 35)
     for number in range(count):
         world.run(joined * number / count)
         path = [Station(world, AMPLE), *world.random.sample(relays, 3), Station(world, AMPLE)]
-        channels.append(Channel(world, path, wires, **options))
+        connections.append(Connection(world, path, wires, **options))
     world.run(start)
     dropped = sum(relay.dropped for relay in relays)
     world.run(end)
-    got = [between(channel, start, end) for channel in channels]
-    gaps = [b - a for c in channels for a, b in zip(c.arrivals, c.arrivals[1:], strict=False) if a > start]
+    got = [between(connection, start, end) for connection in connections]
+    gaps = [b - a for c in connections for a, b in zip(c.arrivals, c.arrivals[1:], strict=False) if a > start]
     return {
         "goodput%": 100 * sum(got) / (end - start) / (count * each * survival("mid4", 2)),
         "jain": sum(got) ** 2 / count / sum(cells**2 for cells in got),
@@ -215,7 +215,7 @@ def mesh(seed, count=36, dry=False, **options):
     wires = functools.cache(lambda a, b: Wire(delay(frozenset((a, b))), random.uniform(0.01, 0.05)))
     delay = functools.cache(lambda pair: random.uniform(0.04, 0.15))
     plan = World(seed + 1).random  # the same comings and goings for every controller
-    live, channels = {}, []
+    live, connections = {}, []
 
     def replace(old, now):
         if old:
@@ -225,18 +225,18 @@ def mesh(seed, count=36, dry=False, **options):
         while len(hops) < length:
             hops += {plan.choices(relays, sizes)[0]} - set(hops)
         path = [Station(world, plan.uniform(5, 30) * MBIT), *hops, Station(world, AMPLE)]
-        channel = Channel(world, path, wires, stock=0 if dry else 10**12, **options)
-        live[channel] = path
-        channels.append(channel)
-        world.at(now + plan.uniform(20, 60) * (1 if old else plan.random()), replace, channel)
+        connection = Connection(world, path, wires, stock=0 if dry else 10**12, **options)
+        live[connection] = path
+        connections.append(connection)
+        world.at(now + plan.uniform(20, 60) * (1 if old else plan.random()), replace, connection)
         if dry:
-            refill(channel, now)
+            refill(connection, now)
 
-    def refill(channel, now):
-        if channel in live:
-            if channel.supplied == channel.stock:
-                channel.restock(210 * random.randint(1, 6), now)
-            world.at(now + random.uniform(0.2, 2), refill, channel)
+    def refill(connection, now):
+        if connection in live:
+            if connection.supplied == connection.stock:
+                connection.restock(210 * random.randint(1, 6), now)
+            world.at(now + random.uniform(0.2, 2), refill, connection)
 
     for _ in range(count):
         replace(None, 0)
@@ -247,16 +247,16 @@ def mesh(seed, count=36, dry=False, **options):
         rates = fair_rates(paths, 0.97)
         ideal.append(sum(rate * 0.97 ** (len(path) - 1) for rate, path in zip(rates, paths, strict=True)))
     world.run(end)
-    sent = sum(channel.down.sent for channel in channels)
+    sent = sum(connection.down.sent for connection in connections)
     return {
         "goodput%": 100
-        * sum(between(c, start, end) for c in channels)
+        * sum(between(c, start, end) for c in connections)
         / (end - start)
         / statistics.mean(ideal),
         "drop%": 100 * sum(relay.dropped for relay in relays) / sent,
-        "dup%": 100 * sum(channel.duplicates for channel in channels) / sent,
-        "acks%": 100 * sum(channel.up.sent for channel in channels) / sent,
-        "rtt_s": statistics.mean(channel.sender.rtt for channel in live),
+        "dup%": 100 * sum(connection.duplicates for connection in connections) / sent,
+        "acks%": 100 * sum(connection.up.sent for connection in connections) / sent,
+        "rtt_s": statistics.mean(connection.sender.rtt for connection in live),
     }
 
 

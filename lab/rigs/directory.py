@@ -7,13 +7,13 @@ from lab import MBIT, Simulator, Weather
 from lab.simulator import UNIX_TIME_AT_START, Machine
 from lab.weather import ROUGH
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import DirectorySecret, Network, Relay, RelayList, Side, relay_id, show_address
-from lanternfish.directory.client import Follower
-from lanternfish.directory.consensus import NO_COMMITMENT, Edition, Header, Signed
+from lanternfish.directory import AuthoritySecret, Network, Relay, RelayList, Side, relay_id, show_address
+from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.consensus import NO_COMMITMENT, Consensus, Header, Signed
 from lanternfish.directory.records import digest_records, encode_relay
 from lanternfish.host import Host
 from lanternfish.link import Links
-from lanternfish.node.authority import DirectoryNode
+from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
 from lanternfish.wire import sizes
@@ -24,7 +24,7 @@ def secret(name: object) -> bytes:
 
 
 def network_of(names: str, testing: bool = False) -> Network:
-    members = (f"{DirectorySecret(secret(name)).public.word}@30.{ord(name)}.0.1:7000" for name in names)
+    members = (f"{AuthoritySecret(secret(name)).public.word}@30.{ord(name)}.0.1:7000" for name in names)
     return Network.create(members, testing)
 
 
@@ -41,12 +41,12 @@ def records_of(relays) -> tuple[bytes, ...]:
     return tuple(sorted(map(encode_relay, relays)))
 
 
-def edition_of(relays, serial=UNIX_TIME_AT_START, *, by="abc", network=NETWORK, successor=None, after=None):
-    commitments = (NO_COMMITMENT,) * len((successor or network).directories)
+def consensus_of(relays, serial=UNIX_TIME_AT_START, *, by="abc", network=NETWORK, successor=None, after=None):
+    commitments = (NO_COMMITMENT,) * len((successor or network).authorities)
     header = Header(serial, network, successor, commitments, digest_records(records_of(relays)))
-    signers = [DirectorySecret(secret(name)) for name in by]
+    signers = [AuthoritySecret(secret(name)) for name in by]
     signatures = {network.seat(signer.public): signer.sign(header.statement) for signer in signers}
-    return (after or Edition.blank(network)).followed_by(Signed(header, signatures), records_of(relays))
+    return (after or Consensus.blank(network)).followed_by(Signed(header, signatures), records_of(relays))
 
 
 class Reader:
@@ -55,11 +55,11 @@ class Reader:
     def __init__(self, relays, seed: int = 1, memory=None, has_ipv4: bool = True) -> None:
         self.host = Host(Random(seed), UNIX_TIME_AT_START, memory)
         self.host.has_ipv4 = has_ipv4
-        self.follower = Follower(self.host, Links(self.host), NETWORK, 0, mirrors=None)
+        self.directory_client = DirectoryClient(self.host, Links(self.host), NETWORK, 0, caches=None)
         self.publish(relays)
 
     def publish(self, relays) -> None:
-        self.follower.current = RelayList(0, relays)
+        self.directory_client.current = RelayList(0, relays)
 
 
 class Federation:
@@ -79,14 +79,14 @@ class Federation:
             self.relay()
 
     def network_of(self, names: str, testing: bool = True) -> Network:
-        words = {name: DirectorySecret(secret(name)).public.word for name in names}
+        words = {name: AuthoritySecret(secret(name)).public.word for name in names}
         return Network.create(
             (f"{words[n]}@{show_address(self.machines[n].address)}" for n in names), testing
         )
 
     def start(self, name: str, network: Network, **options) -> None:
         self.machines[name].start(
-            lambda host, now: DirectoryNode(host, network, secret(name), now, **options)
+            lambda host, now: AuthorityNode(host, network, secret(name), now, **options)
         )
 
     def relay(self, up=2 * MBIT, *, claim=None, side=None, family=None, address=None, **options) -> Machine:
@@ -121,11 +121,11 @@ class Federation:
         return self
 
     def periods(self, count: float) -> None:
-        self.sim.run(count * follower(self.a if self.a.running else self.b).periods.edition)
+        self.sim.run(count * directory_client(self.a if self.a.running else self.b).periods.consensus)
 
 
-def follower(machine: Machine) -> Follower:
-    return getattr(machine.node, "office", machine.node).follower
+def directory_client(machine: Machine) -> DirectoryClient:
+    return getattr(machine.node, "authority", machine.node).directory_client
 
 
 def key_of(relay: Machine) -> bytes:
@@ -133,16 +133,16 @@ def key_of(relay: Machine) -> bytes:
 
 
 def listing(relay: Machine, seen_by: Machine) -> Relay | None:
-    current = follower(seen_by).current
+    current = directory_client(seen_by).current
     return current and current.get(relay_id(key_of(relay)))
 
 
-def saturate(federation, relay, towards, lanes=200) -> None:
+def saturate(federation, relay, towards, flow_queues=200) -> None:
     """Gives a relay that many bulk circuits which never run dry."""
     node, now = relay.node, federation.sim.now
     link = node.links.connect(towards.address, key_of(towards), now)
     towards.node.links.on_stray = lambda *_: None
-    for circuit_id in range(1, lanes + 1):
-        lane = link.lane(circuit_id)
-        lane.source = lambda now: bytes(sizes.BODY)
-        lane.wake(now)
+    for circuit_id in range(1, flow_queues + 1):
+        flow_queue = link.flow_queue(circuit_id)
+        flow_queue.source = lambda now: bytes(sizes.BODY)
+        flow_queue.wake(now)

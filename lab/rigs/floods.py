@@ -21,8 +21,8 @@ from lab.world import Original, User, World
 from lanternfish.crypto import Initiator
 from lanternfish.directory import Relay, Side
 from lanternfish.onion import Circuit
-from lanternfish.rendezvous import Peer, proof_of_work
-from lanternfish.rendezvous.descriptors import Mailbox, Persona, mailbox_id
+from lanternfish.rendezvous import SeederDescriptor, proof_of_work
+from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys, intro_circuit_id
 from lanternfish.rendezvous.introduction import Invitation, label, prologue
 from lanternfish.rendezvous.messages import Announcement, Delivery, Page, Receipt, Request
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
@@ -40,9 +40,7 @@ TALK = Original.make("talk", [300_000])
 
 def lucky_score(target: int, random: Random) -> bytes:
     """A nonce that is its own score, drawn as the first to reach the target would be."""
-    return min(int(target / (1 - random.random())), proof_of_work.HIGHEST_SCORE).to_bytes(
-        4
-    ) + random.randbytes(4)
+    return min(int(target / (1 - random.random())), proof_of_work.MAX_SCORE).to_bytes(4) + random.randbytes(4)
 
 
 @contextmanager
@@ -71,9 +69,9 @@ class Attacker:
         self.bots = [Actor(world) for _ in range(ADDRESSES)]
         for bot in self.bots:
             bot.node.circuits(Side.SEED)
-        self.sim.run_until(lambda: all(bot.node.follower.current for bot in self.bots))
-        self.listed = self.bots[0].node.follower.current
-        self.topic = topic_of(world, TALK.link)
+        self.sim.run_until(lambda: all(bot.node.directory_client.current for bot in self.bots))
+        self.listed = self.bots[0].node.directory_client.current
+        self.topic = topic_of(world, TALK.uri)
         self.replicas = self.listed.ring(self.topic.position, 4)
         self.sent = 0
 
@@ -94,43 +92,43 @@ class Attacker:
         )
         return circuit
 
-    def silent_seeders(self) -> Iterator[Peer]:
+    def silent_seeders(self) -> Iterator[SeederDescriptor]:
         """Their mailboxes take introductions, and nobody comes. That wastes the most of a newcomer's time."""
         places = []
         for relay in self.random.sample(self.listed.relays, 3):
             self.ask(relay, Request.LISTEN, claim := self.random.randbytes(16), hold=True)
-            places.append(Mailbox(relay.id, mailbox_id(claim)))
+            places.append(IntroCircuitAddress(relay.id, intro_circuit_id(claim)))
         while True:
-            yield Persona(self.random.randbytes(32), TALK.link).sign(
+            yield SeederKeys(self.random.randbytes(32), TALK.uri).sign(
                 self.random.random() < 0.5, True, places, 0
             )
 
-    def idle_seeders(self) -> Iterator[Peer]:
+    def idle_seeders(self) -> Iterator[SeederDescriptor]:
         """They come to the meeting, say that they have everything, and send nothing."""
         greeting = messages.write_greeting(messages.EVERYTHING)
         listeners = [
-            Listener(bot.host, bot.node.circuits(Side.SEED), bot.node.follower, b"", False)
+            Listener(bot.host, bot.node.circuits(Side.SEED), bot.node.directory_client, b"", False)
             for bot in self.bots
         ]
         for listener in listeners:
-            listener._path_to = lambda meeting, now: (meeting,)
-        sets = [listener._open_mailboxes(self.sim.now) for listener in listeners]
+            listener._path_to = lambda rendezvous_point, now: (rendezvous_point,)
+        sets = [listener._open_intro_circuits(self.sim.now) for listener in listeners]
         self.sim.run(2)
         for number in count():
-            listener, mailboxes = listeners[number % ADDRESSES], sets[number % ADDRESSES]
+            listener, intro_circuits = listeners[number % ADDRESSES], sets[number % ADDRESSES]
             listener._secret = self.random.randbytes(32)
-            listener._open_mailboxes = lambda now, mailboxes=mailboxes: mailboxes
+            listener._open_intro_circuits = lambda now, intro_circuits=intro_circuits: intro_circuits
             offer = listener.offer(
-                TALK.link, True, self.sim.now, admit=lambda *_: greeting, on_open=ignore, on_findable=ignore
+                TALK.uri, True, self.sim.now, admit=lambda *_: greeting, on_open=ignore, on_findable=ignore
             )
-            offer._notice.publish = ignore
-            yield offer._persona.sign(self.random.random() < 0.5, True, mailboxes.current, 0)
+            offer._published.publish = ignore
+            yield offer._seeder_keys.sign(self.random.random() < 0.5, True, intro_circuits.current, 0)
 
     def announce(
         self,
-        fakes: Iterator[Peer],
+        fakes: Iterator[SeederDescriptor],
         relays: list[Relay],
-        slots: int = descriptor_store.MOST_SLOTS_PER_TOPIC,
+        slots: int = descriptor_store.MAX_SLOTS_PER_TOPIC,
         cores: float = CORES,
     ):
         """Holds every slot, each with another fake, and spreads all its work evenly over their bids."""
@@ -159,7 +157,7 @@ class Attacker:
             self.sim.run(0.005)
         self.every(gap, partial(place, int(cores * TRIES_PER_SECOND * gap)))
 
-    def churn(self, fakes: Iterator[Peer], per_second: float) -> None:
+    def churn(self, fakes: Iterator[SeederDescriptor], per_second: float) -> None:
         """Looks like an honest crowd: ever new fakes, which take turns and never bid."""
 
         def place() -> None:
@@ -171,30 +169,32 @@ class Attacker:
 
         self.every(1 / per_second, place)
 
-    def introduce(self, peer: Peer, per_second: float) -> None:
+    def introduce(self, descriptor: SeederDescriptor, per_second: float) -> None:
         """Valid introductions to meetings where nobody waits, at each mailbox, with all its work as bids."""
-        salts = dict.fromkeys(peer.mailboxes, proof_of_work.NO_SALT)
-        target = int(CORES * TRIES_PER_SECOND / per_second / len(peer.mailboxes))
-        day = day_of(TALK.link, self.bots[0].host.unix_time(self.sim.now))
+        salts = dict.fromkeys(descriptor.intro_circuits, proof_of_work.NO_SALT)
+        target = int(CORES * TRIES_PER_SECOND / per_second / len(descriptor.intro_circuits))
+        day = day_of(TALK.uri, self.bots[0].host.unix_time(self.sim.now))
 
-        def post(mailbox: Mailbox) -> None:
+        def post(intro_circuit: IntroCircuitAddress) -> None:
             def hear(reply: bytes) -> None:
-                if reply[0] != Delivery.NO_MAILBOX:
-                    salts[mailbox] = proof_of_work.Price.read(Reader(reply[1:])).salt
+                if reply[0] != Delivery.NO_INTRO_CIRCUIT:
+                    salts[intro_circuit] = proof_of_work.Price.read(Reader(reply[1:])).salt
 
             hello = messages.Hello(
                 self.random.randbytes(messages.TOKEN), 100, 1.0, True, True, False
             ).encode()
-            meeting = self.random.choice(self.listed.relays)
-            invitation = Invitation(day, meeting.id, self.random.randbytes(16), hello).encode()
+            rendezvous_point = self.random.choice(self.listed.relays)
+            invitation = Invitation(day, rendezvous_point.id, self.random.randbytes(16), hello).encode()
             message = Initiator(
-                peer.channel_key, prologue(TALK.link, peer.key), invitation, self.random
+                descriptor.connection_key, prologue(TALK.uri, descriptor.key), invitation, self.random
             ).message
-            proof = proof_of_work.Proof(salts[mailbox], lucky_score(target, self.random))
-            body = mailbox.id + proof.encode() + sized(label(TALK.link, peer.key) + message)
-            self.ask(self.listed.get(mailbox.relay_id), Request.INTRODUCE, body, hear)
+            proof = proof_of_work.Proof(salts[intro_circuit], lucky_score(target, self.random))
+            body = intro_circuit.id + proof.encode() + sized(label(TALK.uri, descriptor.key) + message)
+            self.ask(self.listed.get(intro_circuit.relay_id), Request.INTRODUCE, body, hear)
 
-        self.every(1 / per_second, lambda: [post(mailbox) for mailbox in peer.mailboxes])
+        self.every(
+            1 / per_second, lambda: [post(intro_circuit) for intro_circuit in descriptor.intro_circuits]
+        )
 
     def look_up(self, per_second: float) -> None:
         """Makes the topic hot at its replicas."""
@@ -203,20 +203,20 @@ class Attacker:
             1 / per_second, lambda: [self.ask(relay, Request.LOOK_UP, position) for relay in self.replicas]
         )
 
-    def lie(self, fakes: Iterator[Peer] | None) -> None:
+    def lie(self, fakes: Iterator[SeederDescriptor] | None) -> None:
         """One of the four replicas is the attacker's. It keeps nothing, and names only fakes, or nobody."""
 
-        def look_up(terminus, request, now):
+        def look_up(circuit_end, request, now):
             def page(size):
-                records = [
+                descriptors = [
                     self.topic.seal(next(fakes).encode(), self.random) for _ in range(size if fakes else 0)
                 ]
-                return Page(0, 0, 10**6 if fakes else 0, False, tuple(records)).encode()
+                return Page(0, 0, 10**6 if fakes else 0, False, tuple(descriptors)).encode()
 
-            terminus.on_cell = lambda command, payload, now: terminus.send(command + 1, page(5), now)
+            circuit_end.on_cell = lambda command, payload, now: circuit_end.send(command + 1, page(5), now)
             return page(3)
 
-        ring_of(self.world, 1, TALK.link)[0].node.forwarder._services[Request.LOOK_UP] = look_up
+        ring_of(self.world, 1, TALK.uri)[0].node.forwarder._services[Request.LOOK_UP] = look_up
 
 
 def real_seeder(world: World) -> User:
@@ -225,8 +225,8 @@ def real_seeder(world: World) -> User:
     return seeder
 
 
-def record_of(seeder: User) -> Peer:
-    return seeder.seedings[0]._offer.peer
+def descriptor_of(seeder: User) -> SeederDescriptor:
+    return seeder.seedings[0]._offer.descriptor
 
 
 def quiet(world: World) -> None:
@@ -277,7 +277,7 @@ def false_crowd(world: World) -> None:
 def introductions(world: World, per_second: float) -> None:
     seeder = real_seeder(world)
     world.settle()
-    Attacker(world).introduce(record_of(seeder), per_second)
+    Attacker(world).introduce(descriptor_of(seeder), per_second)
     world.sim.run(15)
 
 
@@ -293,7 +293,7 @@ def lying_replica(world: World, invents: bool) -> None:
     attacker.lie(attacker.silent_seeders() if invents else None)
 
 
-FULL_MAILBOX = 12 * introduction_point.CELLS_PER_SECOND
+FULL_INTRO_CIRCUIT = 12 * introduction_point.CELLS_PER_SECOND
 ATTACKS: dict[str, Callable[[World], None]] = {
     "none": quiet,
     "late announcements": late_announcements,
@@ -306,7 +306,7 @@ ATTACKS: dict[str, Callable[[World], None]] = {
     "siege, lying replica": partial(siege, liar=True),
     "siege, lookups": partial(siege, hot=True),
     "false crowd": false_crowd,
-    "introductions, high bids": partial(introductions, per_second=FULL_MAILBOX),
+    "introductions, high bids": partial(introductions, per_second=FULL_INTRO_CIRCUIT),
     "introductions, many": partial(introductions, per_second=120),
     "lookups": lookups,
     "replica that names nobody": partial(lying_replica, invents=False),

@@ -28,7 +28,7 @@ class Neighbour:
 class End:
     def __init__(self, link, circuit_id=None, acknowledges=False):
         self.id = circuit_id or next(_circuit_ids)
-        self.link, self.lane = link, link.lane(self.id)
+        self.link, self.flow_queue = link, link.flow_queue(self.id)
         self.cells = []  # (when, the body's first 8 bytes as a number)
         self.lost_at = None
         self._acknowledges = acknowledges
@@ -37,9 +37,9 @@ class End:
     def on_cell(self, kind, body, now):
         self.cells.append((now, int.from_bytes(body[:8])))
         if kind is Kind.CREATE:
-            self.lane.push(Kind.CREATED, b"", now)
+            self.flow_queue.push(Kind.CREATED, b"", now)
         elif self._acknowledges and len(self.cells) % ACK_EVERY == 0:
-            self.lane.push(Kind.DATA, b"", now)
+            self.flow_queue.push(Kind.DATA, b"", now)
 
     def on_link_lost(self, now):
         self.lost_at = now
@@ -66,8 +66,8 @@ class Rig(Simulator):
     def bulk(self, sender, receiver):
         """A circuit that sends whenever the uplink lets it."""
         end = self.circuit(sender, receiver)
-        end.lane.source = lambda now: b""
-        end.lane.wake(self.now)
+        end.flow_queue.source = lambda now: b""
+        end.flow_queue.wake(self.now)
         return end
 
     def steady(self, sender, receiver, per_second):
@@ -79,7 +79,7 @@ class Rig(Simulator):
 
         def push(now):
             for _ in range(batch):
-                end.lane.push(Kind.DATA, round(now * 1e6).to_bytes(8), now)
+                end.flow_queue.push(Kind.DATA, round(now * 1e6).to_bytes(8), now)
             end.timer.set(now + batch / per_second)
 
         end.timer = sender.host.timer(push, self.now + self.random.random() * batch / per_second)
@@ -109,6 +109,6 @@ def neighbours(rig, sender, count, **shape):
     """With links that are open and have been idle, as they are before any transfer."""
     others = [rig.relay(100, **shape) for _ in range(count)]
     for other in others:
-        rig.circuit(sender, other).lane.push(Kind.CREATE, b"", rig.now)
+        rig.circuit(sender, other).flow_queue.push(Kind.CREATE, b"", rig.now)
     rig.run(3)
     return others

@@ -16,11 +16,11 @@ from lab.rigs.recording import Auditor
 from lab.rigs.rendezvous import Actor
 from lab.simulator import Machine
 from lab.weather import ROUGH_WITHOUT_JITTER
-from lab.world import SHELF, Original, World
+from lab.world import SHARED, Original, World
 from lanternfish.directory import Side
-from lanternfish.directory.client import Paths, weights
+from lanternfish.directory.client import PathSelector, weights
 from lanternfish.host import Event
-from lanternfish.store import Destination, Shelf
+from lanternfish.store import Destination, SharedPath
 
 USERS = 12
 START_GAP = 0.3
@@ -35,11 +35,11 @@ def without_sides() -> Iterator[None]:
 
     def weigh_carelessly(self, listed):
         weigh(self, listed)
-        self.entries = dict.fromkeys(Side, self.others[None])
+        self.guards = dict.fromkeys(Side, self.others[None])
 
     with (
         patch.object(weights.Weights, "__init__", weigh_carelessly),
-        patch.object(Paths, "_as_entry", lambda self, relay_id: self._listed.get(relay_id)),
+        patch.object(PathSelector, "_as_guard", lambda self, relay_id: self._listed.get(relay_id)),
     ):
         yield
 
@@ -59,9 +59,9 @@ class Market:
         for number, (user, original) in enumerate(zip(self.users, self.originals, strict=True)):
             auditor.follow(user.machine)
             disk = MemoryDisk()
-            disk.put(SHELF / original.name, original.files)
-            shelf = Shelf.open(SHELF / original.name, None, disk=disk)
-            user.node.share(shelf, self.sim.now, public=number % 3 == 0)
+            disk.put(SHARED / original.name, original.files)
+            shared_path = SharedPath.open(SHARED / original.name, None, disk=disk)
+            user.node.share(shared_path, self.sim.now, public=number % 3 == 0)
 
     def trade(self, transfers: int) -> None:
         self.sim.after(FAULT_GAP, self._fault)
@@ -69,12 +69,12 @@ class Market:
         while started < transfers:
             self.sim.run(START_GAP)
             number, which = self.random.sample(range(USERS), 2)
-            user, link = self.users[number], self.originals[which].link
-            if (user.machine, str(link)) not in self.running:
-                destination = Destination(link, Path("/out"), disk=MemoryDisk())
+            user, uri = self.users[number], self.originals[which].uri
+            if (user.machine, str(uri)) not in self.running:
+                destination = Destination(uri, Path("/out"), disk=MemoryDisk())
                 seed, circuits = self.random.random() < 0.3, self.random.choice([1, 1, 2])
-                download = user.node.get(link, destination, self.sim.now, seed=seed, circuits=circuits)
-                self.running[user.machine, str(link)] = download
+                download = user.node.get(uri, destination, self.sim.now, seed=seed, circuits=circuits)
+                self.running[user.machine, str(uri)] = download
                 started += 1
         self.sim.run_until(lambda: self.saved == transfers, 300, step=0.5)
 
@@ -106,17 +106,17 @@ def audit(seed: int, transfers: int) -> Counter[str]:
     auditor = Auditor()
     with auditor.reading_everything():
         Market(seed, auditor).trade(transfers)
-    channels = auditor.channels()
+    connections = auditor.connections()
     return Counter(
         {
             "transfers": transfers,
             "circuits": len(auditor.trails()),
-            "channels": len(channels),
-            "to public seeders": sum(len(far.relays) == 1 for _, far in channels),
-            "short downloader paths": sum(len(near.relays) != 3 for near, _ in channels),
+            "channels": len(connections),
+            "to public seeders": sum(len(far.relays) == 1 for _, far in connections),
+            "short downloader paths": sum(len(near.relays) != 3 for near, _ in connections),
             "megabytes read": auditor.decrypted_bytes // 10**6,
             "addresses read": int(auditor.addresses_were_read()),
-            "next to both ends of a channel": auditor.next_to_both_ends_of_a_channel(),
+            "next to both ends of a channel": auditor.next_to_both_ends_of_a_connection(),
             "next to both ends of anything": auditor.next_to_both_ends_of_anything(),
         }
     )

@@ -9,7 +9,7 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.host import Host
 from lanternfish.link import Links
-from lanternfish.onion import Circuit, Circuits, Closed, Terminus
+from lanternfish.onion import Circuit, CircuitEnd, Circuits, Closed
 from lanternfish.relay import Forwarder
 
 ECHO, REFUSE, ONCE, MEET = b"\1", b"\2", b"\3", b"\4"
@@ -17,39 +17,39 @@ SAY = 16
 
 
 class BareRelay:
-    def __init__(self, host: Host, identity: PrivateKey, follower, upload: float) -> None:
+    def __init__(self, host: Host, identity: PrivateKey, directory_client, upload: float) -> None:
         self.host = host
         self.links = Links(host, identity=identity, ceiling=upload)
-        self.links.is_relay = lambda address: follower.current.has_address(address)
+        self.links.is_relay = lambda address: directory_client.current.has_address(address)
         self.receive = self.links.receive
         self.requests: list[bytes] = []
         self.heard: list[bytes] = []
         self.ends_closed = 0
-        self._waiting: dict[bytes, Terminus] = {}
+        self._waiting: dict[bytes, CircuitEnd] = {}
         services = {ECHO[0]: self._echo, REFUSE[0]: lambda *_: None, ONCE[0]: self._once, MEET[0]: self._meet}
-        self.forwarder = Forwarder(host, self.links, identity, follower, services)
+        self.forwarder = Forwarder(host, self.links, identity, directory_client, services)
 
-    def _echo(self, terminus: Terminus, request: bytes, now: float) -> bytes:
+    def _echo(self, circuit_end: CircuitEnd, request: bytes, now: float) -> bytes:
         def echo(command: int, payload: bytes, now: float) -> None:
             self.heard.append(payload.rstrip(b"\0"))
-            terminus.send(command, payload, now)
+            circuit_end.send(command, payload, now)
 
         def closed(now: float) -> None:
             self.ends_closed += 1
 
         self.requests.append(request)
-        terminus.on_cell, terminus.on_close = echo, closed
+        circuit_end.on_cell, circuit_end.on_close = echo, closed
         return request[::-1]
 
-    def _once(self, terminus: Terminus, request: bytes, now: float) -> bytes:
-        terminus.close(now)
+    def _once(self, circuit_end: CircuitEnd, request: bytes, now: float) -> bytes:
+        circuit_end.close(now)
         return request
 
-    def _meet(self, terminus: Terminus, cookie: bytes, now: float) -> bytes:
+    def _meet(self, circuit_end: CircuitEnd, cookie: bytes, now: float) -> bytes:
         if cookie in self._waiting:
-            terminus.splice(self._waiting.pop(cookie))
+            circuit_end.splice(self._waiting.pop(cookie))
         else:
-            self._waiting[cookie] = terminus
+            self._waiting[cookie] = circuit_end
         return b""
 
 
@@ -58,20 +58,20 @@ class NotedPaths:
     side: Side = Side.DOWNLOAD
     in_use: list[Relay] = field(default_factory=list)
     shunned: list[Relay] = field(default_factory=list)
-    lost_entries: list[Relay] = field(default_factory=list)
+    lost_guards: list[Relay] = field(default_factory=list)
     hints: dict[Relay, float] = field(default_factory=dict)
 
-    def entries(self, now: float) -> list[Relay]:
+    def guards(self, now: float) -> list[Relay]:
         return self.in_use
 
     def failed(self, relay: Relay, now: float) -> None:
         self.shunned.append(relay)
 
-    def entry_failed(self, relay: Relay, now: float) -> None:
-        self.lost_entries.append(relay)
+    def guard_failed(self, relay: Relay, now: float) -> None:
+        self.lost_guards.append(relay)
 
-    def observed(self, relay: Relay, share: float, now: float) -> None:
-        self.hints[relay] = share
+    def observed(self, relay: Relay, fair_rate: float, now: float) -> None:
+        self.hints[relay] = fair_rate
 
 
 class Attempt:
@@ -110,14 +110,14 @@ class BareUser:
 class Bed:
     def __init__(self, seed=1, weather=Weather(), relays=3, upload=50 * MBIT) -> None:  # noqa: B008
         self.sim = Simulator(seed, weather)
-        self.follower = SimpleNamespace(current=None)
+        self.directory_client = SimpleNamespace(current=None)
         self.machines = [self.sim.machine(f"relay{n}", up=upload, buffer=0.25) for n in range(relays)]
         self.identities = [PrivateKey.generate(self.sim.random) for _ in self.machines]
         self.relays: list[Relay] = []
         for machine, identity in zip(self.machines, self.identities, strict=True):
-            machine.start(lambda host, now, key=identity: BareRelay(host, key, self.follower, upload))
+            machine.start(lambda host, now, key=identity: BareRelay(host, key, self.directory_client, upload))
             self.relays.append(Relay(identity.public, machine.address, Side.DOWNLOAD, int(upload)))
-        self.follower.current = RelayList(1, self.relays)
+        self.directory_client.current = RelayList(1, self.relays)
         self.user = self.add_user("user")
 
     @property

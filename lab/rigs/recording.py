@@ -109,21 +109,21 @@ class Auditor:
                     )
         return found
 
-    def channels(self) -> list[tuple[Trail, Trail]]:
+    def connections(self) -> list[tuple[Trail, Trail]]:
         """The downloader's circuit and the seeder's."""
         trails = self.trails()
         waiting = {trail.cookie: trail for trail in trails if trail.request is Request.WAIT}
         return [(waiting[t.cookie], t) for t in trails if t.request is Request.JOIN and t.cookie in waiting]
 
-    def next_to_both_ends_of_a_channel(self) -> int:
-        return sum(near.relays[0] is far.relays[0] for near, far in self.channels())
+    def next_to_both_ends_of_a_connection(self) -> int:
+        return sum(near.relays[0] is far.relays[0] for near, far in self.connections())
 
     def next_to_both_ends_of_anything(self) -> int:
         """Channels whose ends share a neighbour in any lookup, announcement, introduction or meeting."""
         neighbours = defaultdict(set)
         for trail in self.trails():
             neighbours[trail.user, trail.request in AS_DOWNLOADER].add(trail.relays[0])
-        return sum(bool(neighbours[a.user, True] & neighbours[b.user, False]) for a, b in self.channels())
+        return sum(bool(neighbours[a.user, True] & neighbours[b.user, False]) for a, b in self.connections())
 
     def addresses_were_read(self) -> bool:
         by_chance = self.decrypted_bytes * len(self.users) / 2**32

@@ -8,19 +8,19 @@ from lab.simulator import Machine
 from lab.world import World
 from lanternfish.directory import Side
 from lanternfish.host import Host
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous import Channel, Peer
-from lanternfish.rendezvous.client import Finder, Meeting
+from lanternfish.rendezvous import Connection, SeederDescriptor
+from lanternfish.rendezvous.client import Finder, RendezvousCircuit
 from lanternfish.rendezvous.service import Listener, Offer
 from lanternfish.rendezvous.topic import Topic, day_of
 
 
-def link_for(name: object) -> ShareLink:
-    return ShareLink(hashlib.sha256(str(name).encode()).digest(), 1)
+def uri_for(name: object) -> ShareUri:
+    return ShareUri(hashlib.sha256(str(name).encode()).digest(), 1)
 
 
-LINK = link_for("talk")
+URI = uri_for("talk")
 
 
 class Actor:
@@ -32,7 +32,7 @@ class Actor:
         )
         self.machine.clock_error = clock_error
         self.node = self.machine.start(lambda host, now: UserNode(host, world.network, now))
-        self.channels: list[Channel] = []
+        self.connections: list[Connection] = []
 
     @property
     def host(self) -> Host:
@@ -44,93 +44,103 @@ class Seeder(Actor):
         super().__init__(world, clock_error)
         self.public = public
         self.hellos: list[bytes] = []
-        self.findable: list[ShareLink] = []
+        self.findable: list[ShareUri] = []
         self._listen()
 
     def _listen(self) -> None:
         self.circuits = self.node.circuits(Side.SEED)
         secret = hashlib.sha256(self.machine.name.encode()).digest()
-        self.listener = Listener(self.host, self.circuits, self.node.follower, secret, self.public)
+        self.listener = Listener(self.host, self.circuits, self.node.directory_client, secret, self.public)
 
     def restart(self) -> None:
         self.node = self.machine.restart()
         self._listen()
 
-    def offer(self, link: ShareLink = LINK, complete: bool = True) -> Offer:
+    def offer(self, uri: ShareUri = URI, complete: bool = True) -> Offer:
         def admit(hello: bytes, now: float) -> bytes:
             self.hellos.append(hello)
             return b"welcome, " + hello
 
         return self.listener.offer(
-            link,
+            uri,
             complete,
             self.sim.now,
             admit=admit,
-            on_open=lambda channel, now: self.channels.append(channel),
-            on_findable=lambda now: self.findable.append(link),
+            on_open=lambda connection, now: self.connections.append(connection),
+            on_findable=lambda now: self.findable.append(uri),
         )
 
 
 class Downloader(Actor):
-    def __init__(self, world: World, link: ShareLink = LINK, clock_error: float = 0) -> None:
+    def __init__(self, world: World, uri: ShareUri = URI, clock_error: float = 0) -> None:
         super().__init__(world, clock_error)
-        self.link = link
-        self.peers: dict[bytes, Peer] = {}
+        self.uri = uri
+        self.peers: dict[bytes, SeederDescriptor] = {}
         self.failures: list[str] = []
         self.invited = 0
         self.circuits = self.node.circuits(Side.DOWNLOAD)
 
     def search(self) -> "Downloader":
-        def found(peer: Peer, now: float) -> None:
-            self.peers[peer.key] = peer
+        def found(descriptor: SeederDescriptor, now: float) -> None:
+            self.peers[descriptor.key] = descriptor
 
-        self.finder = Finder(self.host, self.circuits, self.node.follower, self.link, self.sim.now, found)
+        self.finder = Finder(
+            self.host, self.circuits, self.node.directory_client, self.uri, self.sim.now, found
+        )
         return self
 
     def meet(
-        self, peer: Peer, hello: bytes = b"hello", via: Callable[[bytes, float], None] | None = None
-    ) -> Meeting:
-        def ready(meeting: Meeting, now: float) -> None:
+        self,
+        descriptor: SeederDescriptor,
+        hello: bytes = b"hello",
+        via: Callable[[bytes, float], None] | None = None,
+    ) -> RendezvousCircuit:
+        def ready(rendezvous: RendezvousCircuit, now: float) -> None:
             self.invited += 1
-            meeting.invite(
-                peer,
-                self.link,
+            rendezvous.invite(
+                descriptor,
+                self.uri,
                 hello,
                 now,
                 via=via,
-                on_open=lambda channel, now: self.channels.append(channel),
+                on_open=lambda connection, now: self.connections.append(connection),
             )
 
-        def failed(meeting: Meeting, now: float) -> None:
-            self.failures.append(meeting.cause)
+        def failed(rendezvous: RendezvousCircuit, now: float) -> None:
+            self.failures.append(rendezvous.cause)
 
-        return Meeting(
-            self.host, self.circuits, self.sim.now, seed_side=peer.public, on_ready=ready, on_failed=failed
+        return RendezvousCircuit(
+            self.host,
+            self.circuits,
+            self.sim.now,
+            seed_side=descriptor.public,
+            on_ready=ready,
+            on_failed=failed,
         )
 
     def reach(self, key: bytes, timeout: float = 30) -> float:
         """Finds the peer and opens one channel to it, trying again as a download would. Returns the time."""
-        started, opened = self.sim.now, len(self.channels)
+        started, opened = self.sim.now, len(self.connections)
         self.sim.run_until(lambda: key in self.peers, timeout)
-        while len(self.channels) == opened:
+        while len(self.connections) == opened:
             failed = len(self.failures)
             self.meet(self.peers[key])
             self.sim.run_until(
-                lambda: len(self.channels) > opened or len(self.failures) > failed,  # noqa: B023
+                lambda: len(self.connections) > opened or len(self.failures) > failed,  # noqa: B023
                 started + timeout - self.sim.now,
             )
         return self.sim.now - started
 
 
 def machine_of(world: World, relay_id: bytes) -> Machine:
-    listed = next(m for m in world.relays if m.running).node.follower.current.get(relay_id)
+    listed = next(m for m in world.relays if m.running).node.directory_client.current.get(relay_id)
     return next(machine for machine in world.relays if machine.address == listed.address)
 
 
-def topic_of(world: World, link: ShareLink = LINK) -> Topic:
-    return Topic.of(link, day_of(link, world.directories[0].host.unix_time(world.sim.now)))
+def topic_of(world: World, uri: ShareUri = URI) -> Topic:
+    return Topic.of(uri, day_of(uri, world.authorities[0].host.unix_time(world.sim.now)))
 
 
-def ring_of(world: World, count: int = 4, link: ShareLink = LINK) -> list[Machine]:
-    relays = next(m for m in world.relays if m.running).node.follower.current
-    return [machine_of(world, relay.id) for relay in relays.ring(topic_of(world, link).position, count)]
+def ring_of(world: World, count: int = 4, uri: ShareUri = URI) -> list[Machine]:
+    relays = next(m for m in world.relays if m.running).node.directory_client.current
+    return [machine_of(world, relay.id) for relay in relays.ring(topic_of(world, uri).position, count)]

@@ -64,6 +64,6 @@ class Throng:
         reader, known = Downloader(self.world).search(), []
         for seconds in waits:
             self.world.sim.run(seconds)
-            origins = sum(peer.complete for peer in reader.peers.values())
+            origins = sum(descriptor.complete for descriptor in reader.peers.values())
             known.append((origins, len(reader.peers) - origins))
         return known

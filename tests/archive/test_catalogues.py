@@ -12,18 +12,18 @@ from lanternfish.archive import catalogue as documents
 from lanternfish.archive import subscriber as subscribers
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.mirror import AT_ONCE, CatalogueMirror
-from lanternfish.archive.pointer import LATEST_VERSION, TIME_BITS, CatalogueLink, Pointer
-from lanternfish.archive.publisher import Herald, issue
+from lanternfish.archive.pointer import LATEST_VERSION, TIME_BITS, CatalogueUri, Pointer
+from lanternfish.archive.publisher import CataloguePublisher, issue
 from lanternfish.archive.signer import Signer
 from lanternfish.archive.subscriber import Subscriber, place_for
 from lanternfish.archive.subscriptions import Subscriptions
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
-from lanternfish.store import Shelf, StoreError
+from lanternfish.store import SharedPath, StoreError
 from lanternfish.wire import Malformed
 
 SECRET = bytes(range(32))
-LINK = CatalogueLink.of(SECRET)
+URI = CatalogueUri.of(SECRET)
 HOME = Path("/")
 MAPS, REVISED_MAPS = Original.make("maps", [40_000, 5]), Original.make("maps", [40_000, 6])
 TALK = Original.make("talk", [30_000])
@@ -31,10 +31,10 @@ LOST = [Original.make(f"lost {n}", [1]) for n in range(AT_ONCE)]
 
 
 def listing(*originals: Original) -> Catalogue:
-    return Catalogue("Harbour", "The Trust", tuple(Item(o.name, str(o.link), 1, 1) for o in originals))
+    return Catalogue("Harbour", "The Trust", tuple(Item(o.name, str(o.uri), 1, 1) for o in originals))
 
 
-def signed(version: int, catalogue: Catalogue, secret: bytes = SECRET) -> tuple[Pointer, Shelf]:
+def signed(version: int, catalogue: Catalogue, secret: bytes = SECRET) -> tuple[Pointer, SharedPath]:
     return issue(Signer.lasting(secret), catalogue, Subscriptions(HOME, MemoryDisk()), HOME, version)
 
 
@@ -58,11 +58,11 @@ class Person:
         self.machine.start(make)
         return self
 
-    def announce(self, pointer: Pointer, *shared: Shelf):
+    def announce(self, pointer: Pointer, *shared: SharedPath):
         def begin(user, now):
-            for shelf in shared:
-                user.share(shelf, now)
-            return Herald(user, pointer, now, findable.append)
+            for shared_path in shared:
+                user.share(shared_path, now)
+            return CataloguePublisher(user, pointer, now, findable.append)
 
         findable = []
         self.start(begin)
@@ -70,18 +70,18 @@ class Person:
         return self
 
     def subscribe(self):
-        return self.start(lambda user, now: Subscriber(user, LINK, self.subscriptions, HOME, now))
+        return self.start(lambda user, now: Subscriber(user, URI, self.subscriptions, HOME, now))
 
     def read(self):
         self.subscribe()
         self.world.sim.run_until(lambda: self.role.is_settled(self.world.sim.now), 90)
-        return self.subscriptions.get(LINK)
+        return self.subscriptions.get(URI)
 
     def mirror(self):
-        return self.start(lambda user, now: CatalogueMirror(user, LINK, self.subscriptions, HOME, now))
+        return self.start(lambda user, now: CatalogueMirror(user, URI, self.subscriptions, HOME, now))
 
     def has(self, original: Original) -> bool:
-        return self.disk.contents(place_for(original.link, HOME) / original.name) == original.files
+        return self.disk.contents(place_for(original.uri, HOME) / original.name) == original.files
 
 
 @pytest.fixture
@@ -114,13 +114,13 @@ def test_a_pointer_alone_is_enough_to_rule_out_older_editions(world):
     reader.subscribe()
     world.sim.run(30)
     assert reader.role.heard.version == 100
-    assert reader.subscriptions.get(LINK).catalogue is None
+    assert reader.subscriptions.get(URI).catalogue is None
     assert not reader.role.is_settled(world.sim.now)
 
 
 def test_an_edition_signed_by_another_key_is_ignored(world):
-    forged, shelf = signed(900, listing(TALK), bytes(32))
-    Person(world).announce(Pointer(LINK.key, 900, forged.edition, forged.encode()), shelf)
+    forged, shared_path = signed(900, listing(TALK), bytes(32))
+    Person(world).announce(Pointer(URI.key, 900, forged.edition, forged.encode()), shared_path)
     Person(world).announce(*signed(100, listing(MAPS)))
     reader = Person(world)
     assert reader.read().catalogue == listing(MAPS)
@@ -130,11 +130,11 @@ def test_an_edition_signed_by_another_key_is_ignored(world):
 def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
     stolen, new = (Signer.appoint(SECRET, bytes([n]) * 32, 0, 6000 * n) for n in (1, 2))
     latest = (1 << TIME_BITS) - 1
-    forged, shelf = issue(stolen, listing(TALK), Subscriptions(HOME, MemoryDisk()), HOME, latest)
-    Person(world).announce(forged, shelf)
+    forged, shared_path = issue(stolen, listing(TALK), Subscriptions(HOME, MemoryDisk()), HOME, latest)
+    Person(world).announce(forged, shared_path)
     usurping = Pointer.sign(stolen.secret, new.first_version + latest, forged.edition)
     record = usurping.encode()[:108] + stolen.deed
-    Person(world).announce(Pointer(LINK.key, usurping.version, forged.edition, record))
+    Person(world).announce(Pointer(URI.key, usurping.version, forged.edition, record))
     reader = Person(world)
     assert reader.read().newest == forged
     with pytest.raises(StoreError, match="rekey"):
@@ -146,11 +146,11 @@ def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
 
 def test_every_byte_of_a_deed_is_signed():
     signer = Signer.decode(Signer.appoint(SECRET, bytes(32), 0, 1_800_000_000).encode())
-    record = signer.sign(signer.first_version + 5, MAPS.link).encode()
-    assert len(record) == len(Pointer.sign(SECRET, 5, MAPS.link).encode())
+    record = signer.sign(signer.first_version + 5, MAPS.uri).encode()
+    assert len(record) == len(Pointer.sign(SECRET, 5, MAPS.uri).encode())
     for at in range(108 + len(signer.deed)):
         with pytest.raises(Malformed):
-            Pointer.decode(LINK, record[:at] + bytes([record[at] ^ 1]) + record[at + 1 :])
+            Pointer.decode(URI, record[:at] + bytes([record[at] ^ 1]) + record[at + 1 :])
 
 
 def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
@@ -175,7 +175,7 @@ def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
 
     # A newer edition is announced but never arrives, and the mirror restarts meanwhile.
     publisher.announce(signed(300, listing())[0])
-    world.sim.run_until(lambda: not mirror.subscriptions.get(LINK).up_to_date, 60)
+    world.sim.run_until(lambda: not mirror.subscriptions.get(URI).up_to_date, 60)
     mirror.mirror()
     reader = world.downloader(REVISED_MAPS)
     world.sim.run_until(lambda: reader.saved_at, 90)
@@ -184,12 +184,12 @@ def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
 @pytest.mark.parametrize("thin", ["line", "limit"])
 def test_a_slow_mirror_waits_for_long_manifests(world, monkeypatch, thin):
     patience = 8
-    monkeypatch.setattr("lanternfish.archive.mirror.PATIENCE", patience)
+    monkeypatch.setattr("lanternfish.archive.mirror.STALL_TIMEOUT", patience)
     boxes = [Original.make(f"box {n}", [1] * 3000) for n in range(AT_ONCE + 1)]
     world.seeder(*boxes)
     Person(world).announce(*signed(100, listing(*boxes)))
     mirror = Person(world).mirror()
-    rate = boxes[0].link.manifest_size / (2 * patience)
+    rate = boxes[0].uri.manifest_size / (2 * patience)
     if thin == "line":
         mirror.machine.down.rate = rate
     else:
@@ -201,14 +201,14 @@ def test_a_slow_mirror_waits_for_long_manifests(world, monkeypatch, thin):
 
 @pytest.mark.parametrize("content", [b"not JSON", b" " * 100_000 + listing(MAPS).encode()], ids=len)
 def test_a_publisher_cannot_pass_off_junk_or_bulk_as_an_edition(world, monkeypatch, content):
-    monkeypatch.setattr(subscribers, "LARGEST_CATALOGUE", 50_000)
+    monkeypatch.setattr(subscribers, "MAX_CATALOGUE", 50_000)
     disk = MemoryDisk()
     disk.put(HOME, {documents.FILE_NAME: content})
-    shelf = Shelf.open(HOME / documents.FILE_NAME, disk=disk)
-    Person(world).announce(Pointer.sign(SECRET, 100, shelf.manifest.link), shelf)
+    shared_path = SharedPath.open(HOME / documents.FILE_NAME, disk=disk)
+    Person(world).announce(Pointer.sign(SECRET, 100, shared_path.manifest.uri), shared_path)
     reader = Person(world).subscribe()
     world.sim.run_until(lambda: reader.machine.reported("failed"), 60)
-    assert reader.subscriptions.get(LINK).catalogue is None
+    assert reader.subscriptions.get(URI).catalogue is None
 
 
 def test_a_new_edition_is_made_only_by_a_change_and_outranks_the_last_whatever_the_clock_says():
@@ -226,21 +226,21 @@ def test_a_slower_command_cannot_undo_a_faster_one():
         pointer, _ = signed(version, catalogue)
         subscriptions.see(pointer)
         subscriptions.hold(pointer, catalogue)
-    assert subscriptions.get(LINK).newest.version == 200
-    assert subscriptions.get(LINK).catalogue == listing(TALK)
+    assert subscriptions.get(URI).newest.version == 200
+    assert subscriptions.get(URI).catalogue == listing(TALK)
 
 
 def test_every_byte_of_a_pointer_is_signed_and_its_fields_are_bounded():
-    record = Pointer.sign(SECRET, 100, MAPS.link).encode()
-    assert Pointer.decode(LINK, record).edition == MAPS.link
+    record = Pointer.sign(SECRET, 100, MAPS.uri).encode()
+    assert Pointer.decode(URI, record).edition == MAPS.uri
     flipped = [record[:at] + bytes([record[at] ^ 1]) + record[at + 1 :] for at in range(108)]
     wild = (
-        Pointer.sign(SECRET, LATEST_VERSION + 1, MAPS.link),
-        Pointer.sign(SECRET, 1, ShareLink(bytes(32), 0)),
+        Pointer.sign(SECRET, LATEST_VERSION + 1, MAPS.uri),
+        Pointer.sign(SECRET, 1, ShareUri(bytes(32), 0)),
     )
     for bad in *flipped, record[:107], *(pointer.encode() for pointer in wild):
         with pytest.raises(Malformed):
-            Pointer.decode(LINK, bad)
+            Pointer.decode(URI, bad)
 
 
 @pytest.mark.parametrize(
@@ -260,7 +260,7 @@ def test_a_malformed_document_is_refused(document):
 
 
 def test_search_wants_every_word_and_ignores_case_and_accents():
-    entry = Item("Canções", str(MAPS.link), 1, 1, "Songs of the Straße")
+    entry = Item("Canções", str(MAPS.uri), 1, 1, "Songs of the Straße")
     catalogue = Catalogue("", "", (entry, *listing(TALK).collections))
     assert catalogue.search("CANCOES strasse") == [entry]
     assert catalogue.search("songs talk") == []
@@ -268,7 +268,7 @@ def test_search_wants_every_word_and_ignores_case_and_accents():
 
 def test_the_vectors_in_the_protocol_document():
     document = "".join((Path(__file__).parents[2] / "docs/protocol.md").read_text().split())
-    pointer = Pointer.sign(SECRET, 1_800_000_000, ShareLink(bytes(32), 100))
-    for vector in str(LINK), LINK.fingerprint, LINK.topic.info_hash.hex(), pointer.encode()[:108].hex():
+    pointer = Pointer.sign(SECRET, 1_800_000_000, ShareUri(bytes(32), 100))
+    for vector in str(URI), URI.fingerprint, URI.topic.info_hash.hex(), pointer.encode()[:108].hex():
         assert vector in document
     assert Signer.appoint(SECRET, bytes(32), 0, 1_800_000_000).deed.hex() in document

@@ -13,7 +13,7 @@ from lanternfish.archive import bags
 from lanternfish.archive.fixity import Findings, Log, check, expected_at
 from lanternfish.archive.repair import Repair
 from lanternfish.manifest import PIECE, Manifest
-from lanternfish.store import LOCAL, STAGING, Destination, Shelf, StoreError
+from lanternfish.store import LOCAL, STAGING, Destination, SharedPath, StoreError
 from tests.store.rig import contents, put, rot
 
 FILES = {"a 100%": b"0123456789", "data/empty": b"", "data/é.tif": Random(0).randbytes(4 * PIECE), "z": b"z"}
@@ -23,23 +23,23 @@ class Archive:
     def __init__(self, root: Path, files: dict[str, bytes] = FILES) -> None:
         self.root, self.home, self.original = root, root / "home", root / "origin/maps"
         self.home.mkdir()
-        self.shelf = Shelf.open(put(self.original, files))
+        self.shared_path = SharedPath.open(put(self.original, files))
 
     def fetch(self, destination: Destination, files=None) -> set[int]:
         with contextlib.closing(destination):
-            store = destination.open(self.shelf.manifest, files)
+            store = destination.open(self.shared_path.manifest, files)
             lacking = store.wanted() - store.pieces()
-            store.commit({piece: self.shelf.read(piece) for piece in lacking})
+            store.commit({piece: self.shared_path.read(piece) for piece in lacking})
             store.publish()
         return lacking
 
     def download(self, files=None) -> Path:
-        self.fetch(Destination(self.shelf.manifest.link, self.root / "out"), files)
+        self.fetch(Destination(self.shared_path.manifest.uri, self.root / "out"), files)
         return self.root / "out/maps"
 
     def own_copy(self) -> Path:
         path = shutil.copytree(self.original, self.root / "own/maps")
-        Shelf.open(path, self.home / "hashes")  # as sharing it does
+        SharedPath.open(path, self.home / "hashes")  # as sharing it does
         return path
 
     def expected(self, path: Path, **options):
@@ -88,7 +88,7 @@ def test_edits_and_losses_are_mended_and_additions_left(archive, kind):
 def test_a_download_is_mended_while_another_process_has_it(archive):
     path = archive.download()
     rot(path / "z")
-    with contextlib.closing(Destination(archive.shelf.manifest.link, path.parent)):
+    with contextlib.closing(Destination(archive.shared_path.manifest.uri, path.parent)):
         archive.mend(path)
     assert contents(path) == FILES
 
@@ -160,7 +160,7 @@ def test_any_download_becomes_a_valid_bag(tmp_path, files):
 
 def test_a_bag_comes_out_as_it_went_in(archive, tmp_path):
     bagit.make_bag(str(archive.original))
-    archive.shelf = bags.open_shelf(archive.original, archive.home)
+    archive.shared_path = bags.open_shared_path(archive.original, archive.home)
     bags.save(archive.expected(archive.download()), tmp_path / "bag")
     assert contents(tmp_path / "bag") == contents(archive.original)
 
@@ -191,20 +191,20 @@ def test_an_invalid_bag_is_not_shared(archive, spoil):
     bagit.make_bag(str(archive.original))
     spoil(archive.original)
     with pytest.raises(StoreError, match="not a valid bag"):
-        bags.open_shelf(archive.original, archive.home)
+        bags.open_shared_path(archive.original, archive.home)
 
 
 def test_a_bag_that_rots_after_it_was_validated_is_still_served(archive):
     bagit.make_bag(str(archive.original))
-    link = bags.open_shelf(archive.original, archive.home).manifest.link
+    uri = bags.open_shared_path(archive.original, archive.home).manifest.uri
     rot(archive.original / "data/z")
-    assert bags.open_shelf(archive.original, archive.home).manifest.link == link
+    assert bags.open_shared_path(archive.original, archive.home).manifest.uri == uri
 
 
 def test_a_download_may_hold_a_folder_named_like_our_own(tmp_path):
-    piece = Shelf.open(put(tmp_path / "a", {"": b"x"}))
+    piece = SharedPath.open(put(tmp_path / "a", {"": b"x"}))
     manifest = Manifest.build("maps", [piece.manifest.files[0]._replace(path=(STAGING, "a"))])
-    with contextlib.closing(Destination(manifest.link, tmp_path)) as destination:
+    with contextlib.closing(Destination(manifest.uri, tmp_path)) as destination:
         store = destination.open(manifest)
         store.commit({0: piece.read(0)})
         assert check(expected_at(store.publish(), tmp_path, tmp_path)) == Findings([], [], [])
@@ -241,7 +241,7 @@ def test_without_its_marks_a_lost_file_is_not_taken_for_one_never_chosen(archive
 
 
 def test_a_download_is_noticed_far_below_and_after_renaming(archive):
-    archive.fetch(Destination(archive.shelf.manifest.link, archive.root / "mirror/one/two"))
+    archive.fetch(Destination(archive.shared_path.manifest.uri, archive.root / "mirror/one/two"))
     with pytest.raises(StoreError, match="holds downloads"):
         archive.expected(archive.root / "mirror")
     with pytest.raises(StoreError, match="renamed"):

@@ -9,7 +9,7 @@ import pytest
 
 from lanternfish.archive import sharing
 from lanternfish.manifest import PIECE
-from lanternfish.store import LOCAL, Damaged, Shelf, StoreError
+from lanternfish.store import LOCAL, Damaged, SharedPath, StoreError
 from lanternfish.store.hashes import record_of, save
 from tests.store.rig import put, rot
 
@@ -27,28 +27,31 @@ def cache(tmp_path):
 
 
 def links(offering):
-    return [str(shelf.manifest.link) for shelf in (offering.shelf, *(one.shelf for one in offering.earlier))]
+    return [
+        str(shared_path.manifest.uri)
+        for shared_path in (offering.shared_path, *(one.shared_path for one in offering.earlier))
+    ]
 
 
 def as_an_early_version(folder, cache):
-    shelf = Shelf.open(folder)
-    save(LOCAL, record_of(cache, folder), {key: hashed[:3] for key, hashed in shelf.hashes().items()})
-    return [str(shelf.manifest.link)]
+    shared_path = SharedPath.open(folder)
+    save(LOCAL, record_of(cache, folder), {key: hashed[:3] for key, hashed in shared_path.hashes().items()})
+    return [str(shared_path.manifest.uri)]
 
 
 @pytest.mark.parametrize("share", [as_an_early_version, lambda *at: links(sharing.offer(*at, False))])
 @pytest.mark.parametrize("restart", [True, False])
 def test_a_link_outlives_additions(folder, cache, share, restart):
-    [link] = share(folder, cache)
-    for turn in range(sharing.MOST_LINKS + 2):
+    [uri] = share(folder, cache)
+    for turn in range(sharing.MAX_LINKS + 2):
         (folder / ".DS_Store").write_bytes(bytes(turn))
         if restart:
-            offering = sharing.resume(folder, cache, link, False)
-            assert (links(offering), offering.notice) == ([link], None)
+            offering = sharing.resume(folder, cache, uri, False)
+            assert (links(offering), offering.notice) == ([uri], None)
         else:
             offering = sharing.offer(folder, cache, False)
-            assert links(offering) == [str(Shelf.open(folder).manifest.link), link]
-    assert len(os.listdir(record_of(cache, folder, ".links"))) <= sharing.MOST_LINKS + 1
+            assert links(offering) == [str(SharedPath.open(folder).manifest.uri), uri]
+    assert len(os.listdir(record_of(cache, folder, ".links"))) <= sharing.MAX_LINKS + 1
 
 
 def test_a_link_outlives_an_addition_that_cannot_be_shared(folder, cache):
@@ -72,47 +75,47 @@ def test_a_hidden_link_stays_hidden_and_a_withdrawn_one_stays_away(folder, cache
 
 
 def test_a_restart_without_the_disk_keeps_the_link(folder, cache, tmp_path):
-    [link] = links(sharing.offer(folder, cache, False))
+    [uri] = links(sharing.offer(folder, cache, False))
     folder.rename(tmp_path / "away")
     folder.mkdir()
-    shelf = sharing.resume(folder, cache, link, False).shelf
-    assert "Check its disk" in sharing.survey(shelf).notice
+    shared_path = sharing.resume(folder, cache, uri, False).shared_path
+    assert "Check its disk" in sharing.survey(shared_path).notice
     with pytest.raises(OSError, match="has gone"):
-        shelf.read(0)
+        shared_path.read(0)
     (tmp_path / "away").replace(folder)
-    assert shelf.read(0)
-    assert sharing.survey(shelf) == (shelf.manifest.total_bytes, None)
+    assert shared_path.read(0)
+    assert sharing.survey(shared_path) == (shared_path.manifest.total_bytes, None)
 
 
 def test_the_owner_is_told_which_files_changed_and_how(folder, cache):
-    shelf = sharing.offer(folder, cache, False).shelf
+    shared_path = sharing.offer(folder, cache, False).shared_path
     os.utime(folder / "a", (1, 1))
-    assert sharing.survey(shelf).notice is None
+    assert sharing.survey(shared_path).notice is None
     (folder / "a").write_bytes(b"FIRST")
     (folder / "b").unlink()
     rot(folder / "reel/tape")
     with pytest.raises(Damaged):
-        shelf.read(1)
-    assert "a has changed; b has gone; reel/tape has been damaged" in sharing.survey(shelf).notice
+        shared_path.read(1)
+    assert "a has changed; b has gone; reel/tape has been damaged" in sharing.survey(shared_path).notice
     put(folder, FILES)
-    assert sharing.survey(shelf).notice is None
+    assert sharing.survey(shared_path).notice is None
 
 
-@pytest.mark.parametrize("share", [as_an_early_version, Shelf.open])
+@pytest.mark.parametrize("share", [as_an_early_version, SharedPath.open])
 def test_files_of_one_size_and_date_that_swap_names_make_a_new_link(folder, cache, share):
     for name in "ab":
         os.utime(folder / name, (1, 1))
     share(folder, cache)
     for old, new in "ax", "ba", "xb":
         (folder / old).rename(folder / new)
-    assert Shelf.open(folder, cache).manifest.link == Shelf.open(folder).manifest.link
+    assert SharedPath.open(folder, cache).manifest.uri == SharedPath.open(folder).manifest.uri
 
 
 def test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link(folder, cache, tmp_path):
-    Shelf.open(folder, cache)
+    SharedPath.open(folder, cache)
     (other := tmp_path / "other").write_bytes(b"FIRST")
     shutil.copystat(folder / "a", other)
     while LOCAL.identity(other)[1] == LOCAL.identity(folder / "a")[1]:  # the clock for files is coarse
         shutil.copystat(folder / "a", other)
     other.replace(folder / "a")
-    assert Shelf.open(folder, cache).manifest.link == Shelf.open(folder).manifest.link
+    assert SharedPath.open(folder, cache).manifest.uri == SharedPath.open(folder).manifest.uri

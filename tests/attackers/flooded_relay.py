@@ -16,8 +16,8 @@ from lanternfish.directory import Relay
 from lanternfish.link import Kind
 from lanternfish.onion import Circuit
 from lanternfish.rendezvous import proof_of_work
-from lanternfish.rendezvous.descriptors import mailbox_id
-from lanternfish.rendezvous.introduction import LARGEST_INTRODUCTION
+from lanternfish.rendezvous.descriptors import intro_circuit_id
+from lanternfish.rendezvous.introduction import MAX_INTRODUCTION
 from lanternfish.rendezvous.messages import Announcement, Command, Request
 from lanternfish.rendezvous.topic import SEALED_SIZE
 from lanternfish.wire.reader import sized
@@ -83,8 +83,8 @@ def introductions(attacker: Attacker, victim: Relay) -> None:
         attacker.ask(victim, Request.LISTEN, claim, hold=True)
 
     def introduce() -> Circuit:
-        body = mailbox_id(attacker.random.choice(claims)) + proof_of_work.Proof().encode()
-        return attacker.ask(victim, Request.INTRODUCE, body + sized(bytes(LARGEST_INTRODUCTION)))
+        body = intro_circuit_id(attacker.random.choice(claims)) + proof_of_work.Proof().encode()
+        return attacker.ask(victim, Request.INTRODUCE, body + sized(bytes(MAX_INTRODUCTION)))
 
     repeat(attacker, introduce)
 
@@ -101,7 +101,7 @@ def repeats(attacker: Attacker, victim: Relay) -> None:
             recent.append((circuit, circuit._proposal.create))
         admitted = [each for each in recent if each[0].is_open] or recent
         for circuit, create in attacker.random.choices(admitted, k=cells - cells // 10):
-            circuit._lane.push(Kind.CREATE, create, attacker.sim.now)
+            circuit._flow_queue.push(Kind.CREATE, create, attacker.sim.now)
 
     attacker.every(TICK, volley)
 

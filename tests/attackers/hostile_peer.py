@@ -19,11 +19,11 @@ from lab.simulator import Machine
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.directory import Relay, RelayList, Side
-from lanternfish.directory.client import Paths
+from lanternfish.directory.client import PathSelector
 from lanternfish.directory.periods import HOUR, REAL
 from lanternfish.host import Host
-from lanternfish.rendezvous import Peer
-from lanternfish.rendezvous.client import Meeting
+from lanternfish.rendezvous import SeederDescriptor
+from lanternfish.rendezvous.client import RendezvousCircuit
 
 CHURN = 0.05  # of relays, each hour
 SEEDERS = 300
@@ -32,41 +32,43 @@ SEEDERS = 300
 class Stalker(Downloader):
     """A downloader whose every meeting is at one relay, which need not exist."""
 
-    def __init__(self, world: World, meeting: Relay) -> None:
+    def __init__(self, world: World, rendezvous_point: Relay) -> None:
         super().__init__(world)
         honestly = self.circuits.paths.choose
 
         def choose(now, *, last=None, last_side=None, busy):
-            return honestly(now, last=last, busy=busy) if last else (self.meeting,)
+            return honestly(now, last=last, busy=busy) if last else (self.rendezvous_point,)
 
-        self.meeting = meeting
+        self.rendezvous_point = rendezvous_point
         self.circuits.paths.choose = choose
 
-    def invite_blindly(self, peer: Peer) -> None:
+    def invite_blindly(self, descriptor: SeederDescriptor) -> None:
         """Without waiting for the meeting relay to answer."""
-        self.sim.run_until(lambda: self.node.follower.current)
+        self.sim.run_until(lambda: self.node.directory_client.current)
         ignore = lambda *_: None  # noqa: E731
-        meeting = Meeting(
+        rendezvous = RendezvousCircuit(
             self.host, self.circuits, self.sim.now, seed_side=False, on_ready=ignore, on_failed=ignore
         )
-        meeting.invite(peer, self.link, b"", self.sim.now, on_open=ignore)
+        rendezvous.invite(descriptor, self.uri, b"", self.sim.now, on_open=ignore)
 
-    def pester(self, peer: Peer, times: int, gap: float = 0.2) -> None:
+    def pester(self, descriptor: SeederDescriptor, times: int, gap: float = 0.2) -> None:
         """Opens channels, and breaks each as soon as it is there."""
-        self.sim.run_until(lambda: self.node.follower.current)
+        self.sim.run_until(lambda: self.node.directory_client.current)
         for _ in range(times):
-            self.meet(peer)
+            self.meet(descriptor)
             self.sim.run(gap)
             self.hang_up()
         self.sim.run(3)
 
     def hang_up(self) -> None:
-        while self.channels:
-            self.channels.pop().circuit.close(self.sim.now)
+        while self.connections:
+            self.connections.pop().circuit.close(self.sim.now)
 
 
 def listing(world: World, machine: Machine) -> Relay:
-    return next(r for r in world.relays[0].node.follower.current.relays if r.address == machine.address)
+    return next(
+        r for r in world.relays[0].node.directory_client.current.relays if r.address == machine.address
+    )
 
 
 def seconds_once_a_middle(seed: int) -> float:
@@ -80,17 +82,17 @@ def seconds_once_a_middle(seed: int) -> float:
         world.sim.run_until(lambda: seeder.findable)
         paths = seeder.circuits.paths
         middle = world.sim.random.choice(
-            [relay for relay in paths._middles.members if relay not in paths.entries(world.sim.now)]
+            [relay for relay in paths._middles.members if relay not in paths.guards(world.sim.now)]
         )
         for relay in world.relays:
             auditor.recruit(relay)
         stalker = Stalker(world, middle)
-        world.sim.run_until(lambda: stalker.node.follower.current)
+        world.sim.run_until(lambda: stalker.node.directory_client.current)
         started = world.sim.now
         while not any(len(t.relays) == 3 and t.relays[1] is t.relays[2] for t in auditor.trails()):
             if world.sim.now > started + 60:
                 return math.inf
-            stalker.meet(offer.peer)
+            stalker.meet(offer.descriptor)
             world.sim.run(0.2)
             stalker.hang_up()
         return world.sim.now - started
@@ -106,16 +108,16 @@ def days_to_become_a_middle(attacker_mbit: float, churn: float, days: int, seed:
         return Relay(random.randbytes(32), address, random.choice(list(Side)), int(mbit * MBIT))
 
     attacker, honest = relay(attacker_mbit), [relay() for _ in range(2999)]
-    follower = SimpleNamespace(
+    directory_client = SimpleNamespace(
         current=None, periods=REAL, on_answer=[], network=SimpleNamespace(testing=False)
     )
-    seeders = [Paths(Host(Random(n), 1.8e9), follower, Side.SEED) for n in range(SEEDERS)]
+    seeders = [PathSelector(Host(Random(n), 1.8e9), directory_client, Side.SEED) for n in range(SEEDERS)]
     found, step = [], 6
     for hour in range(0, 24 * days, step):
         honest = [relay() if random.random() > (1 - churn) ** step else each for each in honest]
-        follower.current = RelayList(hour, [attacker, *honest])
+        directory_client.current = RelayList(hour, [attacker, *honest])
         for paths in list(seeders):
-            paths.entries(hour * HOUR)
+            paths.guards(hour * HOUR)
             if attacker in paths._middles.members:
                 seeders.remove(paths)
                 found.append(hour / 24)

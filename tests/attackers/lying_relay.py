@@ -10,7 +10,7 @@ from random import Random
 from lab import MBIT
 from lab.rigs.directory import Reader, made_up
 from lanternfish.directory import Side
-from lanternfish.directory.client import Paths
+from lanternfish.directory.client import PathSelector
 from lanternfish.wire import sizes
 
 CIRCUITS = 100  # of each user
@@ -21,7 +21,7 @@ EVERY = 25  # one relay in so many is the attacker's, to gather figures sooner
 @dataclass(frozen=True)
 class Haul:
     drawn: float  # a downloader's middles and meetings, over its part of all capacity
-    as_entry: float  # of the circuits of a user among whose three entries it is
+    as_guard: float  # of the circuits of a user among whose three entries it is
     as_middle: float  # of those of a hidden seeder among whose eight middles it is
 
 
@@ -32,29 +32,29 @@ def haul(count: int, users: int, mbit: int, *, busy: bool, lying: bool) -> Haul:
         for n in range(count)
     ]
     hostile = set(relays[::EVERY])
-    drawn, as_entry, as_middle = 0, [], []
+    drawn, as_guard, as_middle = 0, [], []
     for user in range(users):
         for side in Side:
             reader, live, held = Reader(relays, user), deque(maxlen=12), Counter()
-            paths = Paths(reader.host, reader.follower, side)
+            paths = PathSelector(reader.host, reader.directory_client, side)
             for now in range(CIRCUITS):
                 live.append(paths.choose(now, busy=Counter(relay.id for path in live for relay in path)))
                 for place, relay in enumerate(live[-1]):
                     idle = not busy or (lying and relay in hostile)
-                    share = (
+                    fair_rate = (
                         relay.capacity / sizes.CELL if idle else BUSY_SHARE * random.lognormvariate(0, 0.3)
                     )
-                    paths.observed(relay, share, now)
+                    paths.observed(relay, fair_rate, now)
                     held[place] += relay in hostile
-            if len(hostile.intersection(paths.entries(CIRCUITS))) == 1:
-                as_entry.append(held[0])
+            if len(hostile.intersection(paths.guards(CIRCUITS))) == 1:
+                as_guard.append(held[0])
             if side is Side.DOWNLOAD:
                 drawn += held[1] + held[2]
             elif len(hostile.intersection(paths._middles.members)) == 1:
                 as_middle.append(held[1])
     part = len(hostile) * mbit * MBIT / sum(relay.capacity for relay in relays)
-    entry, middle = (sum(each) / max(1, len(each)) / CIRCUITS for each in (as_entry, as_middle))
-    return Haul(drawn / (2 * users * CIRCUITS) / part, entry, middle)
+    guard, middle = (sum(each) / max(1, len(each)) / CIRCUITS for each in (as_guard, as_middle))
+    return Haul(drawn / (2 * users * CIRCUITS) / part, guard, middle)
 
 
 if __name__ == "__main__":
@@ -65,5 +65,5 @@ if __name__ == "__main__":
                 print(
                     f"{count} relays, {mbit} Mbit/s, {busy=}, {lying=}:",
                     f"drawn {found.drawn:.1f} times its part,",
-                    f"{found.as_entry:.0%} as an entry, {found.as_middle:.0%} as a seeder's middle",
+                    f"{found.as_guard:.0%} as an entry, {found.as_middle:.0%} as a seeder's middle",
                 )

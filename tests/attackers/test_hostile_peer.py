@@ -5,11 +5,11 @@ from dataclasses import replace
 import pytest
 
 from lab.rigs.recording import Auditor
-from lab.rigs.rendezvous import LINK, Downloader, Seeder
+from lab.rigs.rendezvous import URI, Downloader, Seeder
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.directory import Relay, Side
-from lanternfish.rendezvous.descriptors import Mailbox, Persona
+from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys
 from lanternfish.rendezvous.messages import Request
 from tests.attackers.hostile_peer import Stalker, listing
 
@@ -30,18 +30,18 @@ class Scene:
         )
         self.victim = victim
         self.sim.run(4)
-        self.entries = victim.circuits.paths.entries(self.sim.now)
+        self.guards = victim.circuits.paths.guards(self.sim.now)
 
     def outsider(self):
         """A relay that is not one of the victim's entries."""
         relays = (listing(self.world, machine) for machine in self.world.relays)
-        return next(relay for relay in relays if relay not in self.entries)
+        return next(relay for relay in relays if relay not in self.guards)
 
     def check(self, request, at_least):
         trails = [trail for trail in self.auditor.trails() if trail.user is self.victim.machine]
         assert sum(trail.request is request for trail in trails) >= at_least
         assert all(len(trail.relays) == 3 for trail in trails)
-        allowed = {each.address for each in [*self.entries, *self.world.directories]}
+        allowed = {each.address for each in [*self.guards, *self.world.authorities]}
         assert self.contacted <= allowed
         assert not self.auditor.addresses_were_read()
         return trails
@@ -54,36 +54,36 @@ def scene():
         yield Scene(auditor)
 
 
-def test_breaking_channels_shows_a_hidden_seeder_s_middles_and_nothing_more(scene):
+def test_breaking_connections_shows_a_hidden_seeder_s_middles_and_nothing_more(scene):
     seeder = Seeder(scene.world)
     offer = seeder.offer()
     scene.watch(seeder)
-    Stalker(scene.world, scene.outsider()).pester(offer.peer, 80)
+    Stalker(scene.world, scene.outsider()).pester(offer.descriptor, 80)
     trails = scene.check(Request.JOIN, 60)
     assert len({trail.relays[1] for trail in trails}) <= 8
 
 
-def test_a_seeder_goes_to_its_own_entry_or_middle_as_to_any_other_meeting(scene):
+def test_a_seeder_goes_to_its_own_guard_or_middle_as_to_any_other_rendezvous_point(scene):
     seeder = Seeder(scene.world)
     offer = seeder.offer()
     scene.watch(seeder)
     stalker = Stalker(scene.world, scene.outsider())
     scene.sim.run(2)
-    for stalker.meeting in [*scene.entries, *seeder.circuits.paths._middles.members]:
-        stalker.meet(offer.peer)
+    for stalker.rendezvous_point in [*scene.guards, *seeder.circuits.paths._middles.members]:
+        stalker.meet(offer.descriptor)
         scene.sim.run(0.1)
-    scene.sim.run_until(lambda: len(stalker.channels) == 11, 10)
+    scene.sim.run_until(lambda: len(stalker.connections) == 11, 10)
     scene.check(Request.JOIN, 11)
 
 
-def test_crowding_a_meeting_does_not_show_whether_it_is_the_seeder_s_entry(scene):
+def test_crowding_a_rendezvous_point_does_not_show_whether_it_is_the_seeder_s_guard(scene):
     seeder = Seeder(scene.world)
     offer = seeder.offer()
     scene.watch(seeder)
-    stalker = Stalker(scene.world, scene.entries[0])
+    stalker = Stalker(scene.world, scene.guards[0])
     scene.sim.run(2)
     for _ in range(30):
-        stalker.meet(offer.peer)
+        stalker.meet(offer.descriptor)
         scene.sim.run(0.1)
     scene.sim.run(4)
     joins = [trail for trail in scene.check(Request.JOIN, 25) if trail.request is Request.JOIN]
@@ -91,47 +91,55 @@ def test_crowding_a_meeting_does_not_show_whether_it_is_the_seeder_s_entry(scene
 
 
 @pytest.mark.parametrize("public", [False, True])
-def test_a_seeder_goes_to_no_meeting_that_is_unlisted_or_on_the_wrong_side(scene, public):
+def test_a_seeder_goes_to_no_rendezvous_point_that_is_unlisted_or_on_the_wrong_side(scene, public):
     seeder = Seeder(scene.world, public)
     offer = seeder.offer()
     scene.watch(seeder)
-    wrong_side = next(r for r in seeder.node.follower.current.relays if r.side is Side.DOWNLOAD)
+    wrong_side = next(r for r in seeder.node.directory_client.current.relays if r.side is Side.DOWNLOAD)
     trap = scene.sim.machine("trap")
-    meeting = wrong_side if public else Relay(b"k" * 32, trap.address, Side.SEED, 10**6)
-    stalker = Stalker(scene.world, meeting)
-    stalker.invite_blindly(offer.peer)
+    rendezvous_point = wrong_side if public else Relay(b"k" * 32, trap.address, Side.SEED, 10**6)
+    stalker = Stalker(scene.world, rendezvous_point)
+    stalker.invite_blindly(offer.descriptor)
     scene.sim.run(5)
     assert seeder.host.drops["meeting relay not allowed"] > 0
-    assert meeting.address not in scene.contacted and not seeder.hellos
+    assert rendezvous_point.address not in scene.contacted and not seeder.hellos
 
 
 def test_a_seeder_s_record_cannot_move_a_downloader(scene):
     """It names the attacker's relay, the victim's own entry and a relay that does not exist."""
     downloader = Downloader(scene.world)
     scene.watch(downloader)
-    places = [Mailbox(id, b"m" * 12) for id in (scene.outsider().id, scene.entries[0].id, b"x" * 16)]
+    places = [
+        IntroCircuitAddress(id, b"m" * 12) for id in (scene.outsider().id, scene.guards[0].id, b"x" * 16)
+    ]
     for n in range(40):
-        downloader.meet(Persona(b"s" * 32, LINK).sign(n % 2 == 0, True, places, n))
+        downloader.meet(SeederKeys(b"s" * 32, URI).sign(n % 2 == 0, True, places, n))
         scene.sim.run(0.2)
     scene.sim.run_until(lambda: len(downloader.failures) == 40, 20)
     scene.check(Request.INTRODUCE, 40)
 
 
-def test_breaking_circuits_does_not_walk_a_downloader_to_new_entries(scene):
+def test_breaking_circuits_does_not_walk_a_downloader_to_new_guards(scene):
     """The attacker's relay destroys or ignores whatever reaches it, and its seeder hangs up on everyone."""
     seeder = Seeder(scene.world)
     offer = seeder.offer()
     downloader = Downloader(scene.world)
     scene.watch(downloader)
     hostile = next(m for m in scene.world.relays if m.address == scene.outsider().address)
-    peer = replace(offer.peer, mailboxes=(Mailbox(scene.outsider().id, b"m" * 12), *offer.peer.mailboxes[:2]))
+    descriptor = replace(
+        offer.descriptor,
+        intro_circuits=(
+            IntroCircuitAddress(scene.outsider().id, b"m" * 12),
+            *offer.descriptor.intro_circuits[:2],
+        ),
+    )
     for n in range(80):
-        downloader.meet(peer)
+        downloader.meet(descriptor)
         scene.sim.run(0.25)
         hostile.is_cut = n % 20 > 5
         for hop in list(hostile.node.forwarder._admission.hops):
             hop.destroy(scene.sim.now)
-        while seeder.channels:
-            seeder.channels.pop().circuit.close(scene.sim.now)
+        while seeder.connections:
+            seeder.connections.pop().circuit.close(scene.sim.now)
     scene.check(Request.WAIT, 50)
-    assert downloader.circuits.paths.entries(scene.sim.now) == scene.entries
+    assert downloader.circuits.paths.guards(scene.sim.now) == scene.guards

@@ -10,7 +10,7 @@ from lab.world import Original, World
 from lanternfish.crypto import noise, sealing
 from lanternfish.link import incoming, outgoing
 from lanternfish.rendezvous import topic
-from lanternfish.runtime import Driver, Memory, Udp
+from lanternfish.runtime import Driver, SavedState, Udp
 
 MANGLED = Weather(rtt=(0.05, 0.15), loss=0.03, garble=0.02, duplicate=0.05)
 TALK = Original.make("talk", [2_000_000])
@@ -39,12 +39,12 @@ def encryptions(monkeypatch):
 def test_no_nonce_repeats_across_restarts_rekeys_and_repeated_handshakes(encryptions, monkeypatch):
     monkeypatch.setattr(outgoing, "REKEY_AFTER", 1)
     monkeypatch.setattr(outgoing, "KEEPALIVE_INTERVAL", 3)
-    monkeypatch.setattr(incoming, "REKEY_AT_MOST_EVERY", 1)
+    monkeypatch.setattr(incoming, "MIN_REKEY_INTERVAL", 1)
     world = World(1, MANGLED, relays=8)
     seeder = world.seeder(TALK, up=1 * MBIT)
     world.settle()
     reader = world.downloader(TALK)
-    for machine in reader.machine, seeder.machine, *world.relays[:3], world.directories[0]:
+    for machine in reader.machine, seeder.machine, *world.relays[:3], world.authorities[0]:
         world.sim.run(5)
         machine.restart()
     world.sim.run_until(lambda: reader.saved_at, 120)
@@ -61,5 +61,5 @@ def test_the_check_fails_if_a_sealer_steps_back(encryptions, monkeypatch):
 
 
 def test_real_nodes_draw_on_the_operating_system(tmp_path):
-    driver = Driver(Udp(("127.0.0.1", 0)), Memory(tmp_path / "memory.db"))
+    driver = Driver(Udp(("127.0.0.1", 0)), SavedState(tmp_path / "memory.db"))
     assert type(driver.host.random) is SystemRandom

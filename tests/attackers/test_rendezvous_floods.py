@@ -12,8 +12,8 @@ from lab.rigs.rendezvous import Seeder, ring_of
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.relay import admission
-from lanternfish.rendezvous.descriptors import mailbox_id
-from lanternfish.rendezvous.introduction import LARGEST_INTRODUCTION
+from lanternfish.rendezvous.descriptors import intro_circuit_id
+from lanternfish.rendezvous.introduction import MAX_INTRODUCTION
 from lanternfish.rendezvous.messages import Receipt, Request
 from lanternfish.rendezvous.proof_of_work import Price, Proof
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
@@ -58,13 +58,13 @@ def test_full_tables_weigh_little():
     random, relay = Random(1), Counter()
     tracemalloc.start()
     with modelled_work():
-        for n in range(3 * descriptor_store.MOST_SLOTS):
+        for n in range(3 * descriptor_store.MAX_SLOTS):
             relay.announce(n, 16 << 32, position=random.randbytes(32))
-        for _ in range(admission.MOST_HOPS):
+        for _ in range(admission.MAX_HOPS):
             relay.ask(Request.LISTEN, claim := random.randbytes(16))
-            for _ in range(3 * introduction_point.MOST_WAITING // admission.MOST_HOPS):
-                letter = sized(random.randbytes(LARGEST_INTRODUCTION))
-                relay.ask(Request.INTRODUCE, mailbox_id(claim) + Proof().encode() + letter)
+            for _ in range(3 * introduction_point.MAX_WAITING // admission.MAX_HOPS):
+                letter = sized(random.randbytes(MAX_INTRODUCTION))
+                relay.ask(Request.INTRODUCE, intro_circuit_id(claim) + Proof().encode() + letter)
     _, peak = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     print(f"{peak >> 20} MiB")

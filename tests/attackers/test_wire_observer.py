@@ -14,7 +14,7 @@ import pytest
 import lanternfish
 from lab import Weather
 from lab.world import Original, World
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.wire import sizes
 
 COMMON_BYTES = 8  # among the 20 million windows of a capture, chance makes a match once in 100,000 runs
@@ -54,7 +54,7 @@ def _overlap(groups) -> bool:
     return len(_distinct(together)) < len(together)
 
 
-def _telltales(link: ShareLink, name: str, content: bytes) -> list[bytes]:
+def _telltales(link: ShareUri, name: str, content: bytes) -> list[bytes]:
     samples = [content[at : at + 16] for at in range(0, len(content) - 16, len(content) // 20)]
     return [link.info_hash[:16], str(link)[-16:].encode(), name.encode(), bytes(16), *samples]
 
@@ -87,7 +87,7 @@ def test_a_simulated_download_shows_nothing():
     world.sim.run_until(lambda: reader.saved_at)
     (content,) = original.files.values()
     assert sum(len(datagrams) >= BULK for datagrams in links.values()) >= 4
-    assert findings(links, _telltales(original.link, original.name, content)) == set()
+    assert findings(links, _telltales(original.uri, original.name, content)) == set()
 
 
 def _sent_by(address: str, pcap: bytes):
@@ -137,7 +137,7 @@ def test_a_real_packet_capture_shows_nothing(tmp_path, monkeypatch):
             links[frozenset((node.host.address, to))].append(datagram)
             headers.add((header[1], header[8], header[9]))  # type of service, time to live, protocol
     (content,) = (path.read_bytes() for path in (tmp_path / "originals").rglob("*.bin"))
-    secrets = _telltales(ShareLink.parse(net.links["harbour-voices"]), "harbour-voices", content)
+    secrets = _telltales(ShareUri.parse(net.links["harbour-voices"]), "harbour-voices", content)
     assert sum(map(len, links.values())) > 6 * len(content) / sizes.CELL
     assert headers == {(0, 64, socket.IPPROTO_UDP)}
     assert findings(links, secrets) == set()

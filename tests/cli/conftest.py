@@ -14,11 +14,11 @@ import pytest
 
 import lanternfish
 
-PATIENCE = 120
+TIMEOUT = 120
 RELAYS = 8
 
 
-def wait_for(condition, patience=PATIENCE):
+def wait_for(condition, patience=TIMEOUT):
     deadline = time.monotonic() + patience
     while not (outcome := condition()):
         assert time.monotonic() < deadline, "gave up waiting"
@@ -49,7 +49,7 @@ class Running:
 
     def terminate(self):
         self.process.terminate()
-        return self.process.wait(PATIENCE)
+        return self.process.wait(TIMEOUT)
 
     def kill(self):
         self.process.kill()
@@ -79,7 +79,7 @@ class Person(contextlib.ExitStack):
             input=stdin,
             capture_output=True,
             text=True,
-            timeout=PATIENCE,
+            timeout=TIMEOUT,
         )
 
     def ask(self, *argv, **details):

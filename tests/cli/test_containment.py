@@ -7,7 +7,7 @@ import socket
 
 import pytest
 
-from lanternfish.daemon.page.door import MOST_CONNECTIONS
+from lanternfish.daemon.page.door import MAX_CONNECTIONS
 from lanternfish.runtime import ask
 from tests.cli.test_page import Visitor
 
@@ -82,9 +82,9 @@ def test_strangers_at_the_page_make_way_and_shut_nobody_out(reader):
         assert owner_is_answered()
         strangers = [
             stack.enter_context(socket.create_connection((host, int(port)), timeout=60))
-            for _ in range(3 * MOST_CONNECTIONS)
+            for _ in range(3 * MAX_CONNECTIONS)
         ]
         assert visitor.call("list")["transfers"] == reader.ask("list")["transfers"] == []
         assert owner_is_answered()
-        for stranger in strangers[: 2 * MOST_CONNECTIONS]:
+        for stranger in strangers[: 2 * MAX_CONNECTIONS]:
             assert stranger.recv(1) == b""

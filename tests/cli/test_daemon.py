@@ -6,9 +6,9 @@ import time
 
 import pytest
 
-from lanternfish.client.download_queue import MOST_AT_ONCE
+from lanternfish.client.download_queue import MAX_AT_ONCE
 from lanternfish.client.transfers import LOOK_AGAIN
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Refused, ask
 from lanternfish.runtime.disks import remember_disk
 from lanternfish.runtime.home import Home
@@ -30,15 +30,15 @@ def test_share_and_get_hand_over_to_daemons_and_both_carry_on_after_a_crash(read
     (archivist.folder / "tape").write_bytes(content := os.urandom(4_000_000))
     daemons = [archivist.daemon(), reader.daemon("--download-limit", "2Mbit")]
     link = archivist.ask("share", "tape")["link"]
-    follower = reader.start("get", link, "--to", reader.folder)
-    before = follower.wait_for("progress", lambda event: event["verified_bytes"])["verified_bytes"]
+    directory_client = reader.start("get", link, "--to", reader.folder)
+    before = directory_client.wait_for("progress", lambda event: event["verified_bytes"])["verified_bytes"]
     for daemon in daemons:
         daemon.kill()
-    follower.wait_for("waiting", lambda event: event["stage"] == "daemon")
+    directory_client.wait_for("waiting", lambda event: event["stage"] == "daemon")
     archivist.daemon()
     reader.daemon()
-    assert follower.process.wait() == 0
-    progress = [event["verified_bytes"] for event in follower.said("progress")]
+    assert directory_client.process.wait() == 0
+    progress = [event["verified_bytes"] for event in directory_client.said("progress")]
     assert before < len(content)
     assert progress == sorted(progress)
     assert (reader.folder / "tape").read_bytes() == content
@@ -162,10 +162,10 @@ def test_not_even_when_asked_does_it_begin_under_a_bare_mount_point(reader, link
     # This is how things stand once a disk that was mounted there has been unmounted.
     (point := reader.folder / "usb").rename(reader.folder / "away")
     point.mkdir()
-    [intent] = json.loads((reader.home / "library.json").read_text())
-    assert intent["mount"] == mount_point(point)
-    del intent["crc"]  # or the edit would be taken for damage
-    (reader.home / "library.json").write_text(json.dumps([intent | {"mount": str(point)}]))
+    [resume_data] = json.loads((reader.home / "library.json").read_text())
+    assert resume_data["mount"] == mount_point(point)
+    del resume_data["crc"]  # or the edit would be taken for damage
+    (reader.home / "library.json").write_text(json.dumps([resume_data | {"mount": str(point)}]))
     reader.daemon()
     reader.transfer(waiting=is_for_the_disk)
     reader.ask("resume", "talks")
@@ -237,7 +237,7 @@ def test_getting_again_keeps_an_edited_file_and_says_where(reader, link, with_da
 
 def test_many_downloads_take_turns(reader, link):
     reader.daemon()
-    lost = [str(ShareLink(os.urandom(32), 100)) for _ in range(MOST_AT_ONCE)]
+    lost = [str(ShareUri(os.urandom(32), 100)) for _ in range(MAX_AT_ONCE)]
     ids = [call(reader, "get", link=each, to=str(reader.folder))["id"] for each in lost]
     last = call(reader, "get", link=link, to=str(reader.folder))
     assert (last["state"], last["waiting"]["stage"]) == ("waiting", "queue")

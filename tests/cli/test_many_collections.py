@@ -13,7 +13,7 @@ import pytest
 
 from lanternfish.runtime.control_socket import ask, daemon_socket
 from lanternfish.runtime.home import Home
-from lanternfish.store import Destination, Shelf
+from lanternfish.store import Destination, SharedPath
 
 DESCRIPTORS = 256
 
@@ -55,12 +55,12 @@ def write(folder, number):
 
 
 def download_beforehand(original, folder):
-    shelf = Shelf.open(original)
-    with contextlib.closing(Destination(shelf.manifest.link, folder)) as destination:
-        store = destination.open(shelf.manifest)
-        store.commit({piece: shelf.read(piece) for piece in shelf.pieces()})
+    shared_path = SharedPath.open(original)
+    with contextlib.closing(Destination(shared_path.manifest.uri, folder)) as destination:
+        store = destination.open(shared_path.manifest)
+        store.commit({piece: shared_path.read(piece) for piece in shared_path.pieces()})
         store.publish()
-    return str(shelf.manifest.link)
+    return str(shared_path.manifest.uri)
 
 
 @pytest.mark.timeout(900)

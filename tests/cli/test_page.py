@@ -14,7 +14,7 @@ from playwright.sync_api import expect, sync_playwright
 
 pytestmark = pytest.mark.slow
 
-PATIENCE_MS = 90_000
+TIMEOUT_MS = 90_000
 TAPE_TIME = 1200
 HOSTILE_NAME = "<img src=x onerror=alert(1)>.html"
 SCRIPT = b"<script>document.title = 'ran'</script>"
@@ -40,7 +40,7 @@ class Visitor:
         self.host, self.token = parts.netloc, parts.fragment
 
     def request(self, method, path, body=None, **headers):
-        connection = http.client.HTTPConnection(self.host, timeout=PATIENCE_MS / 1000)
+        connection = http.client.HTTPConnection(self.host, timeout=TIMEOUT_MS / 1000)
         try:
             connection.request(method, path, body, headers)
             response = connection.getresponse()
@@ -134,8 +134,8 @@ def page():
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=program, args=["--disable-gpu", "--mute-audio"])
         page = browser.new_page()
-        page.set_default_timeout(PATIENCE_MS)
-        expect.set_options(PATIENCE_MS)
+        page.set_default_timeout(TIMEOUT_MS)
+        expect.set_options(TIMEOUT_MS)
         page.on("pageerror", lambda error: surprises.append(error))
         page.on("dialog", lambda dialog: surprises.append(dialog.message))
         page.on("console", lambda line: "Content Security" in line.text and surprises.append(line.text))

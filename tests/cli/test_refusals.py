@@ -9,9 +9,9 @@ from lanternfish.cli import main
 from lanternfish.cli.doctor import check_clock, check_folder
 from lanternfish.cli.output import printable
 from lanternfish.directory import Network, public_word
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 
-LINK = str(ShareLink.of(b"a manifest"))
+LINK = str(ShareUri.of(b"a manifest"))
 NETWORK = Network.create([f"{public_word(bytes(32))}@127.0.0.1:9"], testing=True).to_toml()
 RELAY = "relay --listen 127.0.0.1:9 --upload"
 

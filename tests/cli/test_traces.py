@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from lanternfish.archive.pointer import CatalogueLink
+from lanternfish.archive.pointer import CatalogueUri
 from tests.cli.conftest import Person, free_addresses, wait_for
 
 pytestmark = pytest.mark.slow
@@ -54,7 +54,7 @@ def test_logs_name_no_user_or_collection_and_homes_keep_their_secrets(tmp_path):
         link = archivist.ask("share", "testimony")["link"]
         reader.ask("get", link, "--to", reader.folder)
         assert reader.run("verify", "testimony").returncode == 0
-        reader.run("catalogue", "unsubscribe", str(CatalogueLink(bytes(32))))
+        reader.run("catalogue", "unsubscribe", str(CatalogueUri(bytes(32))))
         assert {"fixity.log", "catalogues.db"} <= {path.name for path in reader.home.iterdir()}
 
         for person in people:

@@ -18,8 +18,8 @@ def test_the_lasting_key_leaves_the_home_and_the_link_stays(tmp_path):
     third = signer_of(home)
     rekey(elsewhere, safe, 9000)
     signers = first, second, third, signer_of(elsewhere)
-    assert [(signer.link, signer.generation) for signer in signers] == [
-        (first.link, generation) for generation in (0, 100, 101, 150)
+    assert [(signer.uri, signer.generation) for signer in signers] == [
+        (first.uri, generation) for generation in (0, 100, 101, 150)
     ]
     assert len({signer.secret for signer in signers}) == 4
     assert [path.name for path in home.path.glob("*.key")] == [WORKING]
@@ -39,11 +39,11 @@ def test_no_other_file_is_overwritten_or_taken_for_the_key(tmp_path, content):
 
 def test_a_damaged_working_key_does_not_become_a_new_catalogue(tmp_path):
     home = Home(tmp_path / "home")
-    link = signer_of(home).link
+    uri = signer_of(home).uri
     rekey(home, tmp_path / "safe")
     (home.path / WORKING).write_text("00" * 164)
     with pytest.raises(Refused, match="damaged"):
         signer_of(home)
     with pytest.raises(Refused, match="does not exist"):
         rekey(home, tmp_path / "mistyped")
-    assert rekey(home, tmp_path / "safe") == link
+    assert rekey(home, tmp_path / "safe") == uri

@@ -1,7 +1,7 @@
 from random import Random
 from types import SimpleNamespace
 
-from lanternfish.client.transfers import Intent, Share
+from lanternfish.client.transfers import ResumeData, Share
 from lanternfish.host import Host
 from lanternfish.runtime import Home
 
@@ -9,7 +9,7 @@ from lanternfish.runtime import Home
 def test_an_error_that_nobody_foresaw_fails_only_its_transfer(tmp_path):
     host = Host(Random(0), 0, {})
     share = Share(
-        SimpleNamespace(user=SimpleNamespace(host=host), home=Home(tmp_path)), Intent("share", "/a")
+        SimpleNamespace(user=SimpleNamespace(host=host), home=Home(tmp_path)), ResumeData("share", "/a")
     )
     share.start(0)
     [job] = host.jobs

@@ -6,15 +6,15 @@ from dataclasses import replace
 import pytest
 
 from lab import MBIT, Weather
-from lab.rigs.directory import Federation, follower, key_of, listing, made_up, records_of
+from lab.rigs.directory import Federation, directory_client, key_of, listing, made_up, records_of
 from lanternfish.crypto import verify
 from lanternfish.directory import Network, Side
 from lanternfish.directory.authority.bandwidth import SLACK, SLACK_BEYOND_OUR_LIMIT, Train
-from lanternfish.directory.authority.gossip import Testimony as Signed
-from lanternfish.directory.authority.known_relays import MOST_ADMISSIONS_PER_DAY, Roll
+from lanternfish.directory.authority.gossip import SignedMessage as Signed
+from lanternfish.directory.authority.known_relays import MAX_ADMISSIONS_PER_DAY, KnownRelays
 from lanternfish.directory.consensus import Subject, statement
 from lanternfish.directory.enrolment import encode_any_address
-from lanternfish.directory.keys import DirectoryKey
+from lanternfish.directory.keys import AuthorityKey
 from lanternfish.directory.messages import NAME_SIZE, Ask, Heading, Part, name_of
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.directory.records import decode_relay
@@ -22,27 +22,31 @@ from lanternfish.link import WIRE_BYTES, Kind
 from lanternfish.wire import Reader
 
 
-def only_to(cheat, victim, testimony, now):
+def only_to(cheat, victim, signed_message, now):
     """The cheat's gossip goes to nobody else."""
-    gossip = cheat.node.office.gossip
+    gossip = cheat.node.authority.gossip
     private = type(gossip).__new__(type(gossip))
     private.__dict__.update(gossip.__dict__)
     private._locate = lambda member: member.address if member.address == victim.address else ("192.0.2.1", 9)
-    type(gossip).spread(private, testimony, now)
+    type(gossip).spread(private, signed_message, now)
 
 
-def variant(cheat, testimony):
+def variant(cheat, signed_message):
     """Another thing, as validly signed."""
-    body = testimony.body and testimony.body[:56] + bytes(16) + testimony.body[72:]
+    body = signed_message.body and signed_message.body[:56] + bytes(16) + signed_message.body[72:]
     digest = hashlib.sha256(body).digest()
-    signed = statement(testimony.subject, follower(cheat).network, testimony.serial, digest)
-    signature = cheat.node.office.council._secret.sign(signed)
-    return Signed(testimony.subject, testimony.serial, testimony.author, digest, signature, body)
+    signed = statement(signed_message.subject, directory_client(cheat).network, signed_message.serial, digest)
+    signature = cheat.node.authority.voting._secret.sign(signed)
+    return Signed(
+        signed_message.subject, signed_message.serial, signed_message.author, digest, signature, body
+    )
 
 
 def lists_signed(federation, periods):
     serials = []
-    follower(federation.a).on_edition.append(lambda edition, now: serials.append(edition.serial))
+    directory_client(federation.a).on_consensus.append(
+        lambda consensus, now: serials.append(consensus.serial)
+    )
     federation.periods(periods)
     return len(serials)
 
@@ -60,27 +64,27 @@ def serve(machine, answer):
 
 def test_a_cheat_can_neither_add_nor_drop_nor_promote_a_relay():
     federation = Federation().settled()
-    honest = follower(federation.a).current.relays
+    honest = directory_client(federation.a).current.relays
     lies = [*(replace(relay, capacity=10**9) for relay in honest[1:]), *map(made_up, range(50))]
-    federation.c.node.office.council._opinion = lambda now: records_of(lies)
+    federation.c.node.authority.voting._opinion = lambda now: records_of(lies)
     assert lists_signed(federation, 6) >= 5
-    assert follower(federation.a).current.relays == honest
+    assert directory_client(federation.a).current.relays == honest
 
 
 @pytest.mark.parametrize("subject", Subject)
 def test_signing_two_things_for_one_period_is_reported_with_proof_and_stops_nothing(subject):
     federation = Federation(weather=Weather(rtt=0.2)).settled()
     cheat = federation.c
-    seat = federation.network.seat(cheat.node.office.council._secret.public)
+    seat = federation.network.seat(cheat.node.authority.voting._secret.public)
 
-    def two_faced(testimony, now):
-        if (testimony.author, testimony.subject) == (seat, subject):
-            only_to(cheat, federation.a, testimony, now)
-            only_to(cheat, federation.b, variant(cheat, testimony), now)
+    def two_faced(signed_message, now):
+        if (signed_message.author, signed_message.subject) == (seat, subject):
+            only_to(cheat, federation.a, signed_message, now)
+            only_to(cheat, federation.b, variant(cheat, signed_message), now)
 
-    cheat.node.office.gossip.spread = two_faced
+    cheat.node.authority.gossip.spread = two_faced
     assert lists_signed(federation, 5) == 5
-    key = federation.network.directories[seat].key
+    key = federation.network.authorities[seat].key
     for witness in federation.a, federation.b:
         report = witness.reported("equivocation")[0]
         one, other = ((bytes.fromhex(p["statement"]), bytes.fromhex(p["signature"])) for p in report["proof"])
@@ -90,22 +94,22 @@ def test_signing_two_things_for_one_period_is_reported_with_proof_and_stops_noth
 
 
 @pytest.mark.parametrize("lateness", [0, 0.8, 0.9, 1.3, 1.75, 1.85])
-def test_a_vote_slipped_to_one_directory_at_any_moment_does_not_split_the_other_two(lateness):
+def test_a_vote_slipped_to_one_authority_at_any_moment_does_not_split_the_other_two(lateness):
     federation = Federation(weather=Weather(rtt=0.2), relays=2).settled()
     cheat = federation.c
-    seat = federation.network.seat(cheat.node.office.council._secret.public)
+    seat = federation.network.seat(cheat.node.authority.voting._secret.public)
 
-    def sly(testimony, now):
-        if (testimony.author, testimony.subject) == (seat, Subject.VOTE):
-            cheat.host.timer(lambda now: only_to(cheat, federation.a, testimony, now), now + lateness)
+    def sly(signed_message, now):
+        if (signed_message.author, signed_message.subject) == (seat, Subject.VOTE):
+            cheat.host.timer(lambda now: only_to(cheat, federation.a, signed_message, now), now + lateness)
 
-    cheat.node.office.gossip.spread = sly
+    cheat.node.authority.gossip.spread = sly
     assert lists_signed(federation, 5) == 5
 
 
 def test_an_old_list_rolls_nobody_back():
     federation = Federation(relays=2).settled()
-    old = follower(federation.c).edition.document()
+    old = directory_client(federation.c).consensus.document()
     newcomer = federation.relay(side=Side.SEED)
     federation.settled()
     warm = federation.user()
@@ -121,29 +125,29 @@ def test_an_old_list_rolls_nobody_back():
         federation.periods(1)
 
 
-def test_a_new_client_never_draws_its_entries_from_a_very_old_list():
+def test_a_new_client_never_draws_its_guards_from_a_very_old_list():
     federation = Federation(relays=2).settled()
-    old = follower(federation.c).edition.document()
-    for directory in federation.a, federation.b, federation.c:
-        directory.clock_error = 24 * HOUR
-        directory.restart()
+    old = directory_client(federation.c).consensus.document()
+    for authority in federation.a, federation.b, federation.c:
+        authority.clock_error = 24 * HOUR
+        authority.restart()
     federation.periods(5)
     serve(federation.c, lambda ask: [Part(b"", 2**40, name_of(old), 1, 0, old)])
     cold = federation.user(clock_error=24 * HOUR)
     federation.sim.connect(cold, federation.c, Weather(rtt=0.01))
-    federation.sim.run_until(lambda: follower(cold).current)
-    assert follower(cold).status(federation.sim.now)["age_s"] < MINUTE
+    federation.sim.run_until(lambda: directory_client(cold).current)
+    assert directory_client(cold).status(federation.sim.now)["age_s"] < MINUTE
 
 
 @pytest.mark.parametrize("trick", ["nothing newer", "garbage", "endless"])
-def test_the_nearest_directory_cannot_keep_a_new_client_from_a_large_list(trick):
+def test_the_nearest_authority_cannot_keep_a_new_client_from_a_large_list(trick):
     federation = Federation(relays=0)
     many = records_of(map(made_up, range(400)))
-    for directory in federation.a, federation.b, federation.c:
-        directory.node.office.council._opinion = lambda now: many
-        directory.node.office.census._probe = lambda watch, now: None
-        directory.node.office.census._gauge._enqueue = lambda rating, now: None
-    federation.sim.run_until(lambda: follower(federation.a).edition.records)
+    for authority in federation.a, federation.b, federation.c:
+        authority.node.authority.voting._opinion = lambda now: many
+        authority.node.authority.reachability._probe = lambda watch, now: None
+        authority.node.authority.reachability._scanner._enqueue = lambda rating, now: None
+    federation.sim.run_until(lambda: directory_client(federation.a).consensus.records)
     random = federation.sim.random
     answers = {
         "nothing newer": lambda ask: [Part(b"", 0)],
@@ -155,15 +159,15 @@ def test_the_nearest_directory_cannot_keep_a_new_client_from_a_large_list(trick)
     serve(federation.c, answers[trick])
     user = federation.user()
     federation.sim.connect(user, federation.c, Weather(rtt=0.02))
-    assert federation.sim.run_until(lambda: follower(user).current) < 9
-    assert len(follower(user).current.relays) == len(list(map(decode_relay, many)))
+    assert federation.sim.run_until(lambda: directory_client(user).current) < 9
+    assert len(directory_client(user).current.relays) == len(list(map(decode_relay, many)))
 
 
-def test_a_directory_that_cries_wolf_does_not_keep_a_relay_from_newer_lists():
+def test_an_authority_that_cries_wolf_does_not_keep_a_relay_from_newer_lists():
     federation = Federation(weather=Weather(rtt=0.1), relays=2).settled()
     cheat, victim = federation.c, federation.relays[0]
     serve(cheat, lambda ask: [Part(b"", 0)])
-    probe = cheat.node.office.census._badge(key_of(victim)) + (2**40).to_bytes(8)
+    probe = cheat.node.authority.reachability._badge(key_of(victim)) + (2**40).to_bytes(8)
 
     def cry(now):
         cheat.node.links.connect(victim.address, key_of(victim), now).send_message(Heading.PROBE, probe, now)
@@ -171,7 +175,7 @@ def test_a_directory_that_cries_wolf_does_not_keep_a_relay_from_newer_lists():
 
     cry(federation.sim.now)
     federation.periods(10)
-    assert follower(victim).edition.serial >= follower(federation.a).edition.serial - 9
+    assert directory_client(victim).consensus.serial >= directory_client(federation.a).consensus.serial - 9
 
 
 @pytest.mark.parametrize("real_mbit", [1, 10])
@@ -189,7 +193,7 @@ def test_a_few_cells_in_a_clump_prove_nothing():
     assert train.rate < 200 * WIRE_BYTES
 
 
-def test_a_relay_faster_than_the_directories_links_is_believed_up_to_a_point():
+def test_a_relay_faster_than_the_authorities_links_is_believed_up_to_a_point():
     federation = Federation(relays=0)
     for name in "abc":
         federation.machines[name].down.rate = 10 * MBIT
@@ -209,10 +213,10 @@ def test_a_stranger_cannot_make_a_relay_send_a_train():
     assert relay.host.drops["malformed gauge"] == 1 and not stranger.host.drops["unknown circuit"]
 
 
-def test_a_knock_cannot_aim_a_directory_at_somebody_else():
+def test_a_knock_cannot_aim_an_authority_at_somebody_else():
     federation = Federation(relays=0)
     stranger, victim = federation.user(), federation.d
-    member = federation.network.directories[0]
+    member = federation.network.authorities[0]
     link = stranger.node.links.connect(member.address, member.key.link, 0)
     for _ in range(5):
         link.send_message(Heading.KNOCK, bytes(range(32)) + encode_any_address(victim.address), 0)
@@ -247,7 +251,7 @@ def test_a_real_network_limits_addresses_and_keeps_operators_on_one_side():
         "not a public one": federation.relay(address=("10.0.0.1", 1)),
     }
     federation.sim.run(21 * MINUTE)
-    assert len(follower(federation.a).current.relays) == 3 and second.reported("ready")
+    assert len(directory_client(federation.a).current.relays) == 3 and second.reported("ready")
     assert listing(first, federation.a).family == listing(cousin, federation.a).family != b""
     assert not listing(first, federation.a).stable
     for cause, relay in refused.items():
@@ -255,19 +259,19 @@ def test_a_real_network_limits_addresses_and_keeps_operators_on_one_side():
 
 
 def test_an_address_can_draw_only_a_few_places_on_the_ring_a_day():
-    roll, admitted = Roll(testing=False), 0
+    known_relays, admitted = KnownRelays(testing=False), 0
     for attempt in range(24 * 6):
         relay = made_up(attempt, Side.SEED, address=(f"2600:1:2:{attempt + 1:x}::1", 7))
-        admitted += roll.admit(relay, attempt * 10 * MINUTE) is None
-        roll.remove(relay.key)
-    assert admitted == MOST_ADMISSIONS_PER_DAY
+        admitted += known_relays.admit(relay, attempt * 10 * MINUTE) is None
+        known_relays.remove(relay.key)
+    assert admitted == MAX_ADMISSIONS_PER_DAY
 
 
 @pytest.mark.parametrize("heading", [Heading.PROBE, Heading.GAUGE, Heading.GOSSIP])
 def test_forged_signatures_soon_go_unchecked_and_shut_nobody_out(heading, monkeypatch):
-    federation, checked, signed = Federation().settled(), [], DirectoryKey.signed
-    forged, relay, member = b"f" * 64, federation.relays[0], federation.network.directories[0]
-    monkeypatch.setattr(DirectoryKey, "signed", lambda *said: checked.append(said[2]) or signed(*said))
+    federation, checked, signed = Federation().settled(), [], AuthorityKey.signed
+    forged, relay, member = b"f" * 64, federation.relays[0], federation.network.authorities[0]
+    monkeypatch.setattr(AuthorityKey, "signed", lambda *said: checked.append(said[2]) or signed(*said))
     if heading is Heading.GOSSIP:
         victim, body = (member.address, member.key.link), forged + bytes([1, *bytes(8), 1, 1, 1, *bytes(105)])
     else:
@@ -278,12 +282,12 @@ def test_forged_signatures_soon_go_unchecked_and_shut_nobody_out(heading, monkey
         federation.sim.run(0.01)
     assert 8 < checked.count(forged) < 50
     assert listing(relay, federation.a)
-    assert follower(federation.a).status(federation.sim.now)["age_s"] < 9
+    assert directory_client(federation.a).status(federation.sim.now)["age_s"] < 9
 
 
-def test_a_relay_cannot_keep_directories_knocking_at_a_stranger_s_door():
+def test_a_relay_cannot_keep_authorities_knocking_at_a_stranger_s_door():
     federation, knocks = Federation(relays=0), []
-    members = [f"{member},[2600:{n + 1}::1]:7000" for n, member in enumerate(federation.network.directories)]
+    members = [f"{member},[2600:{n + 1}::1]:7000" for n, member in enumerate(federation.network.authorities)]
     federation.network = Network.create(members, testing=True)
     for name in "abc":
         federation.machines[name].wipe()

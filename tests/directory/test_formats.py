@@ -7,15 +7,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lab.rigs.directory import NETWORK, edition_of, made_up, network_of, records_of, secret
+from lab.rigs.directory import NETWORK, consensus_of, made_up, network_of, records_of, secret
 from lanternfish.directory import Network, Relay, RelayList, Side, parse_address, public_word, relay_id
-from lanternfish.directory.consensus import Edition, Signed, decode_records
+from lanternfish.directory.consensus import Consensus, Signed, decode_records
 from lanternfish.directory.enrolment import describe, read_description
 from lanternfish.directory.records import apply_difference, decode_relay, difference, encode_relay
 from lanternfish.wire import Malformed, Reader
 
 RELAYS = [made_up(number) for number in range(5)]
-BLANK = Edition.blank(NETWORK)
+BLANK = Consensus.blank(NETWORK)
 WORD = public_word(secret("a"))
 
 
@@ -86,16 +86,16 @@ def test_a_difference_costs_only_what_changed():
     assert len(difference(records_of(old), records_of(new))) == 6 + 7 + 2 + 47
 
 
-def test_a_list_needs_a_majority_of_our_own_directories():
-    assert BLANK.read_next(edition_of(RELAYS, by="ac").document()).records == records_of(RELAYS)
-    lone = edition_of(RELAYS, by="a")
+def test_a_list_needs_a_majority_of_our_own_authorities():
+    assert BLANK.read_next(consensus_of(RELAYS, by="ac").document()).records == records_of(RELAYS)
+    lone = consensus_of(RELAYS, by="a")
     [signature] = lone.signed.signatures.values()
     forgeries = [
         lone,
         replace(lone, signed=Signed(lone.header, dict.fromkeys(range(3), signature))),
-        replace(edition_of(RELAYS), records=records_of(RELAYS[1:])),
-        edition_of(RELAYS, by="axy", network=network_of("axy")),
-        edition_of(RELAYS, network=network_of("abc", testing=True)),
+        replace(consensus_of(RELAYS), records=records_of(RELAYS[1:])),
+        consensus_of(RELAYS, by="axy", network=network_of("axy")),
+        consensus_of(RELAYS, network=network_of("abc", testing=True)),
     ]
     for forgery in forgeries:
         with pytest.raises(Malformed):
@@ -103,32 +103,32 @@ def test_a_list_needs_a_majority_of_our_own_directories():
 
 
 def test_no_damaged_document_yields_other_relays():
-    genuine = edition_of(RELAYS[:2], by="ab")
+    genuine = consensus_of(RELAYS[:2], by="ab")
     document = genuine.document()
     for at in range(len(document)):
         for damaged in document[:at], document[:at] + bytes([document[at] ^ 1]) + document[at + 1 :]:
             with suppress(Malformed):
-                edition = BLANK.read_next(damaged)
-                decode_records(edition.records, {})
-                assert edition == genuine
+                consensus = BLANK.read_next(damaged)
+                decode_records(consensus.records, {})
+                assert consensus == genuine
 
 
 def test_trust_follows_a_chain_of_handovers():
     second, third = network_of("abd"), network_of("aed")
-    edition = edition_of(RELAYS, 10, by="ab", successor=second)
-    edition = edition_of(RELAYS, 20, by="ad", network=second, successor=third, after=edition)
-    edition = edition_of(RELAYS, 30, by="ed", network=third, after=edition)
+    consensus = consensus_of(RELAYS, 10, by="ab", successor=second)
+    consensus = consensus_of(RELAYS, 20, by="ad", network=second, successor=third, after=consensus)
+    consensus = consensus_of(RELAYS, 30, by="ed", network=third, after=consensus)
     for file in NETWORK, second, third:
-        assert Edition.blank(file).read_next(edition.document()).trusted == third
+        assert Consensus.blank(file).read_next(consensus.document()).trusted == third
     with pytest.raises(Malformed):
-        edition.read_next(edition_of(RELAYS, 40, by="bc").document())
+        consensus.read_next(consensus_of(RELAYS, 40, by="bc").document())
 
 
-def test_one_directory_cannot_appoint_successors():
+def test_one_authority_cannot_appoint_successors():
     usurpers = network_of("axy")
-    handover = edition_of(RELAYS, 10, by="a", successor=usurpers)
+    handover = consensus_of(RELAYS, 10, by="a", successor=usurpers)
     with pytest.raises(Malformed):
-        BLANK.read_next(edition_of(RELAYS, 20, by="axy", network=usurpers, after=handover).document())
+        BLANK.read_next(consensus_of(RELAYS, 20, by="axy", network=usurpers, after=handover).document())
 
 
 def test_nobody_joins_a_family_without_its_phrase():

@@ -5,42 +5,42 @@ from random import Random
 
 import pytest
 
-from lab.rigs.directory import Federation, follower, listing
+from lab.rigs.directory import Federation, directory_client, listing
 from lanternfish.directory.consensus import Subject
-from lanternfish.link import LARGEST_MESSAGE, Link
+from lanternfish.link import MAX_MESSAGE, Link
 
 
 def damage(data: bytes, random: Random) -> bytes:
     at = random.randrange(len(data) + 1)
     patch = random.choice([b"", b"\0", b"\1", b"\xff\xff", random.randbytes(1), random.randbytes(40)])
-    return (data[:at] + patch + data[at + random.choice([len(patch), 0, 9999]) :])[:LARGEST_MESSAGE]
+    return (data[:at] + patch + data[at + random.choice([len(patch), 0, 9999]) :])[:MAX_MESSAGE]
 
 
 @pytest.mark.parametrize(
     "seed", [1, 2, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(3, 20))]
 )
-def test_a_raving_directory_relay_and_user_harm_nobody_else(seed, monkeypatch):
+def test_a_raving_authority_relay_and_user_harm_nobody_else(seed, monkeypatch):
     federation, random = Federation(seed), Random(seed)
     *honest, relay = federation.settled().relays
     raving = [machine.host for machine in (federation.c, relay, federation.user())]
-    send, council = Link.send_message, federation.c.node.office.council
-    testify = council._testify
+    send, voting = Link.send_message, federation.c.node.authority.voting
+    testify = voting._testify
 
     def send_damaged(link, heading, body, now):
         for _ in range(6 if link._host in raving else 0):
             send(link, heading, damage(body, random), now)
         send(link, heading, body, now)
 
-    def testify_damaged(sitting, subject, digest, body, now):
+    def testify_damaged(voting_round, subject, digest, body, now):
         if subject is Subject.VOTE:
             body = body[:40] + damage(body[40:], random)
             digest = hashlib.sha256(body).digest()
-        testify(sitting, subject, digest, body, now)
+        testify(voting_round, subject, digest, body, now)
 
     monkeypatch.setattr(Link, "send_message", send_damaged)
-    council._testify = testify_damaged
+    voting._testify = testify_damaged
     user, newcomer = federation.user(), federation.relay()
     federation.periods(12)
     assert all(listing(machine, user) for machine in [*honest, newcomer])
-    assert follower(federation.a).status(federation.sim.now)["age_s"] < 9
+    assert directory_client(federation.a).status(federation.sim.now)["age_s"] < 9
     assert federation.a.host.drops["malformed gossip"]

@@ -43,7 +43,7 @@ def found_a_network(folder, addresses, *flags):
             return people[name].ask(*words(STATUS))
 
         publish(CREATE, people)
-        directories = {name: start(name, RUN) for name in "ABC"}
+        authorities = {name: start(name, RUN) for name in "ABC"}
         for relay in [
             start(n, RELAY, SIDE=s) for n, s in zip("xyz", ["seed", "download", "seed"], strict=True)
         ]:
@@ -51,14 +51,14 @@ def found_a_network(folder, addresses, *flags):
         assert status("A").items() >= {"relays": 3, "vouched_for": 3, "caught_cheating": []}.items()
 
         publish(REPLACE, "ABD")
-        for directory in directories.values():
-            directory.terminate()
-        directories = {name: start(name, RUN) for name in "ABD"}
-        directories["D"].wait_for("ready")
+        for authority in authorities.values():
+            authority.terminate()
+        authorities = {name: start(name, RUN) for name in "ABD"}
+        authorities["D"].wait_for("ready")
         wait_for(lambda: status("D")["relays"] == 3)
 
         # Both hold the old file, and now no list can be signed without the new key.
-        directories["A"].terminate()
+        authorities["A"].terminate()
         seeder, reader = people["seeder"], people["reader"]
         (seeder.folder / "note").write_text("founded")
         sharing = seeder.start(
@@ -70,7 +70,7 @@ def found_a_network(folder, addresses, *flags):
         wait_for(lambda: status("x")["list"]["serial"] > serial)
 
 
-def test_the_guide_founds_a_network_and_replaces_a_directory(tmp_path):
+def test_the_guide_founds_a_network_and_replaces_an_authority(tmp_path):
     found_a_network(tmp_path, free_addresses(7), "--testing")
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from lab import MBIT, Weather
-from lab.rigs.directory import Federation, follower, listing, saturate
+from lab.rigs.directory import Federation, directory_client, listing, saturate
 from lab.weather import ROUGH, WORST_IN_PAIRS
 from lab.world import Original, World
 from lanternfish.directory import Network, Side
@@ -23,7 +23,7 @@ def test_a_client_that_starts_when_a_relay_is_ready_finds_it_in_two_round_trips(
     relay = federation.relay()
     federation.sim.run_until(lambda: relay.reported("ready"))
     user = federation.user()
-    assert federation.sim.run_until(lambda: follower(user).current) < 0.65
+    assert federation.sim.run_until(lambda: directory_client(user).current) < 0.65
     assert all(listing(relay, other) for other in [user, *federation.relays])
 
 
@@ -41,12 +41,12 @@ def test_a_dead_relay_leaves_the_list_and_keeps_no_one_else_from_its_place(seed)
     assert listing(dead, federation.b)
 
 
-def test_a_small_saturated_relay_keeps_its_rating_when_the_directories_restart():
+def test_a_small_saturated_relay_keeps_its_rating_when_the_authorities_restart():
     federation = Federation(1, WORST_IN_PAIRS, relays=2).settled()
     busy, sink = federation.relays
     saturate(federation, busy, sink)
-    for directory in federation.a, federation.b, federation.c:
-        directory.restart()  # so that they measure it again
+    for authority in federation.a, federation.b, federation.c:
+        authority.restart()  # so that they measure it again
         federation.periods(2)
     for _ in range(30):
         federation.periods(1)
@@ -73,17 +73,17 @@ def test_a_wiped_relay_takes_over_its_address_even_on_the_other_side():
     relay.events.clear()
     federation.run_relay(relay, Side.SEED if old.side is Side.DOWNLOAD else Side.DOWNLOAD)
     federation.settled(20)
-    assert listing(relay, federation.a) and not follower(federation.a).current.get(old.id)
+    assert listing(relay, federation.a) and not directory_client(federation.a).current.get(old.id)
 
 
 def test_a_relay_can_withdraw_and_return():
     federation = Federation().settled()
     relay = federation.relays[0]
-    relay.node.registrar.withdraw(federation.sim.now)
+    relay.node.publisher.withdraw(federation.sim.now)
     assert federation.sim.run_until(lambda: not listing(relay, federation.a)) < 9
     federation.periods(4)
     assert not listing(relay, federation.a)
-    relay.node.registrar.resume(federation.sim.now)
+    relay.node.publisher.resume(federation.sim.now)
     federation.sim.run_until(lambda: len(relay.reported("ready")) == 2)
 
 
@@ -96,33 +96,33 @@ def test_a_relay_behind_a_firewall_is_told_so():
     assert "cannot reach" in relay.reported("waiting")[-1]["cause"]
 
 
-def test_a_user_follows_the_list_through_its_own_entries_alone():
+def test_a_user_follows_the_list_through_its_own_guards_alone():
     federation = Federation(relays=12).settled()
     user = federation.user()
     federation.sim.run(5)
     contacted = contacts(federation, user)
-    entries = user.node.circuits(Side.DOWNLOAD).paths.entries(federation.sim.now)
+    guards = user.node.circuits(Side.DOWNLOAD).paths.guards(federation.sim.now)
     newcomer = federation.relay()
     federation.sim.run_until(lambda: listing(newcomer, user))
     user.restart()
     federation.periods(5)
-    assert {machine.address for machine in contacted} <= {entry.address for entry in entries}
-    assert follower(user).current.serial >= follower(federation.a).current.serial - 9
+    assert {machine.address for machine in contacted} <= {guard.address for guard in guards}
+    assert directory_client(user).current.serial >= directory_client(federation.a).current.serial - 9
 
 
 def test_a_user_at_rest_asks_half_as_often_and_catches_up_when_it_needs_a_path():
     federation = Federation(1, Weather(), relays=6, testing=False).settled(timeout=3600)
     user, sim = federation.user(), federation.sim
     sim.run(10)
-    first = follower(user).current.serial
-    sim.run(1.5 * follower(user).periods.follow)
-    assert follower(user).current.serial == first
+    first = directory_client(user).current.serial
+    sim.run(1.5 * directory_client(user).periods.follow)
+    assert directory_client(user).current.serial == first
     user.node.circuits(Side.DOWNLOAD).paths.choose(sim.now)
     sim.run(2)
-    assert follower(user).current.serial > first
+    assert directory_client(user).current.serial > first
 
 
-def test_a_user_whose_entries_have_all_gone_goes_back_to_the_directories():
+def test_a_user_whose_guards_have_all_gone_goes_back_to_the_authorities():
     federation = Federation().settled()
     user = federation.user()
     federation.sim.run(5)
@@ -132,49 +132,49 @@ def test_a_user_whose_entries_have_all_gone_goes_back_to_the_directories():
     federation.relays.clear()
     federation.periods(6)
     user.restart()
-    federation.sim.run_until(lambda: not follower(user).current.relays, 30)
+    federation.sim.run_until(lambda: not directory_client(user).current.relays, 30)
 
 
-def test_with_every_directory_down_restarted_nodes_work_from_their_copies():
+def test_with_every_authority_down_restarted_nodes_work_from_their_copies():
     federation = Federation().settled()
     user = federation.user()
     federation.sim.run(5)
-    for directory in federation.a, federation.b, federation.c:
-        directory.kill()
+    for authority in federation.a, federation.b, federation.c:
+        authority.kill()
     for machine in [user, *federation.relays]:
         machine.restart()
-        assert len(follower(machine).current.relays) == 4
+        assert len(directory_client(machine).current.relays) == 4
     federation.sim.run(30)
     assert user.node.circuits(Side.DOWNLOAD).paths.choose(federation.sim.now)
     assert all(len(relay.reported("ready")) == 1 for relay in federation.relays)
 
 
 @pytest.mark.parametrize("fault", ["cut", "pause", "wipe", "old disk"])
-def test_lists_go_on_without_one_directory_and_it_catches_up_before_it_signs(fault):
+def test_lists_go_on_without_one_authority_and_it_catches_up_before_it_signs(fault):
     federation = Federation().settled()
     a, b, c, sim = federation.a, federation.b, federation.c, federation.sim
     old_disk = dict(a.memory)
     {"cut": a.cut, "pause": a.pause}.get(fault, a.wipe)()
     federation.relay()
     federation.settled()
-    everyone = follower(b).current.relays
+    everyone = directory_client(b).current.relays
     a.heal()
     if a.paused:
         a.resume()
     elif not a.running:
         a.memory = old_disk if fault == "old disk" else {}
         a.restart()
-    sim.run_until(lambda: follower(a).current and follower(a).current.relays == everyone)
+    sim.run_until(lambda: directory_client(a).current and directory_client(a).current.relays == everyone)
     c.kill()  # from now on nothing is signed without the one that came back
-    serial = follower(b).edition.serial
+    serial = directory_client(b).consensus.serial
     for _ in range(8):
         federation.periods(1)
-        assert follower(b).current.relays == everyone
-    assert follower(b).edition.serial > serial + 9
+        assert directory_client(b).current.relays == everyone
+    assert directory_client(b).consensus.serial > serial + 9
     assert not any(machine.reported("equivocation") for machine in sim.machines.values())
 
 
-def test_a_directory_that_missed_one_list_signs_again_though_the_others_can_do_without_it():
+def test_an_authority_that_missed_one_list_signs_again_though_the_others_can_do_without_it():
     federation = Federation(weather=Weather(rtt=0.2)).settled()
     federation.a.cut()
     federation.periods(1.5)
@@ -183,12 +183,12 @@ def test_a_directory_that_missed_one_list_signs_again_though_the_others_can_do_w
     for _ in range(5):
         federation.periods(1)
         assert federation.a.node.status(federation.sim.now)["periods_without_list"] == 0
-        assert follower(federation.a).edition.signed.signatures.keys() >= {
-            federation.network.seat(federation.a.node.office.council._secret.public)
+        assert directory_client(federation.a).consensus.signed.signatures.keys() >= {
+            federation.network.seat(federation.a.node.authority.voting._secret.public)
         }
 
 
-def test_a_directory_with_an_old_disk_does_not_hand_its_list_to_a_new_client():
+def test_an_authority_with_an_old_disk_does_not_hand_its_list_to_a_new_client():
     federation = Federation().settled()
     old_disk = dict(federation.a.memory)
     newcomer = federation.relay()
@@ -198,34 +198,36 @@ def test_a_directory_with_an_old_disk_does_not_hand_its_list_to_a_new_client():
     federation.a.restart()
     user = federation.user()
     federation.sim.connect(user, federation.a, Weather(rtt=0.01))
-    federation.sim.run_until(lambda: follower(user).current)
+    federation.sim.run_until(lambda: directory_client(user).current)
     assert listing(newcomer, user)
 
 
-def test_two_wiped_directories_wait_for_the_third_instead_of_founding_anew():
+def test_two_wiped_authorities_wait_for_the_third_instead_of_founding_anew():
     federation = Federation().settled()
-    everyone = follower(federation.c).current.relays
+    everyone = directory_client(federation.c).current.relays
     federation.c.cut()
-    for directory in federation.a, federation.b:
-        directory.wipe()
-        directory.restart()
+    for authority in federation.a, federation.b:
+        authority.wipe()
+        authority.restart()
     federation.periods(8)
     assert MEMORY not in federation.a.memory
     federation.c.heal()
     federation.periods(8)
-    assert follower(federation.a).current.relays == everyone
+    assert directory_client(federation.a).current.relays == everyone
 
 
-def test_directories_that_lose_the_network_together_do_not_blame_the_relays():
+def test_authorities_that_lose_the_network_together_do_not_blame_the_relays():
     federation = Federation().settled()
-    directories, sizes_seen = (federation.a, federation.b, federation.c), set()
-    follower(federation.a).on_edition.append(lambda edition, now: sizes_seen.add(len(edition.records)))
-    for directory in directories:
-        directory.cut()
+    authorities, sizes_seen = (federation.a, federation.b, federation.c), set()
+    directory_client(federation.a).on_consensus.append(
+        lambda consensus, now: sizes_seen.add(len(consensus.records))
+    )
+    for authority in authorities:
+        authority.cut()
     federation.periods(10)
     assert federation.a.node.status(federation.sim.now)["vouched_for"] == 4
-    for directory in directories:
-        directory.heal()
+    for authority in authorities:
+        authority.heal()
     federation.periods(6)
     assert sizes_seen == {4}
 
@@ -233,8 +235,8 @@ def test_directories_that_lose_the_network_together_do_not_blame_the_relays():
 @pytest.mark.parametrize("error", [-3600, 3600])
 def test_a_clock_an_hour_off_just_works_or_is_named(error):
     federation = Federation().settled()
-    relay, directory = federation.relays[0], federation.c
-    for machine in relay, directory:
+    relay, authority = federation.relays[0], federation.c
+    for machine in relay, authority:
         machine.clock_error = error
         machine.events.clear()
         machine.restart()
@@ -242,12 +244,12 @@ def test_a_clock_an_hour_off_just_works_or_is_named(error):
     newcomer = federation.relay()
     federation.settled()
     federation.sim.run_until(lambda: listing(newcomer, user))
-    [complaint] = [event["cause"] for event in directory.reported("waiting") if "clock" in event["cause"]]
+    [complaint] = [event["cause"] for event in authority.reported("waiting") if "clock" in event["cause"]]
     assert ("ahead" if error > 0 else "behind") in complaint
     assert not federation.a.reported("waiting")
 
 
-def test_a_directory_is_replaced_and_everybody_follows_with_their_old_files():
+def test_an_authority_is_replaced_and_everybody_follows_with_their_old_files():
     federation = Federation().settled()
     running, away = federation.user(), federation.user()
     federation.sim.run(5)
@@ -257,9 +259,9 @@ def test_a_directory_is_replaced_and_everybody_follows_with_their_old_files():
     federation.start("a", successors)
     federation.start("d", successors)
     federation.periods(5)
-    assert follower(running).network == federation.network  # one vote is not enough
+    assert directory_client(running).network == federation.network  # one vote is not enough
     federation.start("b", successors)
-    federation.sim.run_until(lambda: follower(federation.d).current)
+    federation.sim.run_until(lambda: directory_client(federation.d).current)
     federation.a.kill()
     away.restart()
     cold, newcomer = federation.user(), federation.relay()
@@ -267,7 +269,7 @@ def test_a_directory_is_replaced_and_everybody_follows_with_their_old_files():
     for user in running, away, cold:
         federation.sim.run_until(lambda user=user: listing(newcomer, user))
         user.restart()
-        assert follower(user).network == successors
+        assert directory_client(user).network == successors
 
 
 def test_a_user_without_ipv4_gets_its_lists_and_paths_over_ipv6():
@@ -286,7 +288,7 @@ def test_a_user_without_ipv4_gets_its_lists_and_paths_over_ipv6():
     sim.taps.append(dual_stack)
     at = {machine.address: machine for machine in sim.machines.values()}
     members = [
-        f"{member},[{second(at[member.address])[0]}]:7000" for member in federation.network.directories
+        f"{member},[{second(at[member.address])[0]}]:7000" for member in federation.network.authorities
     ]
     federation.network = Network.create(members, testing=True)
     for name in "abc":
@@ -298,7 +300,7 @@ def test_a_user_without_ipv4_gets_its_lists_and_paths_over_ipv6():
     assert not listing(relays[1], federation.a).address6
 
     user = federation.user(has_ipv4=False)
-    sim.run_until(lambda: follower(user).current)
+    sim.run_until(lambda: directory_client(user).current)
     circuits, outcome = user.node.circuits(Side.DOWNLOAD), []
     path = circuits.paths.choose(sim.now)
     circuits.build(
@@ -308,13 +310,13 @@ def test_a_user_without_ipv4_gets_its_lists_and_paths_over_ipv6():
     assert outcome[0].name == "REFUSED"  # by the third hop, which knows no such service
 
 
-def test_overloaded_directories_do_not_take_their_own_losses_for_dead_relays():
+def test_overloaded_authorities_do_not_take_their_own_losses_for_dead_relays():
     federation = Federation(relays=60).settled()
-    sim, directories = federation.sim, (federation.a, federation.b, federation.c)
-    addresses = [directory.address for directory in directories]
+    sim, authorities = federation.sim, (federation.a, federation.b, federation.c)
+    addresses = [authority.address for authority in authorities]
     sim.taps.append(lambda sender, to, *_: to not in addresses or sim.random.random() < 0.03)
     federation.periods(8)
-    assert all(directory.node.status(sim.now)["vouched_for"] >= 55 for directory in directories)
+    assert all(authority.node.status(sim.now)["vouched_for"] >= 55 for authority in authorities)
     sim.taps.clear()
     federation.periods(6)
     dead = federation.relays[0]
@@ -322,17 +324,17 @@ def test_overloaded_directories_do_not_take_their_own_losses_for_dead_relays():
     assert sim.run_until(lambda: not listing(dead, federation.a)) < 20
 
 
-def test_with_every_directory_down_a_download_survives_restarts_and_a_dead_entry():
+def test_with_every_authority_down_a_download_survives_restarts_and_a_dead_guard():
     world, talk = World(1, ROUGH), Original.make("talk", [3_000_000])
     seeder = world.seeder(talk, up=2 * MBIT)
     world.settle()
     reader = world.downloader(talk)
     world.sim.run_until(lambda: reader.verified)
-    entry = reader.machine.node.circuits(Side.DOWNLOAD).paths.entries(world.sim.now)[0]
-    for directory in world.directories:
-        directory.kill()
+    guard = reader.machine.node.circuits(Side.DOWNLOAD).paths.guards(world.sim.now)[0]
+    for authority in world.authorities:
+        authority.kill()
     for machine in [*world.relays, seeder.machine, reader.machine]:
         machine.restart()
-    next(relay for relay in world.relays if relay.address == entry.address).kill()
+    next(relay for relay in world.relays if relay.address == guard.address).kill()
     assert not reader.saved_at
     world.sim.run_until(lambda: reader.saved_at, 120)

@@ -6,14 +6,14 @@ from functools import partial
 import pytest
 
 from lab import MBIT
-from lab.rigs.directory import Federation, edition_of, follower, listing, made_up, secret
+from lab.rigs.directory import Federation, consensus_of, directory_client, listing, made_up, secret
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import DirectorySecret, periods
-from lanternfish.directory.client import Follower
+from lanternfish.directory import AuthoritySecret, periods
+from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.client.client import MEMORY
-from lanternfish.directory.consensus import Edition
-from lanternfish.directory.messages import MOST_PARTS_ASKED, NO_NAME, Ask, Heading
-from lanternfish.directory.relay import Mirror
+from lanternfish.directory.consensus import Consensus
+from lanternfish.directory.messages import MAX_PARTS_ASKED, NO_NAME, Ask, Heading
+from lanternfish.directory.relay import DirectoryCache
 from lanternfish.link import Links
 
 
@@ -21,19 +21,19 @@ class Kiosk:
     """The part of a directory that serves its list, without the probes of relays that are made up."""
 
     def __init__(self, name, network, bandwidth, host, now):
-        key = PrivateKey(DirectorySecret(secret(name)).link_secret)
+        key = PrivateKey(AuthoritySecret(secret(name)).link_secret)
         self.host, self.links = host, Links(host, identity=key, ceiling=bandwidth)
         self.receive = self.links.receive
-        follower = Follower(host, self.links, network, now, mirrors=None, directories=list)
-        Mirror(host, self.links, follower, rationed=True)
+        directory_client = DirectoryClient(host, self.links, network, now, caches=None, authorities=list)
+        DirectoryCache(host, self.links, directory_client, rationed=True)
 
 
 class Newcomer:
     def __init__(self, network, host, now):
         self.host, links = host, Links(host)
         self.receive = links.receive
-        self.follower = Follower(host, links, network, now, mirrors=lambda now: [])
-        self.follower.listeners.append(lambda now: host.report("listed"))
+        self.directory_client = DirectoryClient(host, links, network, now, caches=lambda now: [])
+        self.directory_client.listeners.append(lambda now: host.report("listed"))
 
 
 class Glutton:
@@ -41,7 +41,7 @@ class Glutton:
 
     def __init__(self, network, host, now):
         self.host, self._network, self._tables = host, network, [Links(host) for _ in range(8)]
-        self._ask = Ask(0, Edition.blank(network).header.digest, NO_NAME, (0,) * MOST_PARTS_ASKED).encode()
+        self._ask = Ask(0, Consensus.blank(network).header.digest, NO_NAME, (0,) * MAX_PARTS_ASKED).encode()
         self._timer = host.timer(self._ask_all, now)
 
     def receive(self, datagram, source, now):
@@ -50,7 +50,7 @@ class Glutton:
 
     def _ask_all(self, now):
         for links in self._tables:
-            for member in self._network.directories:
+            for member in self._network.authorities:
                 links.connect(member.address, member.key.link, now).send_message(Heading.ASK, self._ask, now)
         self._timer.set(now + 0.1)
 
@@ -63,7 +63,7 @@ def test_one_stranger_who_asks_without_end_shuts_no_newcomer_out():
     sim.machine("glutton", up=5 * MBIT, down=50 * MBIT).start(partial(Glutton, federation.network))
     sim.run(4)
     user, relay = federation.user(), federation.relay()
-    sim.run_until(lambda: follower(user).current, 3)
+    sim.run_until(lambda: directory_client(user).current, 3)
     sim.run_until(lambda: listing(relay, federation.a), 15)
 
 
@@ -71,9 +71,9 @@ def rush(users, mbit, over_s, seed=1):
     """Returns the time for all over the least possible, the cells sent over those needed, the worst queue."""
     federation = Federation(seed, relays=0)
     sim, network = federation.sim, federation.network
-    document = edition_of([made_up(n) for n in range(1500)], network=network).document()
-    directories = [federation.machines[name] for name in "abc"]
-    for machine in directories:
+    document = consensus_of([made_up(n) for n in range(1500)], network=network).document()
+    authorities = [federation.machines[name] for name in "abc"]
+    for machine in authorities:
         machine.up.rate = machine.down.rate = mbit * MBIT
         machine.memory = {MEMORY: document}
         machine.start(partial(Kiosk, machine.name, network, mbit * MBIT))
@@ -89,16 +89,16 @@ def rush(users, mbit, over_s, seed=1):
         sim.after(over_s * n / users, partial(machine.start, partial(Newcomer, network)))
 
     def all_served():
-        queues.extend(machine.node.links.uplink.queued * 1400 / machine.up.rate for machine in directories)
+        queues.extend(machine.node.links.uplink.queued * 1400 / machine.up.rate for machine in authorities)
         return len(served) == users
 
     least = users * len(document) / (3 * mbit * MBIT)
     took = sim.run_until(all_served, 20 * least, step=0.1)
-    return took / least, sum(machine.up.bytes for machine in directories) / users / len(document), max(queues)
+    return took / least, sum(machine.up.bytes for machine in authorities) / users / len(document), max(queues)
 
 
 @pytest.mark.slow
-def test_a_rush_of_newcomers_keeps_the_directories_queues_short_and_wastes_little():
+def test_a_rush_of_newcomers_keeps_the_authorities_queues_short_and_wastes_little():
     slowness, waste, queue_s = rush(users=250, mbit=4, over_s=5)
     assert queue_s < 1.5
     assert waste < 2
@@ -106,7 +106,7 @@ def test_a_rush_of_newcomers_keeps_the_directories_queues_short_and_wastes_littl
 
 
 @pytest.mark.slow
-def test_more_relays_than_the_directories_can_answer_are_listed_in_turn():
+def test_more_relays_than_the_authorities_can_answer_are_listed_in_turn():
     federation = Federation(relays=0)
     for name in "abc":
         federation.machines[name].up.rate = 3 * MBIT
@@ -114,13 +114,13 @@ def test_more_relays_than_the_directories_can_answer_are_listed_in_turn():
     federation.periods(3)
     for _ in range(300):
         federation.relay()
-    federation.sim.run_until(lambda: len(follower(federation.a).edition.records) == 300, 90, step=1)
+    federation.sim.run_until(lambda: len(directory_client(federation.a).consensus.records) == 300, 90, step=1)
 
 
 def test_many_relays_get_fewer_lists_but_newcomers_need_not_wait_for_one(monkeypatch):
-    monkeypatch.setattr(periods, "TESTING", replace(periods.TESTING, fleet=1))
+    monkeypatch.setattr(periods, "TESTING", replace(periods.TESTING, large_network=1))
     federation, serials = Federation(relays=10).settled(), set()
-    follower(federation.a).on_edition.append(lambda edition, now: serials.add(edition.serial))
+    directory_client(federation.a).on_consensus.append(lambda consensus, now: serials.add(consensus.serial))
     federation.sim.run(90)
     assert len(serials) == 3
     assert not federation.a.reported("waiting")
@@ -128,11 +128,11 @@ def test_many_relays_get_fewer_lists_but_newcomers_need_not_wait_for_one(monkeyp
     federation.sim.run_until(lambda: listing(newcomer, federation.a), 12)
 
 
-def test_a_relay_that_the_directories_turn_away_gets_the_list_from_other_relays():
+def test_a_relay_that_the_authorities_turn_away_gets_the_list_from_other_relays():
     federation = Federation().settled()
     late = federation.relays[0]
-    for directory in federation.a, federation.b, federation.c:
-        headings = directory.node.links.headings
+    for authority in federation.a, federation.b, federation.c:
+        headings = authority.node.links.headings
 
         def on_ask(link, body, now, serve=headings[Heading.ASK]):
             if link.address == late.address:

@@ -5,25 +5,25 @@ from contextlib import suppress
 from functools import partial
 from random import Random
 
-from lab.rigs.directory import NETWORK, edition_of, made_up, network_of, records_of
+from lab.rigs.directory import NETWORK, consensus_of, made_up, network_of, records_of
 from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.pointer import CatalogueLink, Pointer
+from lanternfish.archive.pointer import CatalogueUri, Pointer
 from lanternfish.crypto import Initiator, Opener, PrivateKey, Responder, Sealer
 from lanternfish.crypto.sealing import REPLAY_WINDOW
 from lanternfish.directory import Network, Relay, Side
 from lanternfish.directory.addresses import parse_address, show_address
 from lanternfish.directory.authority.votes import Vote, merge
-from lanternfish.directory.consensus import Edition, Signed, decode_records
+from lanternfish.directory.consensus import Consensus, Signed, decode_records
 from lanternfish.directory.enrolment import describe, read_description
 from lanternfish.directory.messages import Ask, Part
 from lanternfish.directory.records import decode_relay, encode_relay
 from lanternfish.link import handshake
-from lanternfish.link.meters import DelayGauge
-from lanternfish.manifest import BadManifest, Manifest, ShareLink
+from lanternfish.link.meters import DelayMeter
+from lanternfish.manifest import BadManifest, Manifest, ShareUri
 from lanternfish.manifest.encoding import File, encode
 from lanternfish.manifest.names import shown
 from lanternfish.onion import handshake as onion
-from lanternfish.rendezvous.descriptors import Mailbox, Peer, Persona
+from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederDescriptor, SeederKeys
 from lanternfish.rendezvous.introduction import Invitation
 from lanternfish.rendezvous.messages import Announcement, Page, Receipt
 from lanternfish.rendezvous.proof_of_work import Price, Proof
@@ -34,20 +34,20 @@ from lanternfish.wire import Malformed, Reader, sizes
 from tests.fuzz.script import Script
 
 KEY = PrivateKey(b"k" * 32)
-LINK = ShareLink(b"l" * 32, 100)
+URI = ShareUri(b"l" * 32, 100)
 RELAYS = [
     made_up(1),
     made_up(2, family=b"f" * 8),
     made_up(3, address=("2001:db8::3", 7000)),
     made_up(4, address6=("2001:db8::4", 7000)),
 ]
-EDITION = edition_of(RELAYS)
-HANDOVER = edition_of(RELAYS[1:], EDITION.serial + 1, successor=network_of("abd"), after=EDITION)
-LATER = edition_of(RELAYS[:3], EDITION.serial + 2, by="ad", network=network_of("abd"), after=HANDOVER)
+CONSENSUS = consensus_of(RELAYS)
+HANDOVER = consensus_of(RELAYS[1:], CONSENSUS.serial + 1, successor=network_of("abd"), after=CONSENSUS)
+LATER = consensus_of(RELAYS[:3], CONSENSUS.serial + 2, by="ad", network=network_of("abd"), after=HANDOVER)
 VOTE = Vote(records_of([*RELAYS[1:], made_up(5)]), bytes(16), bytes(16), network_of("abd"))
-PEER = Persona(b"s" * 32, LINK).sign(False, True, [Mailbox(b"r" * 16, b"m" * 12)], 0)
-TOPIC = Topic.of(LINK, 1)
-PUBLISHER = CatalogueLink.of(b"p" * 32)
+PEER = SeederKeys(b"s" * 32, URI).sign(False, True, [IntroCircuitAddress(b"r" * 16, b"m" * 12)], 0)
+TOPIC = Topic.of(URI, 1)
+PUBLISHER = CatalogueUri.of(b"p" * 32)
 
 Format = tuple[Callable[[bytes], object], bytes]  # a decoder, and something that it accepts
 
@@ -87,21 +87,24 @@ def _record(data: bytes) -> None:
 
 
 def _document(data: bytes) -> None:
-    edition = EDITION.read_next(data)
-    assert edition.rank in (EDITION.rank, HANDOVER.rank, LATER.rank), "a forged list was believed"
-    decode_records(edition.records, {})
+    consensus = CONSENSUS.read_next(data)
+    assert consensus.rank in (CONSENSUS.rank, HANDOVER.rank, LATER.rank), "a forged list was believed"
+    decode_records(consensus.records, {})
 
 
 def _vote(data: bytes) -> None:
-    honest = Vote(EDITION.records, bytes(16), bytes(16))
-    _, records = merge(EDITION, {0: honest, 1: honest, 2: Vote.decode(data, EDITION)}, EDITION.serial + 1)
-    assert records == EDITION.records, "one vote changed the list"
-    decode_records(merge(EDITION, dict.fromkeys((0, 1), Vote.decode(data, EDITION)), 1)[1], {})
+    honest = Vote(CONSENSUS.records, bytes(16), bytes(16))
+    _, records = merge(
+        CONSENSUS, {0: honest, 1: honest, 2: Vote.decode(data, CONSENSUS)}, CONSENSUS.serial + 1
+    )
+    assert records == CONSENSUS.records, "one vote changed the list"
+    decode_records(merge(CONSENSUS, dict.fromkeys((0, 1), Vote.decode(data, CONSENSUS)), 1)[1], {})
 
 
-def _peer(data: bytes) -> None:
-    peer = Peer.decode(data)  # anybody may sign with a key of their own, and zeros do for one of small order
-    assert peer == PEER or peer.key != PEER.key, "a forged record was believed"
+def _descriptor(data: bytes) -> None:
+    # Anybody may sign with a key of their own, and zeros do for one of small order.
+    descriptor = SeederDescriptor.decode(data)
+    assert descriptor == PEER or descriptor.key != PEER.key, "a forged record was believed"
 
 
 def _set(data: bytes) -> None:
@@ -127,15 +130,15 @@ directory_formats = _formats(
     (_stable(Signed), HANDOVER.signed.encode()),
     *((_record, encode_relay(relay)) for relay in RELAYS),
     (lambda data: read_description(Reader(data)), describe(RELAYS[0], "a family")),
-    (_document, LATER.document(EDITION.serial, EDITION.records)),
-    (lambda data: Edition.blank(NETWORK).read_next(data), EDITION.document()),
-    (_vote, VOTE.encode(EDITION)),
+    (_document, LATER.document(CONSENSUS.serial, CONSENSUS.records)),
+    (lambda data: Consensus.blank(NETWORK).read_next(data), CONSENSUS.document()),
+    (_vote, VOTE.encode(CONSENSUS)),
 )
 texts = _formats(
     (_text(Network.parse, Network.to_toml), NETWORK.to_toml().encode()),
     (_text(parse_address, show_address), b"[2001:db8::1]:7400"),
-    (_text(ShareLink.parse), str(LINK).encode()),
-    (_text(CatalogueLink.parse), str(PUBLISHER).encode()),
+    (_text(ShareUri.parse), str(URI).encode()),
+    (_text(CatalogueUri.parse), str(PUBLISHER).encode()),
     refusal=ValueError,
 )
 rendezvous_formats = _formats(
@@ -143,7 +146,7 @@ rendezvous_formats = _formats(
     (_stable(Receipt), Receipt(True, False, Price(bytes(8), 3)).encode()),
     (_stable(Page), Page(0, 1, 2, False, (bytes(SEALED_SIZE),)).encode()),
     (_stable(Invitation), Invitation(1, bytes(16), bytes(16), b"hello").encode()),
-    (_peer, PEER.encode()),
+    (_descriptor, PEER.encode()),
     (TOPIC.open, TOPIC.seal(PEER.encode(), Random(1))),
 )
 transport_formats = _formats(
@@ -155,8 +158,8 @@ swarm_formats = _formats(
     (_spans, b"\0\0\1\2\3"),
 )
 archive_formats = _formats(
-    (_catalogue, Catalogue("title", "us", (Item("name", str(LINK), 1, 2, "text"),)).encode()),
-    (partial(Pointer.decode, PUBLISHER), Pointer.sign(b"p" * 32, 1, LINK).encode()),
+    (_catalogue, Catalogue("title", "us", (Item("name", str(URI), 1, 2, "text"),)).encode()),
+    (partial(Pointer.decode, PUBLISHER), Pointer.sign(b"p" * 32, 1, URI).encode()),
 )
 
 
@@ -170,14 +173,14 @@ def link_formats(script: Script) -> None:
     handshake.read_hello(KEY.public, datagram)
     handshake.read_cookie(b"m", datagram)
     handshake.read_reset(datagram)
-    gauge, loop = DelayGauge(Random(1)), [0.0]
+    meter, loop = DelayMeter(Random(1)), [0.0]
 
     def report() -> None:
         loop[0] += script.byte() ** 2 / 1000
-        reading = gauge.read(script.number(4, gauge.report >> 24 << 12), script.flag(), loop[0])
-        assert 0 <= gauge.inward_s < 5 and (reading is None or 0 <= (reading[2] or 0) < 5)
+        reading = meter.read(script.number(4, meter.report >> 24 << 12), script.flag(), loop[0])
+        assert 0 <= meter.inward_s < 5 and (reading is None or 0 <= (reading[2] or 0) < 5)
 
-    script.play(report, lambda: gauge.stamp(1, loop[0]))
+    script.play(report, lambda: meter.stamp(1, loop[0]))
 
 
 def replay_window(script: Script) -> None:
@@ -254,6 +257,6 @@ def manifest(script: Script) -> None:
         assert part.strip(". ") and "/" not in part and shown(part) == part
     if parsed.piece_count:
         piece = script.number(3) % parsed.piece_count
-        assert parsed.parcel_size(piece) <= sizes.LARGEST_PARCEL
+        assert parsed.parcel_size(piece) <= sizes.MAX_PARCEL
         assert sum(span.size for span in parsed.spans(piece)) == parsed.piece_bytes(piece)
         assert parsed.check(piece, bytes(parsed.parcel_size(piece))), "a forged parcel passed"

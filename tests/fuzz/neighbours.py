@@ -4,9 +4,9 @@ import hashlib
 from dataclasses import replace
 from random import Random
 
-from lab.rigs.directory import edition_of, network_of, records_of, secret
+from lab.rigs.directory import consensus_of, network_of, records_of, secret
 from lanternfish.crypto import Initiator, PrivateKey, Sealer
-from lanternfish.directory import DirectorySecret, Network, Relay, Side
+from lanternfish.directory import AuthoritySecret, Network, Relay, Side
 from lanternfish.directory.authority.gossip import _addressed
 from lanternfish.directory.authority.votes import Vote
 from lanternfish.directory.client import client as following
@@ -14,12 +14,12 @@ from lanternfish.directory.consensus import Subject, statement
 from lanternfish.directory.enrolment import credential, describe, encode_any_address
 from lanternfish.directory.messages import NO_NAME, Ask, Heading, Part, name_of
 from lanternfish.host import Host
-from lanternfish.link import LARGEST_MESSAGE, Kind, Link, Links, handshake
+from lanternfish.link import MAX_MESSAGE, Kind, Link, Links, handshake
 from lanternfish.link.cell import KIND_SHIFT, STAMPED
-from lanternfish.node.authority import DirectoryNode
+from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
-from lanternfish.onion.handshake import LARGEST_REQUEST, Proposal
+from lanternfish.onion.handshake import MAX_REQUEST, Proposal
 from lanternfish.onion.layers import core
 from lanternfish.rendezvous.messages import Request
 from lanternfish.wire import Address, Malformed, sizes
@@ -29,15 +29,15 @@ from tests.fuzz.services import cheap_work, request
 
 START = 1_800_000_000
 NETWORK = network_of("abc", testing=True)
-SECRETS = {name: DirectorySecret(secret(name)) for name in "abc"}
+SECRETS = {name: AuthoritySecret(secret(name)) for name in "abc"}
 KEYS = [PrivateKey(secret(number)) for number in range(3)]
 RELAYS = [
     Relay(key.public, (f"40.{n}.0.1", 7000), list(Side)[n % 2], 200_000, place=bytes(4))
     for n, key in enumerate(KEYS)
 ]
 OURS, THEIRS, UNLISTED = RELAYS
-EDITION = edition_of([OURS, THEIRS], START - 3, network=NETWORK)
-NEXT = edition_of(RELAYS, START, network=NETWORK)
+CONSENSUS = consensus_of([OURS, THEIRS], START - 3, network=NETWORK)
+NEXT = consensus_of(RELAYS, START, network=NETWORK)
 # The attacker is two relays, one of them listed, and one directory.
 FOES = {
     THEIRS.address: KEYS[1],
@@ -52,7 +52,7 @@ class Siege:
 
     def __init__(self, script: Script, make, address: Address, key: bytes | None) -> None:
         self.script, self.address, self.key = script, address, key
-        self.host = Host(Random(1), START, {following.MEMORY: EDITION.document()})
+        self.host = Host(Random(1), START, {following.MEMORY: CONSENSUS.document()})
         self.victim = make(self.host)
         self.random = Random(2)
         self.foes = {at: Links(Host(self.random), identity=own, ceiling=1e7) for at, own in FOES.items()}
@@ -95,7 +95,7 @@ class Siege:
 
     def say(self, heading: Heading, genuine: bytes) -> None:
         if link := self.link():
-            link.send_message(heading, self.script.spoil(genuine, LARGEST_MESSAGE), self.loop.now)
+            link.send_message(heading, self.script.spoil(genuine, MAX_MESSAGE), self.loop.now)
 
     def play(self, *moves) -> None:
         self.script.play(*moves, self.wait, self.any_cell, self.answer_ask, then=self.loop.run)
@@ -111,7 +111,7 @@ class Siege:
         script = self.script
         if link := self.link():
             head = script.byte() % 14 << KIND_SHIFT | script.number(3) | STAMPED * script.flag()
-            link.gauge.report = script.number(4, link.gauge.report)
+            link.meter.report = script.number(4, link.meter.report)
             link._host.outbox.append((link._seal(head, script.blob()), self.address))
 
     def any_datagram(self) -> None:
@@ -134,17 +134,17 @@ class Siege:
             link._end(self.loop.now)
 
     def ask(self) -> None:
-        held = self.script.pick((EDITION.rank, (0, bytes(32))))
+        held = self.script.pick((CONSENSUS.rank, (0, bytes(32))))
         self.say(Heading.ASK, Ask(*held, NO_NAME, (0, 1, 4)).encode())
 
     def answer_ask(self) -> None:
         script = self.script
-        edition = script.pick((NEXT, EDITION))
-        document = script.spoil(edition.document(EDITION.serial, script.pick((None, EDITION.records))))
+        consensus = script.pick((NEXT, CONSENSUS))
+        document = script.spoil(consensus.document(CONSENSUS.serial, script.pick((None, CONSENSUS.records))))
         count = script.number(2, 1)
-        echo = script.pick((EDITION, NEXT)).header.digest[:8]
+        echo = script.pick((CONSENSUS, NEXT)).header.digest[:8]
         part = Part(
-            echo, script.number(8, edition.serial), name_of(document), count, script.number(2), document
+            echo, script.number(8, consensus.serial), name_of(document), count, script.number(2), document
         )
         self.say(script.pick((Heading.PART,) * 5 + (Heading.BUSY,)), part.encode())
 
@@ -205,7 +205,7 @@ def relay(script: Script) -> None:
 
     def create(asked: bytes = b"") -> None:
         path = [OURS] + [script.pick(RELAYS) for _ in range(script.byte() % 3)]
-        proposal = Proposal(path, asked or request(script)[:LARGEST_REQUEST], siege.random)
+        proposal = Proposal(path, asked or request(script)[:MAX_REQUEST], siege.random)
         if link := siege.link():
             made.append((link, script.number(3, len(made) + 1), proposal, []))
             siege.send(link, Kind.CREATE, made[-1][1], script.spoil(proposal.create))
@@ -223,7 +223,7 @@ def relay(script: Script) -> None:
                 sealers += [Sealer(report.keys.send) for report in reversed(proposal.read(cell[3][1:]))]
         siege._send_layered(link, circuit_id, sealers)
 
-    def as_directory() -> None:
+    def as_authority() -> None:
         badge = bytes([SEAT]) + SECRETS["c"].sign(credential(OURS.key))
         heading = script.pick((Heading.PROBE, Heading.GAUGE, Heading.RULING))
         siege.say(heading, badge * (heading is not Heading.RULING) + script.take(8))
@@ -232,13 +232,13 @@ def relay(script: Script) -> None:
         script.pick((siege.victim.leave, siege.victim.rejoin))(siege.loop.now)
 
     with cheap_work():
-        siege.play(create, meet, use, use, siege.answer_cell, siege.ask, as_directory, siege.forget, leave)
+        siege.play(create, meet, use, use, siege.answer_cell, siege.ask, as_authority, siege.forget, leave)
 
 
-def directory(script: Script) -> None:
-    ours = NETWORK.directories[NETWORK.seat(SECRETS["a"].public)]
+def authority(script: Script) -> None:
+    ours = NETWORK.authorities[NETWORK.seat(SECRETS["a"].public)]
     siege = Siege(
-        script, lambda host: DirectoryNode(host, NETWORK, secret("a"), 0), ours.address, ours.key.link
+        script, lambda host: AuthorityNode(host, NETWORK, secret("a"), 0), ours.address, ours.key.link
     )
 
     def enrol() -> None:
@@ -257,19 +257,19 @@ def directory(script: Script) -> None:
 
     def gossip() -> None:
         """Two seats' keys, so that lists get signed too."""
-        follower, signer = siege.victim.office.follower, SECRETS[script.pick("cb")]
-        network, seat = follower.network, NETWORK.seat(signer.public)
+        directory_client, signer = siege.victim.authority.directory_client, SECRETS[script.pick("cb")]
+        network, seat = directory_client.network, NETWORK.seat(signer.public)
         serial = (START + int(siege.loop.now)) // 3 * 3 + script.pick((0, 0, 3, -3))
         subject = script.pick(list(Subject))
         body, digest = b"", script.take(1) * 32
-        sitting = siege.victim.office.council._sittings.get(serial)
+        voting_round = siege.victim.authority.voting._voting_rounds.get(serial)
         if subject is Subject.VOTE:
             successor: Network | None = script.pick((None, None, network_of("abd", True), network_of("d")))
             vote = Vote(records_of(RELAYS[: script.byte() % 4]), bytes(16), bytes(16), successor)
-            body = script.spoil(vote.encode(follower.edition), 1000)
+            body = script.spoil(vote.encode(directory_client.consensus), 1000)
             digest = hashlib.sha256(body).digest()
-        elif sitting and sitting.outcome and not script.flag():
-            digest = sitting.outcome[0].digest
+        elif voting_round and voting_round.outcome and not script.flag():
+            digest = voting_round.outcome[0].digest
         label = bytes([subject, seat, 1]) + serial.to_bytes(8) + digest
         label += signer.sign(statement(subject, network, serial, digest))
         content = script.spoil(bytes([seat]) + script.number(8, serial).to_bytes(8) + label + b"\0" + body)

@@ -9,19 +9,19 @@ from functools import partial
 from random import Random
 
 from lab.memory_disk import MemoryDisk
-from lab.rigs.directory import NETWORK, edition_of, made_up
-from lab.world import OUT, SHELF, Original
+from lab.rigs.directory import NETWORK, consensus_of, made_up
+from lab.world import OUT, SHARED, Original
 from lanternfish.crypto import Initiator, Keys, Opener, Responder, Sealer
 from lanternfish.directory.client import client as following
 from lanternfish.host import Host
 from lanternfish.node.user import UserNode
 from lanternfish.onion import CARRY, Circuit, Closed, circuits
-from lanternfish.rendezvous.descriptors import Mailbox, Persona
+from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys
 from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, label, prologue
 from lanternfish.rendezvous.messages import Command, Page, Receipt, Request
 from lanternfish.rendezvous.proof_of_work import Price
 from lanternfish.rendezvous.topic import Topic, day_of
-from lanternfish.store import Destination, Shelf
+from lanternfish.store import Destination, SharedPath
 from lanternfish.swarm import messages
 from lanternfish.swarm.messages import Down, Hello, Up
 from lanternfish.transport import Receiver, Sender, frames
@@ -32,21 +32,21 @@ from tests.fuzz.services import changed, cheap_work
 
 START = 1_800_000_000
 RELAYS = [made_up(number) for number in range(10)]
-LIST = edition_of(RELAYS, START).document()
+LIST = consensus_of(RELAYS, START).document()
 ORIGINAL = Original.make("talk", [270_000, 20_000, 0, 900])
-LINK = ORIGINAL.link
-DAY = day_of(LINK, START)
-TOPIC = Topic.of(LINK, DAY)
-PERSONAS = [Persona(bytes([number]) * 32, LINK) for number in range(3)]
+URI = ORIGINAL.uri
+DAY = day_of(URI, START)
+TOPIC = Topic.of(URI, DAY)
+PERSONAS = [SeederKeys(bytes([number]) * 32, URI) for number in range(3)]
 
 
-def _shelf() -> Shelf:
+def _shared_path() -> SharedPath:
     disk = MemoryDisk()
-    disk.put(SHELF / ORIGINAL.name, ORIGINAL.files)
-    return Shelf.open(SHELF / ORIGINAL.name, None, disk=disk)
+    disk.put(SHARED / ORIGINAL.name, ORIGINAL.files)
+    return SharedPath.open(SHARED / ORIGINAL.name, None, disk=disk)
 
 
-SOURCE = _shelf()
+SOURCE = _shared_path()
 PARCELS = [SOURCE.manifest.encoded, *map(SOURCE.read, range(SOURCE.manifest.piece_count))]
 
 
@@ -80,14 +80,14 @@ class Foe:
         if script.flag():
             marks = [(number, max(0, now * hurry - script.number(4) / 1e6)) for number, _ in marks]
         first, self._messages = script.number(4, self._messages), self._messages + len(said)
-        allowance = script.pick((math.inf, math.inf, 0, 3, 60_000))
+        max_rate = script.pick((math.inf, math.inf, 0, 3, 60_000))
         ack = frames.Ack(
             script.flag(),
             now * hurry,
             script.number(4, end),
             bitmap,
             tuple(marks),
-            allowance,
+            max_rate,
             first,
             tuple(said),
         )
@@ -122,7 +122,7 @@ def transport(script: Script) -> None:
         supply=lambda now: supply.pop() if supply else None,
         on_message=ignore,
         on_dead=ignore,
-        share=script.number(2, 200),
+        fair_rate=script.number(2, 200),
         rtt=script.byte() / 100,
     )
 
@@ -152,16 +152,16 @@ def transport(script: Script) -> None:
 class Puppet(Circuit):
     weight = 1.0
 
-    def __init__(self, stage, host, owner, link, path, request, now, on_open, on_cell, on_close) -> None:
+    def __init__(self, stage, host, owner, uri, path, request, now, on_open, on_cell, on_close) -> None:
         self.path, self.request = tuple(path), request
         self.is_open = self.closed = self.woken = False
-        self.share, self.rtt, self.failed_at, self.source = 0.0, 0.0, None, None
+        self.fair_rate, self.rtt, self.failed_at, self.source = 0.0, 0.0, None, None
         self.on_cell, self.on_close, self._on_open, self._owner = on_cell, on_close, on_open, owner
         self.foe: Foe | None = None
         stage.puppets.append(self)
 
-    def open(self, reply: bytes, share: float, rtt: float, now: float) -> None:
-        self.is_open, self.share, self.rtt = True, share, rtt
+    def open(self, reply: bytes, fair_rate: float, rtt: float, now: float) -> None:
+        self.is_open, self.fair_rate, self.rtt = True, fair_rate, rtt
         self._on_open(reply, now)
 
     def deliver(self, command: int, payload: bytes, now: float) -> None:
@@ -192,8 +192,8 @@ class Stage:
         self.script, self.random = script, Random(2)
         self.host = Host(Random(1), START, {following.MEMORY: LIST})
         self.node = UserNode(self.host, NETWORK, 0)
-        self.node.follower._timer.cancel()
-        self.node.follower.hurry = lambda *_: None
+        self.node.directory_client._timer.cancel()
+        self.node.directory_client.hurry = lambda *_: None
         self.node.links.connect = lambda *_: None
         self.puppets: list[Puppet] = []
         self.loop = Loop(self.host, carry=self._carry)
@@ -210,14 +210,14 @@ class Stage:
         return [puppet for puppet in self.puppets if puppet.request[0] == kind and not puppet.closed]
 
     def open(self, kind: Request, reply: bytes = b"") -> None:
-        share, rtt = self.script.number(4, 50_000) / 256, self.script.pick((0.1, 0.3, 0.0, 8.0))
+        fair_rate, rtt = self.script.number(4, 50_000) / 256, self.script.pick((0.1, 0.3, 0.0, 8.0))
         for puppet in self.built(kind):
             if not puppet.is_open and not puppet.closed:
-                puppet.open(reply, share, rtt, self.loop.now)
+                puppet.open(reply, fair_rate, rtt, self.loop.now)
 
-    def channel(self) -> Puppet | None:
-        channels = [puppet for puppet in self.puppets if puppet.foe and puppet.is_open]
-        return self.script.pick(channels) if channels else None
+    def connection(self) -> Puppet | None:
+        connections = [puppet for puppet in self.puppets if puppet.foe and puppet.is_open]
+        return self.script.pick(connections) if connections else None
 
     def price(self) -> Price:
         return Price(self.script.take(1) * 8, self.script.number(4))
@@ -259,17 +259,19 @@ def _staged(target):
 def downloader(script: Script, stage: Stage) -> None:
     loop, disk = stage.loop, MemoryDisk()
     download = stage.node.get(
-        LINK, Destination(LINK, OUT, disk=disk), 0, seed=script.byte() > 200, circuits=script.pick((None, 2))
+        URI, Destination(URI, OUT, disk=disk), 0, seed=script.byte() > 200, circuits=script.pick((None, 2))
     )
 
     if script.byte() > 230:
-        stage.node.ping(LINK, 0.5, 0)
+        stage.node.ping(URI, 0.5, 0)
 
     def announce() -> None:
-        persona = script.pick(PERSONAS)
-        persona._version = script.number(5)
-        mailboxes = [Mailbox(script.pick(RELAYS).id, bytes(12)) for _ in range(script.pick((3, 1, 0)))]
-        record = persona.sign(script.flag(), script.flag(), mailboxes, 0).encode()
+        seeder_keys = script.pick(PERSONAS)
+        seeder_keys._version = script.number(5)
+        intro_circuits = [
+            IntroCircuitAddress(script.pick(RELAYS).id, bytes(12)) for _ in range(script.pick((3, 1, 0)))
+        ]
+        record = seeder_keys.sign(script.flag(), script.flag(), intro_circuits, 0).encode()
         page = Page(0, 1, script.number(4, 1), script.byte() > 230, (TOPIC.seal(record, stage.random),))
         encoded = script.spoil(page.encode())
         for puppet in stage.built(Request.LOOK_UP):
@@ -280,11 +282,14 @@ def downloader(script: Script, stage: Stage) -> None:
 
     def greet() -> None:
         greeting = script.spoil(messages.write_greeting(script.pick((messages.EVERYTHING, 0, 5))), 600)
-        for courier in stage.built(Request.INTRODUCE):
-            message = Reader(courier.request[29:]).sized()[LABEL_SIZE:]
-            for persona in PERSONAS:
+        for introducer in stage.built(Request.INTRODUCE):
+            message = Reader(introducer.request[29:]).sized()[LABEL_SIZE:]
+            for seeder_keys in PERSONAS:
                 with suppress(Malformed):
-                    meet(Responder(persona.channel_key, prologue(LINK, persona.key), message), greeting)
+                    meet(
+                        Responder(seeder_keys.connection_key, prologue(URI, seeder_keys.key), message),
+                        greeting,
+                    )
 
     def meet(responder: Responder, greeting: bytes) -> None:
         cookie = Invitation.read(Reader(responder.payload)).cookie
@@ -295,7 +300,7 @@ def downloader(script: Script, stage: Stage) -> None:
                 puppet.deliver(Command.GREETING, sized(reply), loop.now)
 
     def say() -> None:
-        if puppet := stage.channel():
+        if puppet := stage.connection():
             news = bytes([script.pick(list(Down))]) + messages.write_set(script.number(8), 9)[0]
             puppet.deliver(CARRY, puppet.foe.data(script.spoil(news)), loop.now)
 
@@ -304,7 +309,7 @@ def downloader(script: Script, stage: Stage) -> None:
             send(number)
 
     def send(number: int) -> None:
-        if puppet := stage.channel():
+        if puppet := stage.connection():
             parcel, (start, step) = PARCELS[number], script.pick(((0, 1), (0, 1), (0, 2), (1, 2), (3, 99)))
             chunks = messages.chunk_messages(number, parcel, (1 << messages.chunk_count(len(parcel))) - 1)
             chunks[0] = script.spoil(chunks[0])
@@ -334,14 +339,14 @@ def seeder(script: Script, stage: Stage) -> None:
             script.take(1) * 8, script.number(2, 200), script.byte() / 10, *(flags >> n & 1 for n in range(3))
         )
         invitation = Invitation(DAY, script.pick(RELAYS).id, bytes(16), hello.encode()).encode()
-        key = offer._persona.channel_key.public
-        latest.append(Initiator(key, prologue(LINK, offer.key), script.spoil(invitation, 500), stage.random))
-        return label(LINK, offer.key) + latest[-1].message
+        key = offer._seeder_keys.connection_key.public
+        latest.append(Initiator(key, prologue(URI, offer.key), script.spoil(invitation, 500), stage.random))
+        return label(URI, offer.key) + latest[-1].message
 
     def introduce() -> None:
         stage.open(Request.LISTEN)
-        for mailbox in stage.built(Request.LISTEN)[:1]:
-            mailbox.deliver(Command.INTRODUCTIONS, script.spoil(sized(introduction())), loop.now)
+        for intro_circuit in stage.built(Request.LISTEN)[:1]:
+            intro_circuit.deliver(Command.INTRODUCTIONS, script.spoil(sized(introduction())), loop.now)
 
     def join() -> None:
         for puppet in stage.built(Request.JOIN):
@@ -357,7 +362,7 @@ def seeder(script: Script, stage: Stage) -> None:
         return script.spoil(bytes([kind]) + (introduction() if kind is Up.INTRODUCE else span), 250)
 
     def ask() -> None:
-        if puppet := stage.channel():
+        if puppet := stage.connection():
             said = [message() for _ in range(script.byte() % 3)]
             puppet.deliver(CARRY, puppet.foe.ack(said, loop.now), loop.now)
             loop.run(script.pick(PAUSES[:8]))

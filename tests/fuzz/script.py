@@ -8,8 +8,8 @@ from lanternfish.host import Host
 T = TypeVar("T")
 
 PAUSES = (0.0, 0.001, 0.005, 0.02, 0.05, 0.11, 0.3, 0.5, 1.0, 2.1, 4.0, 13.0)
-MOST_MOVES = 80
-MOST_TURNS = 200_000  # of a node's loop, for one input. More means that it spins
+MAX_MOVES = 80
+MAX_TURNS = 200_000  # of a node's loop, for one input. More means that it spins
 TIMER_SLACK = 0.0002
 
 
@@ -53,7 +53,7 @@ class Script:
         return genuine[:longest]
 
     def play(self, *moves: Callable[[], object], then: Callable[[], object] = lambda: None) -> None:
-        for _ in range(MOST_MOVES):
+        for _ in range(MAX_MOVES):
             if self._at >= len(self._data):
                 return
             self.pick(moves)()
@@ -73,7 +73,7 @@ class Loop:
         end = self.now + seconds
         while True:
             self._turns += 1
-            assert self._turns < MOST_TURNS, "the node spins"
+            assert self._turns < MAX_TURNS, "the node spins"
             for host in self._hosts:
                 host.timers.expire(self.now)
             if any([self._work(host) for host in self._hosts]) | self._carry():  # noqa: C419

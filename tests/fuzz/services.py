@@ -5,10 +5,10 @@ from contextlib import contextmanager
 from random import Random
 
 from lanternfish.host import Host
-from lanternfish.onion import LARGEST_REPLY
+from lanternfish.onion import MAX_REPLY
 from lanternfish.rendezvous import proof_of_work
-from lanternfish.rendezvous.descriptors import mailbox_id
-from lanternfish.rendezvous.introduction import SMALLEST_INTRODUCTION
+from lanternfish.rendezvous.descriptors import intro_circuit_id
+from lanternfish.rendezvous.introduction import MIN_INTRODUCTION
 from lanternfish.rendezvous.messages import Announcement, Command, Request
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point, services
 from lanternfish.rendezvous.topic import SEALED_SIZE
@@ -31,7 +31,7 @@ def cheap_work():
     """A proof's nonce says its score."""
     return changed(
         proof_of_work,
-        score=lambda subject, salt, nonce: min(int.from_bytes(nonce), proof_of_work.HIGHEST_SCORE),
+        score=lambda subject, salt, nonce: min(int.from_bytes(nonce), proof_of_work.MAX_SCORE),
     )
 
 
@@ -46,8 +46,8 @@ def request(script: Script, salts: tuple[bytes, ...] = (proof_of_work.NO_SALT,))
         case Request.ANNOUNCE:
             body = Announcement(name(32), name(16), script.number(2, 9), proof(), name(SEALED_SIZE)).encode()
         case Request.INTRODUCE:
-            introduction = bytes(SMALLEST_INTRODUCTION + 2 * script.byte())
-            body = mailbox_id(name(16)) + proof().encode() + sized(introduction)
+            introduction = bytes(MIN_INTRODUCTION + 2 * script.byte())
+            body = intro_circuit_id(name(16)) + proof().encode() + sized(introduction)
         case Request.JOIN:
             body = name(16) + sized(bytes(script.byte() * 5))
         case _:
@@ -73,7 +73,7 @@ def ring(script: Script) -> None:
     def ask() -> None:
         asked, end = request(script, tuple(salts[-3:]))[:1100], End()
         if asked and asked[0] in served and (reply := served[asked[0]](end, asked[1:], loop.now)) is not None:
-            assert len(reply) <= LARGEST_REPLY
+            assert len(reply) <= MAX_REPLY
             ends.append(end)
             if len(reply) in (13, 14) and reply[-12:-4] not in salts:
                 salts.append(reply[-12:-4])
@@ -90,13 +90,13 @@ def ring(script: Script) -> None:
         cheap_work(),
         changed(
             descriptor_store,
-            MOST_SLOTS=7,
-            MOST_SLOTS_PER_TOPIC=3,
+            MAX_SLOTS=7,
+            MAX_SLOTS_PER_TOPIC=3,
             SENIOR_SLOTS=1,
             HOT_READERS=3,
             PAGE_BURST=1,
         ),
-        changed(introduction_point, MOST_WAITING=4, MOST_WAITING_PER_MAILBOX=3, SPENT_PROOFS_KEPT=2),
+        changed(introduction_point, MAX_WAITING=4, MAX_WAITING_PER_INTRO_CIRCUIT=3, SPENT_PROOFS_KEPT=2),
     ):
         script.play(ask, ask, ask, ask, poll, close, lambda: loop.run(script.pick((*PAUSES, 70))))
         loop.run(11)

@@ -21,7 +21,7 @@ TARGETS: dict[str, Callable[[Script], None]] = {
     "texts": decoders.texts,
     "transport-formats": decoders.transport_formats,
     "circuit": neighbours.circuit,
-    "directory": neighbours.directory,
+    "directory": neighbours.authority,
     "downloader": peers.downloader,
     "link": neighbours.link,
     "relay": neighbours.relay,

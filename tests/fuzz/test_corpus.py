@@ -7,7 +7,7 @@ import pytest
 from tests.fuzz.script import Script
 from tests.fuzz.targets import TARGETS, corpus
 
-MOST_MEMORY = 32 << 20  # for one input, both the victim's and its attackers'
+MAX_MEMORY = 32 << 20  # for one input, both the victim's and its attackers'
 
 
 @pytest.mark.parametrize("target", TARGETS)
@@ -24,6 +24,6 @@ def test_no_kept_input_takes_much_memory(target):
         tracemalloc.start()
         try:
             TARGETS[target](Script(data))
-            assert tracemalloc.get_traced_memory()[1] < MOST_MEMORY
+            assert tracemalloc.get_traced_memory()[1] < MAX_MEMORY
         finally:
             tracemalloc.stop()

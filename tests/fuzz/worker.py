@@ -5,7 +5,7 @@ import sys
 
 import atheris
 
-MOST_ADDRESS_SPACE = 2 << 30  # so that one huge allocation fails at once, and is reported
+MAX_ADDRESS_SPACE = 2 << 30  # so that one huge allocation fails at once, and is reported
 
 with atheris.instrument_imports(include=["lanternfish"]):
     from tests.fuzz.script import Script
@@ -13,6 +13,6 @@ with atheris.instrument_imports(include=["lanternfish"]):
 
 if __name__ == "__main__":
     target = TARGETS[sys.argv.pop(1)]
-    resource.setrlimit(resource.RLIMIT_AS, (MOST_ADDRESS_SPACE, MOST_ADDRESS_SPACE))
+    resource.setrlimit(resource.RLIMIT_AS, (MAX_ADDRESS_SPACE, MAX_ADDRESS_SPACE))
     atheris.Setup(sys.argv, lambda data: target(Script(data)))
     atheris.Fuzz()

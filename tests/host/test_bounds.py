@@ -1,18 +1,18 @@
-from lanternfish.host import Allowance, trim
+from lanternfish.host import TokenBucket, trim
 
 
-def test_an_allowance_gives_its_burst_and_then_its_rate_however_long_it_rested():
-    allowance = Allowance(3)
-    assert sum(allowance.take(2, 0) for _ in range(10)) == 3
-    assert sum(allowance.take(2, 1) for _ in range(10)) == 2
-    assert sum(allowance.take(2, 1000) for _ in range(10)) == 3
+def test_a_bucket_gives_its_burst_and_then_its_rate_however_long_it_rested():
+    bucket = TokenBucket(3)
+    assert sum(bucket.take(2, 0) for _ in range(10)) == 3
+    assert sum(bucket.take(2, 1) for _ in range(10)) == 2
+    assert sum(bucket.take(2, 1000) for _ in range(10)) == 3
 
 
 def test_a_debt_is_paid_off_first():
-    allowance = Allowance(3)
-    allowance.spend(allowance.left(2, 0) + 10)
-    assert not allowance.take(2, 5)
-    assert allowance.take(2, 5.5)
+    bucket = TokenBucket(3)
+    bucket.spend(bucket.left(2, 0) + 10)
+    assert not bucket.take(2, 5)
+    assert bucket.take(2, 5.5)
 
 
 def test_trimming_forgets_the_oldest():

@@ -24,14 +24,14 @@ def flood(rig, relay, datagrams, per_second):
 
 
 def test_under_a_flood_of_forged_hellos_circuits_keep_moving_and_newcomers_get_in(monkeypatch):
-    monkeypatch.setattr(gate, "MOST_HALF_OPEN", 300)
+    monkeypatch.setattr(gate, "MAX_HALF_OPEN", 300)
     rig = Rig(loss=0.03)
     relay, other, user = rig.relay(10, up=10 * MBIT), rig.relay(100), rig.user()
     bulk = rig.bulk(relay, other)
     flood(rig, relay, [hello(relay.key.public, rig.random) for _ in range(20)], 1000)
     rig.run(5)
     end = rig.circuit(user, relay)
-    end.lane.push(Kind.CREATE, b"", rig.now)
+    end.flow_queue.push(Kind.CREATE, b"", rig.now)
     rig.run(5)
     assert end.link.is_open
     assert len(arrivals(bulk, other, since=5)) / 5 > 0.6 * cells_per_second(10)
@@ -98,21 +98,21 @@ def test_a_token_that_a_stranger_collected_lapses():
 
 
 def test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use(monkeypatch):
-    monkeypatch.setattr(links, "MOST_INCOMING_BY_PARTY", 3)
+    monkeypatch.setattr(links, "MAX_INCOMING_BY_NETBLOCK", 3)
     rig = Rig()
     relay, user = rig.relay(100), rig.user()
     ends = []
     user.node.links.remove = lambda link: None
     for _ in range(6):
         ends.append(End(OutgoingLink(user.node.links, relay.address, relay.key.public, rig.now)))
-        ends[-1].lane.push(Kind.CREATE, b"", rig.now)
+        ends[-1].flow_queue.push(Kind.CREATE, b"", rig.now)
         rig.run(1)
     assert [bool(end.cells) and not end.lost_at for end in ends] == [True] * 3 + [False] * 3
 
 
 def test_ipv6_addresses_are_counted_by_subnet():
-    assert gate.party_of(("2001:db8::1", 1)) == gate.party_of(("2001:db8::ffff:2", 2))
-    assert gate.party_of(("2001:db8::1", 1)) != gate.party_of(("2001:db8:0:1::1", 1))
+    assert gate.netblock_of(("2001:db8::1", 1)) == gate.netblock_of(("2001:db8::ffff:2", 2))
+    assert gate.netblock_of(("2001:db8::1", 1)) != gate.netblock_of(("2001:db8:0:1::1", 1))
 
 
 def test_the_vector_in_the_protocol_document():

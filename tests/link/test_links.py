@@ -3,7 +3,7 @@ from itertools import pairwise
 import pytest
 
 from lab.rigs.link import Rig, arrivals
-from lanternfish.link import LARGEST_MESSAGE, Kind, incoming, outgoing
+from lanternfish.link import MAX_MESSAGE, Kind, incoming, outgoing
 from lanternfish.wire import sizes
 
 
@@ -15,14 +15,14 @@ def pair(**weather):
 def test_cells_pushed_before_the_link_opens_arrive_one_round_trip_later():
     rig, user, relay = pair()
     end = rig.circuit(user, relay)
-    end.lane.push(Kind.CREATE, b"", rig.now)
+    end.flow_queue.push(Kind.CREATE, b"", rig.now)
     assert rig.run_until(lambda: end.cells) == pytest.approx(2 * 0.19, abs=0.03)
     assert end.link.rtt == pytest.approx(0.19, abs=0.02)
 
 
 def test_messages_keep_their_length():
     rig, user, relay = pair()
-    heard, messages = [], [b"", b"a\0", b"b" * LARGEST_MESSAGE]
+    heard, messages = [], [b"", b"a\0", b"b" * MAX_MESSAGE]
     relay.node.links.headings[7] = lambda link, body, now: heard.append(body)
     link = user.node.links.connect(relay.address, relay.key.public, rig.now)
     for message in messages:
@@ -80,7 +80,7 @@ def test_a_create_on_an_idle_link_finds_a_death_in_seconds():
     slow = rig.steady(user, relay, 0.5)
     rig.run(100)
     relay.kill()
-    rig.circuit(user, relay).lane.push(Kind.CREATE, b"", rig.now)
+    rig.circuit(user, relay).flow_queue.push(Kind.CREATE, b"", rig.now)
     assert rig.run_until(lambda: slow.lost_at) < 4
 
 
@@ -97,13 +97,13 @@ def test_a_slow_link_hardly_chatters():
 def test_a_restart_ends_old_circuits_at_once_and_spares_one_being_built():
     rig, user, relay = pair()
     old = rig.circuit(user, relay)
-    old.lane.push(Kind.CREATE, b"", rig.now)
+    old.flow_queue.push(Kind.CREATE, b"", rig.now)
     rig.run(5)
     relay.restart()
     new = rig.circuit(user, relay)
-    new.lane.push(Kind.CREATE, b"", rig.now)
+    new.flow_queue.push(Kind.CREATE, b"", rig.now)
     assert rig.run_until(lambda: old.lost_at) < 0.25
-    new.lane.push(Kind.CREATE, b"", rig.now)
+    new.flow_queue.push(Kind.CREATE, b"", rig.now)
     assert rig.run_until(lambda: new.cells) < 0.45
     assert new.lost_at is None
 
@@ -112,12 +112,12 @@ def test_a_restart_ends_old_circuits_at_once_and_spares_one_being_built():
 def test_a_restarted_neighbours_new_clock_is_not_taken_for_a_queue(seed):
     rig = Rig(seed)
     user, relay = rig.user(), rig.relay()
-    rig.circuit(user, relay).lane.push(Kind.CREATE, b"", rig.now)
+    rig.circuit(user, relay).flow_queue.push(Kind.CREATE, b"", rig.now)
     rig.run(5)
     relay.restart()
     new = rig.circuit(user, relay)
     for _ in range(2):
-        new.lane.push(Kind.CREATE, b"", rig.now)
+        new.flow_queue.push(Kind.CREATE, b"", rig.now)
         rig.run(1)
     for _ in range(10):
         new.link.ping(rig.now)
@@ -155,7 +155,7 @@ def test_a_forged_source_cannot_aim_a_link_at_a_victim():
     victim = rig.relay(20)
     end = rig.steady(user, relay, 1)
     rig.run(3)
-    flood = relay.node.sinks[end.id].lane
+    flood = relay.node.sinks[end.id].flow_queue
     flood.source = lambda now: b""
     flood.wake(rig.now)
     forged, answered = [], []
@@ -176,9 +176,9 @@ def test_a_forged_source_cannot_aim_a_link_at_a_victim():
 def test_a_user_keeps_its_nat_open_and_unused_links_expire():
     rig, user, relay = pair()
     end = rig.circuit(user, relay)
-    end.lane.push(Kind.CREATE, b"", rig.now)
+    end.flow_queue.push(Kind.CREATE, b"", rig.now)
     rig.run(500)
-    relay.node.sinks[end.id].lane.push(Kind.DATA, b"", rig.now)
+    relay.node.sinks[end.id].flow_queue.push(Kind.DATA, b"", rig.now)
     rig.run(1)
     assert len(end.cells) == 2
     end.link.circuits.clear(), relay.node.sinks[end.id].link.circuits.clear()
@@ -189,7 +189,7 @@ def test_a_user_keeps_its_nat_open_and_unused_links_expire():
 def test_a_relay_reaches_itself_without_the_network():
     rig, _, relay = pair()
     end = rig.circuit(relay, relay)
-    end.lane.push(Kind.CREATE, b"", rig.now)
+    end.flow_queue.push(Kind.CREATE, b"", rig.now)
     rig.run(0.01)
     assert end.cells
     assert relay.up.bytes == 0

@@ -23,17 +23,17 @@ def test_a_backlog_leaves_just_under_the_ceiling_in_every_second():
     assert min(sent[second] for second in range(1, 10)) >= 0.975 * cells_per_second(5)
 
 
-def test_a_flood_gets_no_more_than_a_bulk_lane_and_weights_count():
+def test_a_flood_gets_no_more_than_a_bulk_flow_queue_and_weights_count():
     rig, relay, other = pair()
     flood, bulk, heavy = rig.steady(relay, other, 2000), rig.bulk(relay, other), rig.bulk(relay, other)
-    heavy.lane.weight = 2
+    heavy.flow_queue.weight = 2
     rig.run(10)
     shares = [len(arrivals(end, other, since=2)) / 8 for end in (flood, bulk, heavy)]
     quarter = 0.98 * cells_per_second(5) / 4
     assert shares == pytest.approx([quarter, quarter, 2 * quarter], rel=0.02)
 
 
-def test_quiet_and_new_lanes_go_ahead_of_two_hundred_bulk_ones():
+def test_quiet_and_new_flow_queues_go_ahead_of_two_hundred_bulk_ones():
     rig, relay, other = pair()
     for _ in range(200):
         rig.bulk(relay, other)
@@ -43,7 +43,7 @@ def test_quiet_and_new_lanes_go_ahead_of_two_hundred_bulk_ones():
     assert max(delays(quiet, other)) < 0.095 + 0.02
 
 
-def test_a_quiet_lane_goes_ahead_of_lanes_that_never_use_up_their_credit():
+def test_a_quiet_flow_queue_goes_ahead_of_flow_queues_that_never_use_up_their_credit():
     rig, relay, other = pair()
     for _ in range(200):  # together, just under the uplink's rate, and all at the same moment
         rig.steady(relay, other, 2.1).timer.set(rig.now + 1)
@@ -60,7 +60,7 @@ def test_acknowledgements_with_weight_do_not_wait_for_the_same_users_seeding():
         rig.bulk(user, relay)
     rig.run(10)
     acknowledgements = rig.steady(user, relays[0], 40)  # seven times an equal share
-    acknowledgements.lane.weight = 16
+    acknowledgements.flow_queue.weight = 16
     rig.run(10)
     assert len(arrivals(acknowledgements, relays[0])) > 0.97 * 400  # some are still on their way
     assert median(delays(acknowledgements, relays[0])) < 0.095 + 0.02
@@ -81,7 +81,7 @@ def test_a_neighbour_that_never_answers_delays_nobody():
 
 
 def test_queues_stay_in_budget_at_the_expense_of_the_longest(monkeypatch):
-    monkeypatch.setattr(uplink, "MOST_QUEUED_CELLS", 256)
+    monkeypatch.setattr(uplink, "MAX_QUEUED_CELLS", 256)
     rig, relay, other = pair()
     honest = rig.steady(relay, other, 50)
     for _ in range(3):
@@ -92,31 +92,31 @@ def test_queues_stay_in_budget_at_the_expense_of_the_longest(monkeypatch):
     assert len(arrivals(honest, other, since=1)) >= 0.98 * 4 * 50
 
 
-def test_cells_pushed_before_a_lane_closes_still_leave():
+def test_cells_pushed_before_a_flow_queue_closes_still_leave():
     rig, relay, other = pair()
     rig.bulk(relay, other)
     end = rig.bulk(relay, other)
     rig.run(1)
-    end.lane.push(Kind.DESTROY, b"the end.", rig.now)
-    end.lane.close()
+    end.flow_queue.push(Kind.DESTROY, b"the end.", rig.now)
+    end.flow_queue.close()
     rig.run(1)
     assert arrivals(end, other)[-1][1] == int.from_bytes(b"the end.")
 
 
-def test_share_is_what_one_more_bulk_lane_then_gets():
+def test_share_is_what_one_more_bulk_flow_queue_then_gets():
     rig, relay, other = pair()
     rig.steady(relay, other, 40), rig.bulk(relay, other), rig.bulk(relay, other)
     rig.run(8)
-    promised = relay.node.links.uplink.share(rig.now)
+    promised = relay.node.links.uplink.fair_rate(rig.now)
     newcomer = rig.bulk(relay, other)
     rig.run(5)
     assert len(arrivals(newcomer, other)) / 5 == pytest.approx(promised, rel=0.05)
 
 
-@pytest.mark.parametrize(("lanes", "crowded"), [(60, False), (130, True)])
-def test_crowded_means_under_ten_kilobits_each(lanes, crowded):
+@pytest.mark.parametrize(("flow_queues", "crowded"), [(60, False), (130, True)])
+def test_crowded_means_under_ten_kilobits_each(flow_queues, crowded):
     rig, relay, other = pair(mbit=1)
-    for _ in range(lanes):
+    for _ in range(flow_queues):
         rig.bulk(relay, other)
     rig.run(20)
     assert relay.node.links.uplink.crowded(rig.now) == crowded

@@ -5,7 +5,7 @@ import pytest
 from lab import MBIT
 from lab.rigs.link import Rig, cells_per_second, delays, neighbours
 from lanternfish.link.cell import LOSS_MASK
-from lanternfish.link.meters import WRAP, Baseline, LossGauge
+from lanternfish.link.meters import WRAP, Baseline, LossMeter
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -104,7 +104,7 @@ def test_two_slow_neighbours_do_not_outvote_an_idle_one():
         troubled.down.rate = 1 * MBIT
         rig.steady(relay, troubled, cells_per_second(2))
     rig.run(8)
-    assert relay.node.links.uplink.governor.cuts == 0
+    assert relay.node.links.uplink.estimator.cuts == 0
 
 
 @pytest.mark.parametrize("trouble", ["slow downlink", "pauses", "lies"])
@@ -124,9 +124,9 @@ def test_one_neighbour_cannot_slow_the_uplink(trouble, others_busy):
             troubled.pause()
             rig.after(0.9, troubled.resume)
         else:
-            troubled.node.sinks[end.id].link.gauge._zero += 100
+            troubled.node.sinks[end.id].link.meter._zero += 100
         rig.run(1)
-    assert relay.node.links.uplink.governor.cuts == 0
+    assert relay.node.links.uplink.estimator.cuts == 0
 
 
 def test_delay_that_a_lightly_loaded_relay_did_not_cause_leaves_it_room():
@@ -148,7 +148,7 @@ def test_one_liar_among_several_cannot_hide_a_queue():
     relay = rig.relay(8, up=4 * MBIT)
     others = neighbours(rig, relay, 6)
     ends = [rig.bulk(relay, other) for other in others]
-    ends[0].link.gauge._outward = type("Liar", (), {"queued_s": lambda *_: 0.0})()
+    ends[0].link.meter._outward = type("Liar", (), {"queued_s": lambda *_: 0.0})()
     rig.run(10)
     assert relay.node.links.uplink.rate < 1.1 * 4 * MBIT
 
@@ -161,7 +161,7 @@ def test_one_neighbour_that_reports_heavy_loss_cannot_deepen_a_cut(count, its_ci
     rig.route(relay, liar).delay = rig.route(liar, relay).delay = 0.02  # so the latest reports are its own
     ends = [rig.bulk(relay, other) for other in [liar] * its_circuits + others]
     rig.run(1)
-    losses = type("Liar", (LossGauge,), {"count": lambda *_: None})()
+    losses = type("Liar", (LossMeter,), {"count": lambda *_: None})()
     losses.inward = LOSS_MASK
     liar.node.sinks[ends[0].id].link._losses = losses
     rig.run(8)
@@ -173,7 +173,7 @@ def test_the_busiest_neighbour_cannot_deepen_a_cut_by_inventing_a_queue():
     relay = rig.relay(8, up=4 * MBIT)
     liar, *others = neighbours(rig, relay, 3)
     ends = [rig.bulk(relay, other) for other in [liar] * 8 + others]
-    ends[0].link.gauge._outward = type("Liar", (), {"queued_s": lambda *_: 0.9})()
+    ends[0].link.meter._outward = type("Liar", (), {"queued_s": lambda *_: 0.9})()
     rig.run(8)
     assert rig.mbit_sent(relay, 20) > 0.96 * 4
 
@@ -224,7 +224,7 @@ def test_a_relay_on_a_starved_machine_still_fills_its_uplink():
             machine.resume()
         rig.run(0.001)
     assert (relay.up.bytes - before) / 10.5 > 0.9 * 8 * MBIT
-    assert relay.node.links.uplink.governor.cuts == 0
+    assert relay.node.links.uplink.estimator.cuts == 0
 
 
 def test_delay_that_the_hosts_lag_explains_is_not_taken_for_a_queue():
@@ -238,7 +238,7 @@ def test_delay_that_the_hosts_lag_explains_is_not_taken_for_a_queue():
     for _ in range(100):
         relay.up.idle_at = max(relay.up.idle_at, rig.now + 0.08)
         rig.run(0.02)
-    assert relay.node.links.uplink.governor.cuts == 0
+    assert relay.node.links.uplink.estimator.cuts == 0
     relay.up.rate = 1 * MBIT
     rig.run(3)
-    assert relay.node.links.uplink.governor.cuts
+    assert relay.node.links.uplink.estimator.cuts

@@ -8,7 +8,7 @@ import libtorrent
 import pytest
 
 from lanternfish.manifest import BLOCK, PIECE
-from lanternfish.store import Shelf
+from lanternfish.store import SharedPath
 
 EDGES = [BLOCK, 2 * BLOCK, 3 * BLOCK, 8 * BLOCK, PIECE, PIECE + BLOCK, *(n * PIECE for n in (2, 3, 4, 5))]
 SIZES = [1, *(edge + step for edge in EDGES for step in (-1, 0, 1))]
@@ -24,10 +24,10 @@ def their_info(path: Path) -> bytes:
 
 
 def assert_same(path: Path) -> None:
-    manifest = Shelf.open(path).manifest
+    manifest = SharedPath.open(path).manifest
     assert manifest.encoded == their_info(path)
     loaded = libtorrent.load_torrent_buffer(b"d4:info" + manifest.encoded + b"e")
-    assert loaded.info_hashes.v2.to_bytes() == manifest.link.info_hash
+    assert loaded.info_hashes.v2.to_bytes() == manifest.uri.info_hash
 
 
 @pytest.mark.parametrize("size", SIZES)

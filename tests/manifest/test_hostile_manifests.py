@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanternfish.manifest import PIECE, BadManifest, File, Manifest, ShareLink, encoding, shown
+from lanternfish.manifest import PIECE, BadManifest, File, Manifest, ShareUri, encoding, shown
 
 
 def bencode(value) -> bytes:
@@ -34,7 +34,7 @@ def nested(depth, name="d"):
 
 
 def parse(encoded: bytes) -> Manifest:
-    return Manifest.parse(encoded, ShareLink.of(encoded))
+    return Manifest.parse(encoded, ShareUri.of(encoded))
 
 
 BAD_NAMES = [
@@ -109,7 +109,7 @@ def test_refused(case):
 
 
 def test_folders_count_towards_the_limit_on_entries(monkeypatch):
-    monkeypatch.setattr(encoding, "MOST_ENTRIES", 4)
+    monkeypatch.setattr(encoding, "MAX_ENTRIES", 4)
     parse(info(nested(4)))
     with pytest.raises(BadManifest):
         parse(info(nested(5)))
@@ -117,7 +117,7 @@ def test_folders_count_towards_the_limit_on_entries(monkeypatch):
 
 def test_another_collections_manifest_is_refused():
     with pytest.raises(BadManifest):
-        Manifest.parse(info({"a": file()}), ShareLink.of(info({"b": file()})))
+        Manifest.parse(info({"a": file()}), ShareUri.of(info({"b": file()})))
 
 
 def test_a_folder_that_holds_only_its_namesake_stays_a_folder():

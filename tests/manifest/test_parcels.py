@@ -5,20 +5,20 @@ from random import Random
 import pytest
 
 from lab.memory_disk import MemoryDisk
-from lanternfish.manifest import BLOCK, LARGEST_MANIFEST, PIECE, File, Manifest, ShareLink
-from lanternfish.store import Shelf
-from lanternfish.wire.sizes import LARGEST_PARCEL
+from lanternfish.manifest import BLOCK, MAX_MANIFEST, PIECE, File, Manifest, ShareUri
+from lanternfish.store import SharedPath
+from lanternfish.wire.sizes import MAX_PARCEL
 
 SIZES = [0, 1, BLOCK, 0, BLOCK + 1, 5 * BLOCK, PIECE, PIECE + 1, 3, 5 * PIECE - 1, 0]
 
 
-def shelve(files: dict[str, bytes], name: str = "maps") -> Shelf:
+def shelve(files: dict[str, bytes], name: str = "maps") -> SharedPath:
     disk = MemoryDisk()
     disk.put(Path("/", name), files)
-    return Shelf.open(Path("/", name), disk=disk)
+    return SharedPath.open(Path("/", name), disk=disk)
 
 
-def sample(seed: int) -> Shelf:
+def sample(seed: int) -> SharedPath:
     return shelve({f"{n:02}": Random(seed + n).randbytes(size) for n, size in enumerate(SIZES)})
 
 
@@ -30,10 +30,10 @@ def flipped(parcel: bytes, *places: int) -> bytes:
 
 
 def test_the_pieces_cover_every_byte_once():
-    shelf = sample(1)
-    manifest, covered = shelf.manifest, [0] * len(SIZES)
+    shared_path = sample(1)
+    manifest, covered = shared_path.manifest, [0] * len(SIZES)
     for piece in range(manifest.piece_count):
-        parcel = shelf.read(piece)
+        parcel = shared_path.read(piece)
         assert len(parcel) == manifest.parcel_size(piece)
         assert manifest.check(piece, parcel) == []
         assert sum(span.size for span in manifest.spans(piece)) == manifest.piece_bytes(piece)
@@ -46,22 +46,22 @@ def test_the_pieces_cover_every_byte_once():
 
 
 def test_any_wrong_byte_is_placed_within_a_block():
-    shelf, random = sample(1), Random(2)
-    for piece in shelf.pieces():
-        parcel = shelf.read(piece)
-        hashes = len(parcel) - shelf.manifest.piece_bytes(piece)
+    shared_path, random = sample(1), Random(2)
+    for piece in shared_path.pieces():
+        parcel = shared_path.read(piece)
+        hashes = len(parcel) - shared_path.manifest.piece_bytes(piece)
         for at in [*range(0, hashes + 1, 32), len(parcel) - 1, *random.choices(range(len(parcel)), k=10)]:
-            [wrong] = shelf.manifest.check(piece, flipped(parcel, at))
+            [wrong] = shared_path.manifest.check(piece, flipped(parcel, at))
             assert at in wrong
             assert len(wrong) <= BLOCK
             assert (wrong.stop <= hashes) == (at < hashes)
 
 
 def test_each_bad_block_is_named():
-    shelf = sample(1)
-    piece = shelf.manifest.pieces_of(9)[2]
-    start = shelf.manifest.parcel_size(piece) - PIECE
-    wrong = shelf.manifest.check(piece, flipped(shelf.read(piece), start, start + 7 * BLOCK))
+    shared_path = sample(1)
+    piece = shared_path.manifest.pieces_of(9)[2]
+    start = shared_path.manifest.parcel_size(piece) - PIECE
+    wrong = shared_path.manifest.check(piece, flipped(shared_path.read(piece), start, start + 7 * BLOCK))
     assert wrong == [range(start, start + BLOCK), range(start + 7 * BLOCK, start + 8 * BLOCK)]
 
 
@@ -77,7 +77,7 @@ def test_a_parcel_is_good_only_in_its_own_place_and_at_its_own_length():
 @pytest.mark.parametrize("sizes", [[2**38], [BLOCK + 1] * 40, [1] * 1000, [PIECE] * 3])
 def test_every_parcel_fits_the_wire(sizes):
     manifest = Manifest.build("n", [File((str(n),), size, bytes(32)) for n, size in enumerate(sizes)])
-    assert max(manifest.parcel_size(piece) for piece in range(min(3, manifest.piece_count))) <= LARGEST_PARCEL
+    assert max(manifest.parcel_size(piece) for piece in range(min(3, manifest.piece_count))) <= MAX_PARCEL
 
 
 def test_tiny_files_share_pieces():
@@ -86,22 +86,22 @@ def test_tiny_files_share_pieces():
 
 def test_the_vectors_in_the_protocol_document():
     document = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
-    shelf = shelve({"a": b"x", "b/c": b"y" * (PIECE + 1), "b/d": b""}, "demo")
-    assert str(shelf.manifest.link) in document
-    assert shelf.read(0) == b"x"
-    assert hashlib.sha256(shelf.read(2)).hexdigest() in document
+    shared_path = shelve({"a": b"x", "b/c": b"y" * (PIECE + 1), "b/d": b""}, "demo")
+    assert str(shared_path.manifest.uri) in document
+    assert shared_path.read(0) == b"x"
+    assert hashlib.sha256(shared_path.read(2)).hexdigest() in document
 
 
 def test_a_link_survives_a_change_of_case_but_no_slip_of_the_hand():
-    link = ShareLink.of(b"a manifest")
-    text = str(link)
-    assert ShareLink.parse(f" {text.upper()}\n") == link
+    uri = ShareUri.of(b"a manifest")
+    text = str(uri)
+    assert ShareUri.parse(f" {text.upper()}\n") == uri
     slips = [text[:at] + ("a" if text[at] != "a" else "b") + text[at + 1 :] for at in range(len(text))]
-    too_large = str(ShareLink(link.info_hash, LARGEST_MANIFEST + 1))
+    too_large = str(ShareUri(uri.info_hash, MAX_MANIFEST + 1))
     for bad in *slips, text[:-1], text + "a", text[:-1] + "é", "", "lanternfish:", too_large:
         with pytest.raises(ValueError, match="link"):
-            ShareLink.parse(bad)
+            ShareUri.parse(bad)
 
 
 def test_a_link_hides_from_logs():
-    assert repr(ShareLink.of(b"ab")) == "ShareLink(manifest_size=2)"
+    assert repr(ShareUri.of(b"ab")) == "ShareUri(manifest_size=2)"

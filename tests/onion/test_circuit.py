@@ -6,7 +6,7 @@ from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, Bed
 from lab.weather import WORST
 from lanternfish.directory import RelayList
 from lanternfish.link import Kind
-from lanternfish.onion import LARGEST_REQUEST, Closed
+from lanternfish.onion import MAX_REQUEST, Closed
 from lanternfish.onion.handshake import Progress
 from lanternfish.relay.hop import IDLE_LIMIT
 from lanternfish.relay.last_hop import LastHop
@@ -17,7 +17,7 @@ from lanternfish.wire import sizes
 @pytest.mark.parametrize("path", [(0, 1, 2), (2,), (0, 1, 1), (0, 1, 0)])
 def test_a_request_is_answered_once_and_cells_go_both_ways(path):
     bed = Bed()
-    request = bed.sim.random.randbytes(LARGEST_REQUEST - 1)
+    request = bed.sim.random.randbytes(MAX_REQUEST - 1)
     attempt = bed.build(ECHO + request, path)
     full = b"x" * sizes.PAYLOAD
     bed.say(attempt, full)
@@ -31,7 +31,7 @@ def test_warm_links_build_in_one_round_trip():
     cold, warm = bed.build(), bed.build()
     assert warm.took < 0.31
     assert cold.circuit.rtt == pytest.approx(0.3, abs=0.03)
-    assert 0 < warm.circuit.share == min(bed.user.paths.hints.values())
+    assert 0 < warm.circuit.fair_rate == min(bed.user.paths.hints.values())
 
 
 def test_builds_are_sure_on_the_worst_links():
@@ -59,14 +59,14 @@ def test_a_dead_hop_is_named_quickly(dead, warm):
     attempt = bed.build()
     assert (attempt.why, attempt.circuit.blamed) == (Closed.UNREACHABLE, bed.relays[dead])
     assert attempt.took < 3
-    assert (bed.user.paths.shunned, bed.user.paths.lost_entries) == ([bed.relays[dead]], [])
+    assert (bed.user.paths.shunned, bed.user.paths.lost_guards) == ([bed.relays[dead]], [])
 
 
-def test_a_dead_entry_is_found_by_its_own_link():
+def test_a_dead_guard_is_found_by_its_own_link():
     bed = Bed()
     bed.machines[0].kill()
-    assert bed.build().why is Closed.ENTRY_LOST
-    assert bed.user.paths.lost_entries == [bed.relays[0]]
+    assert bed.build().why is Closed.GUARD_LOST
+    assert bed.user.paths.lost_guards == [bed.relays[0]]
 
 
 @pytest.mark.parametrize("position", [0, 1, 2])
@@ -81,7 +81,7 @@ def test_a_busy_hop_is_named_in_one_round_trip(position):
 
 def test_relays_extend_only_to_listed_relays():
     bed = Bed()
-    bed.follower.current = RelayList(2, bed.relays[:2])
+    bed.directory_client.current = RelayList(2, bed.relays[:2])
     assert bed.build().why is Closed.NOT_LISTED
     assert bed.machines[2].down.packets == 0
 
@@ -99,20 +99,20 @@ def _stay_silent(hop, *_):
 
 
 def _keep_waiting(hop, *_):
-    hop._lane.push(Kind.CREATED, Progress.WAITING.to_bytes(), 0)
+    hop._flow_queue.push(Kind.CREATED, Progress.WAITING.to_bytes(), 0)
 
 
 def _garble(hop, *_):
-    hop._lane.push(Kind.CREATED, b"\0" + b"?" * 1000, 0)
+    hop._flow_queue.push(Kind.CREATED, b"\0" + b"?" * 1000, 0)
 
 
 def _destroy(hop, *_):
-    hop._lane.push(Kind.DESTROY, b"", 0)
+    hop._flow_queue.push(Kind.DESTROY, b"", 0)
 
 
 @pytest.mark.parametrize("misdeed", [_stay_silent, _keep_waiting, _garble, _destroy])
 @pytest.mark.parametrize("position", [1, 2])
-def test_a_hostile_hop_cannot_get_an_entry_blamed(monkeypatch, position, misdeed):
+def test_a_hostile_hop_cannot_get_a_guard_blamed(monkeypatch, position, misdeed):
     """Not the circuit's own entry, nor another of the user's entries that comes later in the path."""
     bed = Bed()
     bed.user.paths.in_use = [bed.relays[0], bed.relays[2]]
@@ -124,7 +124,7 @@ def test_a_hostile_hop_cannot_get_an_entry_blamed(monkeypatch, position, misdeed
         )
     attempt = bed.build()
     assert attempt.circuit.failed_at == position
-    assert bed.user.paths.lost_entries == []
+    assert bed.user.paths.lost_guards == []
     assert bed.user.paths.shunned == ([bed.relays[1]] if position == 1 else [])
 
 
@@ -165,7 +165,7 @@ def test_a_watched_circuit_notices_a_dead_hop():
     attempt.circuit.watch(1, bed.sim.now)
     bed.machines[2].kill()
     bed.sim.run_until(lambda: attempt.why, timeout=5)
-    assert bed.user.paths.lost_entries == []
+    assert bed.user.paths.lost_guards == []
 
 
 def test_a_lost_destroy_is_made_up_for():

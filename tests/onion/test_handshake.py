@@ -5,7 +5,7 @@ import pytest
 
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, Side
-from lanternfish.onion import LARGEST_REQUEST
+from lanternfish.onion import MAX_REQUEST
 from lanternfish.onion.handshake import Proposal, Proposed, Verdict
 from lanternfish.wire import Malformed, sizes
 
@@ -44,7 +44,7 @@ def test_each_hop_learns_only_the_next_and_shares_keys_with_the_originator():
     assert requests[2].inner == b"ping"
     reports = proposal.read(answer[1:])
     assert [(r.keys.send, r.keys.receive) for r in reports] == [(k.receive, k.send) for k in keys]
-    assert (reports[0].share, reports[0].rtt, reports[2].inner) == (2.5, 0.1, b"pong")
+    assert (reports[0].fair_rate, reports[0].rtt, reports[2].inner) == (2.5, 0.1, b"pong")
 
 
 def test_the_vector_in_the_protocol_document():
@@ -53,7 +53,7 @@ def test_the_vector_in_the_protocol_document():
     assert hashlib.sha256(answer).hexdigest()[:32] == "3b67f533bb9a26b14fd5429c535d42da"
 
 
-@pytest.mark.parametrize("size", [0, LARGEST_REQUEST])
+@pytest.mark.parametrize("size", [0, MAX_REQUEST])
 def test_sizes_say_nothing_of_the_request_or_its_fate(size):
     proposal, _, _, answer = walk(bytes(size), (Verdict.ACCEPTED, Verdict.NEXT_BUSY, Verdict.ACCEPTED))
     assert len(proposal.create) == len(answer) == sizes.BODY

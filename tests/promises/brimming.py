@@ -21,14 +21,14 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Relay, RelayList, Side, public_word
 from lanternfish.host import Host, ignore
 from lanternfish.link import Links
-from lanternfish.link.links import MOST_INCOMING
+from lanternfish.link.links import MAX_INCOMING
 from lanternfish.node.relay import RelayNode
 from lanternfish.onion import Circuit
 from lanternfish.onion.layers import PING
-from lanternfish.relay.admission import MOST_HOPS
+from lanternfish.relay.admission import MAX_HOPS
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import CLAIM_SIZE, Announcement, Request
-from lanternfish.rendezvous.relay.descriptor_store import RingStore
+from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
 from lanternfish.runtime.driver import GC_THRESHOLDS
 
@@ -44,12 +44,12 @@ NOBODY = SimpleNamespace(opened=ignore, ended=ignore)
 def serve(pipe: Connection, listed: list[Relay]) -> None:
     import lanternfish.cli  # noqa: F401  # as much code as the real command holds
 
-    proof_of_work.score = lambda *_: proof_of_work.HIGHEST_SCORE
+    proof_of_work.score = lambda *_: proof_of_work.MAX_SCORE
     host = Host(Random(1))
     network = Network.create([f"{public_word(bytes(32))}@21.0.0.1:7400"], testing=False)
     node = RelayNode(host, network, KEY, VICTIM.address, UPLOAD, VICTIM.side, 0)
-    node.follower.current = RelayList(1, listed)
-    ring = next(each for each in gc.get_objects() if isinstance(each, RingStore))
+    node.directory_client.current = RelayList(1, listed)
+    ring = next(each for each in gc.get_objects() if isinstance(each, DescriptorStore))
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
     for now, batch in iter(pipe.recv, None):
@@ -77,7 +77,7 @@ class Attackers:
         self.sent: list = []
         self.bots: dict[tuple[str, int], Links] = {}
         self.listed = [VICTIM]
-        for number in range(MOST_INCOMING):
+        for number in range(MAX_INCOMING):
             key, address = PrivateKey.generate(self.random), (f"30.{number // 250}.{number % 250}.1", 7400)
             self.bots[address] = self._links_at(address, key if number < LISTED else None)
             self.listed += [Relay(key.public, address, Side.SEED, 10**6)] * (number < LISTED)
@@ -89,7 +89,7 @@ class Attackers:
         self._held = [circuit for circuit in self._held if not circuit.closed]
         for _ in range(6):
             self._count += 1
-            if len(self._held) < MOST_HOPS - 400 and self._count % 3 == 0:
+            if len(self._held) < MAX_HOPS - 400 and self._count % 3 == 0:
                 self._held.append(
                     self._build([VICTIM], Request.LISTEN, self.random.randbytes(CLAIM_SIZE), now)
                 )

@@ -8,17 +8,17 @@ from typing import Any
 from unittest.mock import patch
 
 from lanternfish.directory import Side
-from lanternfish.directory.authority.voting import Council
-from lanternfish.directory.client import Paths, path_selection
-from lanternfish.directory.client.guards import Entries
+from lanternfish.directory.authority.voting import Voting
+from lanternfish.directory.client import PathSelector, path_selection
+from lanternfish.directory.client.guards import Guards
 from lanternfish.directory.consensus import Subject
 from lanternfish.link import uplink
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.runtime.udp import Udp
-from lanternfish.store import LocalDisk, PieceStore, Shelf
+from lanternfish.store import LocalDisk, PieceStore, SharedPath
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.places import Places
-from lanternfish.swarm.download import Download, Fleet
+from lanternfish.swarm.download import ConnectionPool, Download
 from lanternfish.swarm.upload import Seeding
 
 Patch = contextlib.AbstractContextManager[Any]
@@ -36,7 +36,7 @@ def flipped(parcel: bytes) -> bytes:
 
 def lies() -> Patch:
     """Not a bug to catch: every cast has such a seeder, and it must do no harm."""
-    return around(Shelf, "read", lambda read, shelf, piece: flipped(read(shelf, piece)))
+    return around(SharedPath, "read", lambda read, shared_path, piece: flipped(read(shared_path, piece)))
 
 
 def stores_wrong_bytes() -> Patch:
@@ -68,12 +68,14 @@ def forgets_its_pieces() -> Patch:
     return patch.object(Ledger, "load", lambda ledger: [])
 
 
-def never_replaces_a_channel() -> Patch:
-    def drop(real, fleet, feed, now):
-        real(fleet, feed, now)
-        fleet._send_invitation = fleet._scouts._invite = lambda meeting, supplier, now: meeting.close(now)
+def never_replaces_a_connection() -> Patch:
+    def drop(real, pool, connection, now):
+        real(pool, connection, now)
+        pool._send_invitation = pool._stall_recovery._invite = lambda rendezvous, peer, now: rendezvous.close(
+            now
+        )
 
-    return around(Fleet, "drop", drop)
+    return around(ConnectionPool, "drop", drop)
 
 
 def gives_up() -> Patch:
@@ -84,32 +86,36 @@ def gives_up() -> Patch:
 
 
 def says_nothing() -> Patch:
-    return patch.object(Fleet, "waiting", lambda fleet: None)
+    return patch.object(ConnectionPool, "waiting", lambda pool: None)
 
 
 def gives_another_link() -> Patch:
     def report(real, seeding, event, **fields):
-        seeding._host.report(event, name=seeding.manifest.name, link=str(ShareLink(bytes(32), 100)))
+        seeding._host.report(event, name=seeding.manifest.name, link=str(ShareUri(bytes(32), 100)))
 
     return around(Seeding, "_report", report)
 
 
 def queues_without_limit() -> Patch:
-    return patch.multiple(uplink, STALE_AFTER=math.inf, MOST_QUEUED_CELLS=math.inf)
+    return patch.multiple(uplink, STALE_AFTER=math.inf, MAX_QUEUED_CELLS=math.inf)
 
 
 def serves_round_robin() -> Patch:
-    return patch.multiple(uplink, CREDIT=0, LEAST_CREDIT=0)
+    return patch.multiple(uplink, CREDIT=0, MIN_CREDIT=0)
 
 
 def enters_on_the_wrong_side() -> Patch:
-    return around(Paths, "__init__", lambda init, it, host, follower, _: init(it, host, follower, Side.SEED))
+    return around(
+        PathSelector,
+        "__init__",
+        lambda init, it, host, directory_client, _: init(it, host, directory_client, Side.SEED),
+    )
 
 
-def keeps_no_entries() -> Patch:
+def keeps_no_guards() -> Patch:
     stack = contextlib.ExitStack()
-    stack.enter_context(patch.object(path_selection, "ENTRIES", 99))
-    stack.enter_context(patch.object(Entries, "in_use", lambda entries, now: entries._members))
+    stack.enter_context(patch.object(path_selection, "GUARDS", 99))
+    stack.enter_context(patch.object(Guards, "in_use", lambda guards, now: guards._members))
     return stack
 
 
@@ -128,9 +134,9 @@ def sends_short_cells() -> Patch:
 
 
 def signs_twice() -> Patch:
-    def testify(real, council, sitting, subject, digest, body, now):
-        real(council, sitting, subject, digest, body, now)
+    def testify(real, voting, voting_round, subject, digest, body, now):
+        real(voting, voting_round, subject, digest, body, now)
         if subject is Subject.LIST:
-            real(council, sitting, subject, flipped(digest), body, now)
+            real(voting, voting_round, subject, flipped(digest), body, now)
 
-    return around(Council, "_testify", testify)
+    return around(Voting, "_testify", testify)

@@ -31,7 +31,7 @@ def measure(seed: int, circuits: int = 96) -> dict[str, float]:
     world.settle()
     pingers = [world.seeder().machine for _ in range(PINGERS)]
     for pinger in pingers:
-        pinger.node.ping(note.link, 0.5, sim.now)
+        pinger.node.ping(note.uri, 0.5, sim.now)
     arrivals = defaultdict(list)
 
     def note_arrival(real, receiver, number, now):
@@ -43,9 +43,9 @@ def measure(seed: int, circuits: int = 96) -> dict[str, float]:
         arrivals.clear()
         sim.run(PHASE_TIME)
         echoes = [e["rtt_ms"] for pinger in pingers for e in pinger.reported("pong") if e["at"] > began]
-        feeds = [feed for user in users for feed in user.download.fetch.fleet.feeds]
+        connections = [connection for user in users for connection in user.download.fetch.pool.connections]
         # The ends of the phase count, or a circuit that stalled for good would show no gap.
-        gaps = [b - a for f in feeds for a, b in pairwise([began, *arrivals[f.receiver], sim.now])]
+        gaps = [b - a for f in connections for a, b in pairwise([began, *arrivals[f.receiver], sim.now])]
         figures = {"echo_p99_ms": percentile(echoes, 99), "echoes": len(echoes)}
         if users:
             figures |= {"gap_p99_ms": 1000 * percentile(gaps, 99), "longest_gap_ms": 1000 * max(gaps)}

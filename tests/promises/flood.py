@@ -12,7 +12,7 @@ from lanternfish.node.user import UserNode
 from lanternfish.onion import CARRY, Circuit
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
 from lanternfish.runtime.driver import Driver
-from lanternfish.runtime.saved_state import Memory
+from lanternfish.runtime.saved_state import SavedState
 from lanternfish.runtime.udp import Udp
 from lanternfish.wire import Address, sizes
 
@@ -30,7 +30,7 @@ class Flooder(UserNode):
 
     def _turn(self, now: float) -> None:
         self._timer.set(now + TURN_TIME)
-        relays = list(self.follower.current.relays) if self.follower.current else []
+        relays = list(self.directory_client.current.relays) if self.directory_client.current else []
         for victim in [relay for relay in relays if relay.address[1] == self._port]:
             others = self.host.random.sample([relay for relay in relays if relay != victim], 2)
             self._flood(victim, self._build([victim, *others], now), now)
@@ -56,7 +56,7 @@ class Flooder(UserNode):
 
 def run(address: Address, victims_port: int) -> None:
     network = Network.parse(Path(os.environ["LANTERNFISH_NETWORK"]).read_text())
-    driver = Driver(Udp(address), Memory(Path(os.environ["LANTERNFISH_HOME"] + ".db")))
+    driver = Driver(Udp(address), SavedState(Path(os.environ["LANTERNFISH_HOME"] + ".db")))
     flooder = Flooder(driver.host, network, driver.now())
     flooder.aim(victims_port, driver.now())
     driver.udp.attach = lambda node, ports: node  # its own line has no limit

@@ -27,7 +27,7 @@ from tests.promises.storm import Storm, figures, head_start, look, usual_cast
 
 REPOSITORY = Path(__file__).parents[2]
 SIZES = [3_000_000, 0, 1, 16_384, 262_145, 70_000, 1_000_000, 900]
-PATIENCE = 600  # only a hang takes this long, however busy the machine
+TIMEOUT = 600  # only a hang takes this long, however busy the machine
 FLOOD_CELLS = 150_000  # 200 MB: a relay that kept them would be far over its bound
 
 
@@ -169,8 +169,8 @@ class Processes:
         self.record = Record(self.now)
         self.record.parts = {part.name: part for part in cast}
         box = Original.make("box", SIZES)
-        self.original, self._link = box.files, box.link
-        self.record.add("", "original", link=str(box.link))
+        self.original, self._uri = box.files, box.uri
+        self.record.add("", "original", link=str(box.uri))
         originals.write(root / "box", SIZES)
         host = "127." + ".".join(str(1 + byte % 254) for byte in os.urandom(3))  # so that runs can overlap
         self.nodes = {part.name: Command(self, part, (host, FIRST_PORT + n)) for n, part in enumerate(cast)}
@@ -192,10 +192,10 @@ class Processes:
             node.listen()
 
     def set_up(self) -> None:
-        directories = self._of("directory")
-        keys = [node.ask("directory", "keygen").strip() for node in directories]
-        words = [f"--directory={key}@{node.argv[-1]}" for key, node in zip(keys, directories, strict=True)]
-        (self.root / "network.toml").write_text(directories[0].ask("network", "create", "--testing", *words))
+        authorities = self._of("directory")
+        keys = [node.ask("directory", "keygen").strip() for node in authorities]
+        words = [f"--directory={key}@{node.argv[-1]}" for key, node in zip(keys, authorities, strict=True)]
+        (self.root / "network.toml").write_text(authorities[0].ask("network", "create", "--testing", *words))
         for nodes, event in (
             (self._of("directory", "relay"), "ready"),
             (self._of("seeder", "liar"), "sharing"),
@@ -203,7 +203,7 @@ class Processes:
             for node in nodes:
                 node.start()
             while not all(self.record.find(event, node=node.part.name) for node in nodes):
-                assert self.now() < PATIENCE and not self.record.find("exited"), self.record.lines[-9:]
+                assert self.now() < TIMEOUT and not self.record.find("exited"), self.record.lines[-9:]
                 self.wait(0.1)
 
     def _of(self, *roles: str) -> list[Command]:
@@ -217,9 +217,9 @@ class Processes:
             "relay": ["relay", "--listen", listen, "--upload", f"{part.up_mbit}Mbit", "--side", part.side],
             "seeder": seeder,
             "liar": seeder,
-            "downloader": ["get", self._link, "--to", out, *["--seed"] * part.stays],
-            "waiter": ["get", Original.make("lost", [1]).link, "--to", out],
-            "pinger": ["ping", self._link, "--interval", "0.2"],
+            "downloader": ["get", self._uri, "--to", out, *["--seed"] * part.stays],
+            "waiter": ["get", Original.make("lost", [1]).uri, "--to", out],
+            "pinger": ["ping", self._uri, "--interval", "0.2"],
             "flooder": [relay.address[1] for relay in self._of("relay") if relay.part.spared],
         }[part.role]
 
@@ -250,7 +250,7 @@ def weather_a_storm(seed: int) -> Record:
             return storm.is_over() and ended and bool(flood) and flood[-1]["cells"] >= FLOOD_CELLS
 
         storm.blow(rounds=1)
-        storm.wait(PATIENCE, lambda: all_is_done() or any(line["status"] for line in record.find("exited")))
+        storm.wait(TIMEOUT, lambda: all_is_done() or any(line["status"] for line in record.find("exited")))
     return record
 
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 RELAY_MIB = 128  # under one attacker; brimming.py tries thousands
-ENTRIES_IN_USE, ENTRY_RELAYS = 3, 6  # the others stand in
+ENTRIES_IN_USE, GUARD_RELAYS = 3, 6  # the others stand in
 
 Trials = Iterator[tuple[str, bool, str]]  # of whom, whether the promise held, and the complaint if not
 
@@ -165,7 +165,7 @@ def nobody_else_is_contacted(record: Record) -> Trials:
             yield name, other in servers or answers, f"sent to {other}"
 
 
-def entry_relays_are_kept(record: Record) -> Trials:
+def guards_are_kept(record: Record) -> Trials:
     """One may be replaced for each relay that went away, and all of them with the user's disk.
 
     A user who was never harmed has no reason to doubt a sound relay, and so none to call on a stand-in.
@@ -180,7 +180,7 @@ def entry_relays_are_kept(record: Record) -> Trials:
         sides = {"download", "seed"} if part.stays else {"seed" if part.role == "seeder" else "download"}
         used = record.neighbours(part.name) & relays - away
         sound = {relay.name for relay in record.cast("relay") if relay.side in sides} - away
-        most = len(sides) * (ENTRY_RELAYS * disks if harms else ENTRIES_IN_USE + len(used & flooded))
+        most = len(sides) * (GUARD_RELAYS * disks if harms else ENTRIES_IN_USE + len(used & flooded))
         if not part.public and used and len(sound | used) > most:
             yield part.name, len(used) <= most, f"entered through {len(used)} sound relays"
 
@@ -192,7 +192,7 @@ def cells_have_one_size(record: Record) -> Trials:
         yield line["node"], held, f"sent {line['size']} bytes"
 
 
-def directories_never_sign_twice(record: Record) -> Trials:
+def authorities_never_sign_twice(record: Record) -> Trials:
     """The evidence is each time that a directory lost its memory of what it had signed."""
     for line in record.find("equivocation"):
         yield line["node"], False, line["message"]
@@ -212,9 +212,9 @@ CHECKS = (
     relay_memory_is_bounded,
     no_relay_is_next_to_both_ends,
     nobody_else_is_contacted,
-    entry_relays_are_kept,
+    guards_are_kept,
     cells_have_one_size,
-    directories_never_sign_twice,
+    authorities_never_sign_twice,
 )
 
 

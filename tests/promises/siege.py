@@ -33,18 +33,18 @@ from lanternfish.directory import Network, Relay, Side, consensus, keys, records
 from lanternfish.directory.messages import Ask, Heading, name_of
 from lanternfish.host import Host, ignore
 from lanternfish.link import Kind, Links, handshake
-from lanternfish.link.meters import DelayGauge
+from lanternfish.link.meters import DelayMeter
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.onion import Circuit
 from lanternfish.onion.layers import PING
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import ADMISSION_SCORE, CLAIM_SIZE, Announcement, Request
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
-from lanternfish.runtime.saved_state import Memory
+from lanternfish.runtime.saved_state import SavedState
 from lanternfish.wire import sizes
 from tests.promises.brimming import NOBODY
 
-MOST_MIB = 200  # so that the promised 256 has slack
+MAX_MIB = 200  # so that the promised 256 has slack
 ADDRESS, OUR_PORT = ("30.251.0.1", 7400), 7500
 ANNOUNCEMENTS, LINKS, CIRCUITS, HALF_OPEN = 21_000, 5100, 5800, 2100
 IP_PKTINFO = 8
@@ -76,7 +76,7 @@ class Victim:
         (home / "relay.key").write_text((secret := os.urandom(32)).hex())
         self.relay = Relay(PrivateKey(secret).public, ADDRESS, Side.SEED, 10**6)
         self.document = self._sign(Network.parse(network), [self.relay, *others])
-        memory = Memory(home / "relay.db")
+        memory = SavedState(home / "relay.db")
         memory.note({"relay-list": self.document})
         memory.save()
         terms = "--listen", "{}:{}".format(*ADDRESS), "--upload", "50Mbit", "--side", "seed", "--json"
@@ -102,8 +102,8 @@ class Victim:
         rows = tuple(sorted(map(records.encode_relay, relays)))
         digest = records.digest_records(rows)
         header = consensus.Header(int(time.time()), network, None, (consensus.NO_COMMITMENT,), digest)
-        signer = keys.DirectorySecret(bytes.fromhex((self._home / "directory.key").read_text()))
-        return consensus.Edition(
+        signer = keys.AuthoritySecret(bytes.fromhex((self._home / "directory.key").read_text()))
+        return consensus.Consensus(
             consensus.Signed(header, {0: signer.sign(header.statement)}), rows
         ).document()
 
@@ -168,9 +168,9 @@ class Siege:
     def rekey(self) -> Iterator[object]:
         key = self._victim.relay.key
         for links in self._bots.values():
-            if (link := links.connect(ADDRESS, key, now := time.monotonic())).is_open:
+            if (uri := links.connect(ADDRESS, key, now := time.monotonic())).is_open:
                 initiator = Initiator(key, handshake.REKEY_PROLOGUE, links.new_index(), self._host.random)
-                yield link._control.push(Kind.REKEY, initiator.message, now)
+                yield uri._control.push(Kind.REKEY, initiator.message, now)
 
     def ping(self, rounds: int) -> Iterator[object]:
         for circuit in list(self.held.values()) * rounds:
@@ -189,9 +189,9 @@ class Siege:
     def ask(self) -> Iterator[object]:
         question = Ask(0, bytes(32), name_of(self._victim.document), tuple(range(32))).encode()
         for links in list(self._bots.values())[:LINKS]:
-            link = links.connect(ADDRESS, self._victim.relay.key, time.monotonic())
+            uri = links.connect(ADDRESS, self._victim.relay.key, time.monotonic())
             for _ in range(32):
-                yield link.send_message(Heading.ASK, question, time.monotonic())
+                yield uri.send_message(Heading.ASK, question, time.monotonic())
 
     def _bot(self, ip: bytes) -> Links:
         if ip not in self._bots:
@@ -205,8 +205,8 @@ class Siege:
 
     def _build(self, links: Links, request: Request, body: bytes, *beyond: Relay) -> Circuit:
         now, path = time.monotonic(), [self._victim.relay, *beyond]
-        link = links.connect(ADDRESS, path[0].key, now)
-        return Circuit(links.host, NOBODY, link, path, bytes([request]) + body, now, ignore, ignore, ignore)
+        uri = links.connect(ADDRESS, path[0].key, now)
+        return Circuit(links.host, NOBODY, uri, path, bytes([request]) + body, now, ignore, ignore, ignore)
 
     def _listen_until(self, end: float) -> None:
         while True:
@@ -235,8 +235,8 @@ def measure(home: Path, other_relays: int) -> float:
         victim = Victim(home, listed)
         stack.enter_context(victim.process)
         stack.callback(victim.process.kill)
-        siege, read = Siege(victim, others), DelayGauge.read
-        stack.enter_context(patch.object(DelayGauge, "read", lambda *a: read(*a) if siege.honest else None))
+        siege, read = Siege(victim, others), DelayMeter.read
+        stack.enter_context(patch.object(DelayMeter, "read", lambda *a: read(*a) if siege.honest else None))
         gc.disable()
         print("MiB are (total, resident, socket). Idle:", siege.peak)
         siege.phase("announcements", 280, siege.announce(bodies))
@@ -263,4 +263,4 @@ if __name__ == "__main__":
         os.environ["OWN_NETWORK"] = "1"
         os.execvp("unshare", ["unshare", "-n" if os.getuid() == 0 else "-rn", *sys.orig_argv])
     with tempfile.TemporaryDirectory() as folder:
-        sys.exit(measure(Path(folder), int(sys.argv[1]) if sys.argv[1:] else 3000) >= MOST_MIB)
+        sys.exit(measure(Path(folder), int(sys.argv[1]) if sys.argv[1:] else 3000) >= MAX_MIB)

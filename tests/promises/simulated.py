@@ -20,7 +20,7 @@ from tests.promises import bugs
 from tests.promises.record import Part, Record
 from tests.promises.storm import Storm, figures, head_start, look, usual_cast
 
-PATIENCE = 150  # after the last outage has ended; a whole download takes about 10
+TIMEOUT = 150  # after the last outage has ended; a whole download takes about 10
 SCALE = 0.25  # of users' lines, to save time
 
 
@@ -91,14 +91,14 @@ class Simulated:
         self.sim = self.world.sim
         self.record = Record(self.now)
         self.record.parts = {part.name: part for part in cast}
-        self.record.add("", "original", link=str(self._box.link))
+        self.record.add("", "original", link=str(self._box.uri))
         self.nodes = {part.name: Node(self, part) for part in cast}
         self._by_machine: dict[Machine, Node] = {}
         self._names: dict[str, str] = {}  # by IP address
         self._seen: set[tuple[Machine, str, int]] = set()
         self.sim.listeners[:] = [self._hear]  # the world's own checks are not the ones on trial
         self.sim.taps.append(self._tap)
-        for part, machine in zip(self.record.cast("directory"), self.world.directories, strict=True):
+        for part, machine in zip(self.record.cast("directory"), self.world.authorities, strict=True):
             self._enrol(self.nodes[part.name], machine)
         for roles in ["relay"], ["seeder", "liar"]:
             for part in self.record.cast(*roles):
@@ -121,15 +121,15 @@ class Simulated:
             node.user = world.seeder(self._box, public=part.public, **line)
         elif part.role == "pinger":
             node.user = world.seeder(**line)
-            node.user.machine.node.ping(self._box.link, 1, self.now())
+            node.user.machine.node.ping(self._box.uri, 1, self.now())
         else:
             wanted = self._box if part.role == "downloader" else Original.make("lost", [1])
             node.user = world.downloader(wanted, seed=part.stays, **line)
             if part.returns:
                 node.user.disk.put(OUT / "box", head_start(self.original))
         if part.role == "liar":
-            shelf = node.user.seedings[0]._stock._source
-            shelf.read = lambda piece, read=shelf.read: bugs.flipped(read(piece))
+            shared_path = node.user.seedings[0]._piece_reader._source
+            shared_path.read = lambda piece, read=shared_path.read: bugs.flipped(read(piece))
         self._enrol(node, node.user.machine)
 
     def _enrol(self, node: Node, machine: Machine) -> None:
@@ -164,7 +164,7 @@ def weather_a_storm(seed: int, relays: int = 0) -> Record:
     gap_s, longest_s = random.choice([(0.5, 5), (1, 20), (2, 40), (4, 150)])
     storm = Storm(stage, random, gap_s, longest_s)
     storm.blow(rounds=random.choice([1, 2]))
-    while not storm.is_over() and stage.now() < storm.mended_at + PATIENCE:
+    while not storm.is_over() and stage.now() < storm.mended_at + TIMEOUT:
         storm.wait(1)
     return stage.record
 

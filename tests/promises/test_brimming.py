@@ -1,9 +1,9 @@
 import pytest
 
-from lanternfish.link.links import MOST_INCOMING
-from lanternfish.link.uplink import MOST_QUEUED_CELLS
-from lanternfish.relay.admission import MOST_HOPS
-from lanternfish.rendezvous.relay.descriptor_store import MOST_SLOTS
+from lanternfish.link.links import MAX_INCOMING
+from lanternfish.link.uplink import MAX_QUEUED_CELLS
+from lanternfish.relay.admission import MAX_HOPS
+from lanternfish.rendezvous.relay.descriptor_store import MAX_SLOTS
 from tests.promises import brimming
 
 
@@ -11,10 +11,10 @@ from tests.promises import brimming
 def test_a_relay_with_every_table_full_fits_in_what_its_service_file_allows():
     most = brimming.measure(brimming.ROUND_TIME)
     limits = {
-        "links": MOST_INCOMING,
-        "circuits": MOST_HOPS,
-        "announcements": MOST_SLOTS,
-        "queued": MOST_QUEUED_CELLS,
+        "links": MAX_INCOMING,
+        "circuits": MAX_HOPS,
+        "announcements": MAX_SLOTS,
+        "queued": MAX_QUEUED_CELLS,
     }
     assert all(most[table] > 0.9 * limit for table, limit in limits.items()), most
     assert most["peak_mib"] < 200

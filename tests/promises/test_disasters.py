@@ -13,19 +13,19 @@ from lanternfish.node.relay import RelayNode
 pytestmark = pytest.mark.slow
 
 TALK = Original.make("talk", [2_000_000, 500])
-PATIENCE = 120
+TIMEOUT = 120
 
 
 class Scene:
     def __init__(self, seed: int) -> None:
         self.world = world = World(seed, Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05)), relays=10)
-        self.sim, self.relays, self.directories = world.sim, world.relays, world.directories
+        self.sim, self.relays, self.authorities = world.sim, world.relays, world.authorities
         self.seeder = world.seeder(TALK, up=MBIT, public=seed % 3 == 2)
         world.settle()
         self.reader = world.downloader(TALK, seed=seed % 2 == 1)
         self.sim.run_until(lambda: self.reader.verified)
         self.users = [self.seeder.machine, self.reader.machine]
-        self.everyone = [*self.directories, *self.relays, *self.users]
+        self.everyone = [*self.authorities, *self.relays, *self.users]
 
     def outage(self, machines: list[Machine], harm: str, seconds: float) -> None:
         for machine in machines:
@@ -48,14 +48,14 @@ def every_relay_is_replaced_while_the_users_are_away(scene: Scene) -> None:
     scene.outage(scene.users, "kill", 0)
 
 
-def directories_return_with_disks_from_before_every_relay_was_replaced(scene: Scene) -> None:
-    old = [dict(directory.memory) for directory in scene.directories]
+def authorities_return_with_disks_from_before_every_relay_was_replaced(scene: Scene) -> None:
+    old = [dict(authority.memory) for authority in scene.authorities]
     scene.reader.machine.cut()
     scene.replace_the_relays()
     scene.outage([scene.reader.machine], "cut", 0)
-    for directory, memory in zip(scene.directories, old, strict=True):
-        directory.memory = memory
-        directory.restart()
+    for authority, memory in zip(scene.authorities, old, strict=True):
+        authority.memory = memory
+        authority.restart()
 
 
 def relays_return_on_the_other_side(scene: Scene) -> None:
@@ -69,9 +69,9 @@ def relays_return_on_the_other_side(scene: Scene) -> None:
         )
 
 
-def directories_stay_down_while_everybody_restarts(scene: Scene) -> None:
-    for directory in scene.directories:
-        directory.kill()
+def authorities_stay_down_while_everybody_restarts(scene: Scene) -> None:
+    for authority in scene.authorities:
+        authority.kill()
     scene.outage([*scene.relays, *scene.users], "kill", 20)
 
 
@@ -85,9 +85,9 @@ def clock_jumps(who: Callable[[Scene], list[Machine]], seconds: float) -> Callab
     return jump
 
 
-def directory_clocks_are_put_right(scene: Scene) -> None:
-    clock_jumps(lambda scene: scene.directories, 86400)(scene)
-    clock_jumps(lambda scene: scene.directories, -86400)(scene)
+def authority_clocks_are_put_right(scene: Scene) -> None:
+    clock_jumps(lambda scene: scene.authorities, 86400)(scene)
+    clock_jumps(lambda scene: scene.authorities, -86400)(scene)
 
 
 DISASTERS: dict[str, Callable[[Scene], None]] = {
@@ -96,20 +96,20 @@ DISASTERS: dict[str, Callable[[Scene], None]] = {
     "everybody is paused": lambda scene: scene.outage(scene.everyone, "pause", 400),
     "every home is emptied": lambda scene: scene.outage(scene.everyone, "wipe", 5),
     "every relay is emptied": lambda scene: scene.outage(scene.relays, "wipe", 5),
-    "every server is emptied": lambda scene: scene.outage(scene.relays + scene.directories, "wipe", 5),
+    "every server is emptied": lambda scene: scene.outage(scene.relays + scene.authorities, "wipe", 5),
     "the relays are cut off": lambda scene: scene.outage(scene.relays, "cut", 400),
     "the seeder is cut off": lambda scene: scene.outage([scene.seeder.machine], "cut", 1000),
     "the seeder is paused": lambda scene: scene.outage([scene.seeder.machine], "pause", 1000),
     "the downloader is cut off": lambda scene: scene.outage([scene.reader.machine], "cut", 1000),
     "every relay is replaced": Scene.replace_the_relays,
     "new relays, users away": every_relay_is_replaced_while_the_users_are_away,
-    "new relays, old directories": directories_return_with_disks_from_before_every_relay_was_replaced,
+    "new relays, old directories": authorities_return_with_disks_from_before_every_relay_was_replaced,
     "relays change sides": relays_return_on_the_other_side,
-    "no directories": directories_stay_down_while_everybody_restarts,
+    "no directories": authorities_stay_down_while_everybody_restarts,
     "a week passes": clock_jumps(lambda scene: scene.everyone, 7 * 86400),
     "a year passes": clock_jumps(lambda scene: scene.everyone, 365 * 86400),
     "the users' clocks go back": clock_jumps(lambda scene: scene.users, -1200),
-    "the directories' clocks go out and back": directory_clocks_are_put_right,
+    "the directories' clocks go out and back": authority_clocks_are_put_right,
 }
 
 
@@ -117,4 +117,4 @@ DISASTERS: dict[str, Callable[[Scene], None]] = {
 def test_the_download_finishes(disaster, seed):
     scene = Scene(seed)
     DISASTERS[disaster](scene)
-    scene.sim.run_until(lambda: scene.reader.saved_at, PATIENCE, step=0.5)
+    scene.sim.run_until(lambda: scene.reader.saved_at, TIMEOUT, step=0.5)

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.promises.everyday.rig import PATIENCE
+from tests.promises.everyday.rig import TIMEOUT
 
-pytestmark = [pytest.mark.slow, pytest.mark.timeout(3 * PATIENCE)]
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(3 * TIMEOUT)]
 
 
 def test_every_promise_is_tried_and_holds_in_everyday_use():

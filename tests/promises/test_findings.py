@@ -6,10 +6,10 @@ import pytest
 
 from lab import MBIT, Weather
 from lab.memory_disk import MemoryDisk
-from lab.world import OUT, SHELF, Original, World
-from lanternfish.store import Damaged, Destination, Shelf, StoreError
+from lab.world import OUT, SHARED, Original, World
+from lanternfish.store import Damaged, Destination, SharedPath, StoreError
 from lanternfish.swarm.messages import Down
-from lanternfish.swarm.upload.connection import Outlet
+from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.transport import Receiver
 from tests.promises.bugs import around
 
@@ -20,13 +20,13 @@ TALK = Original.make("talk", [1_500_000])
 
 def save(files: dict[str, bytes], disk: MemoryDisk) -> None:
     source = MemoryDisk()
-    source.put(SHELF / "letters", files)
-    shelf = Shelf.open(SHELF / "letters", disk=source)
-    destination = Destination(shelf.manifest.link, OUT, disk=disk)
+    source.put(SHARED / "letters", files)
+    shared_path = SharedPath.open(SHARED / "letters", disk=source)
+    destination = Destination(shared_path.manifest.uri, OUT, disk=disk)
     try:
-        store = destination.open(shelf.manifest)
+        store = destination.open(shared_path.manifest)
         store.audit(store.unaudited())
-        store.commit({piece: shelf.read(piece) for piece in store.wanted() - store.pieces()})
+        store.commit({piece: shared_path.read(piece) for piece in store.wanted() - store.pieces()})
         store.publish()
     finally:
         destination.close()
@@ -75,12 +75,12 @@ def test_a_piece_that_was_unreadable_for_a_moment_is_asked_for_again(seed):
     """
     failures = []
 
-    def read(real, shelf, piece):
+    def read(real, shared_path, piece):
         now = world.sim.now
         if len(failures) == 1 and now > failures[0] + 20:
-            seeder.seedings[0]._stock._retry.set(now + 0.5)
+            seeder.seedings[0]._piece_reader._retry.set(now + 0.5)
         elif failures and not (len(failures) > 1 and now < failures[1] + 0.5):
-            return real(shelf, piece)
+            return real(shared_path, piece)
         failures.append(now)
         raise OSError(errno.ESTALE, "Stale file handle")
 
@@ -88,7 +88,7 @@ def test_a_piece_that_was_unreadable_for_a_moment_is_asked_for_again(seed):
     seeder = world.seeder(FILM, up=MBIT)
     world.settle()
     reader = world.downloader(FILM)
-    with around(Shelf, "read", read):
+    with around(SharedPath, "read", read):
         world.sim.run_until(lambda: reader.saved_at, 200, step=0.5)
     assert len(failures) > 1
 
@@ -96,22 +96,30 @@ def test_a_piece_that_was_unreadable_for_a_moment_is_asked_for_again(seed):
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 def test_a_seeder_that_claims_a_long_round_trip_holds_nothing_hostage(seed):
-    def withhold(real, outlet, now):
-        message = real(outlet, now)
-        if outlet._host is liar.machine.host and message and message[0] == Down.CHUNK and message[4] % 8 == 3:
+    def withhold(real, connection, now):
+        message = real(connection, now)
+        if (
+            connection._host is liar.machine.host
+            and message
+            and message[0] == Down.CHUNK
+            and message[4] % 8 == 3
+        ):
             return message[:4] + b"\xff" + message[5:]
         return message
 
     def exaggerate(real, receiver, header, now):
         real(receiver, header, now)
-        if any(f.receiver is receiver and f.supplier.peer.public for f in reader.download.fetch.fleet.feeds):
+        if any(
+            f.receiver is receiver and f.peer.descriptor.public
+            for f in reader.download.fetch.pool.connections
+        ):
             receiver.rtt = 60
 
     world = World(seed, LOSSY)
     liar = world.seeder(FILM, public=True)
     world.seeder(FILM, up=4 * MBIT)
     world.settle()
-    with around(Outlet, "_supply", withhold), around(Receiver, "_obey", exaggerate):
+    with around(UploadConnection, "_supply", withhold), around(Receiver, "_obey", exaggerate):
         reader = world.downloader(FILM)
         world.sim.run_until(lambda: reader.saved_at, 23, step=0.5)  # the honest seeder alone needs 15 s
 
@@ -137,29 +145,29 @@ def test_a_seeder_says_why_it_cannot_be_found():
 @pytest.mark.parametrize("length", [1, 700_000], ids=["cut short", "written over"])
 def test_a_draft_that_something_else_changes_while_we_run_is_not_saved(before, length):
     disk, content = MemoryDisk(), b"x" * 700_000
-    disk.put(SHELF / "tape", {"": content})
-    shelf = Shelf.open(SHELF / "tape", disk=disk)
-    store = Destination(shelf.manifest.link, OUT, disk=disk).open(shelf.manifest)
-    store.commit({piece: shelf.read(piece) for piece in range(before)})
+    disk.put(SHARED / "tape", {"": content})
+    shared_path = SharedPath.open(SHARED / "tape", disk=disk)
+    store = Destination(shared_path.manifest.uri, OUT, disk=disk).open(shared_path.manifest)
+    store.commit({piece: shared_path.read(piece) for piece in range(before)})
     disk.write(store._places.draft, 0, b"y", length)
-    store.commit({piece: shelf.read(piece) for piece in range(before, 3)})
+    store.commit({piece: shared_path.read(piece) for piece in range(before, 3)})
     with pytest.raises(Damaged) as damage:
         store.publish()
-    store.commit({piece: shelf.read(piece) for piece in damage.value.pieces})
+    store.commit({piece: shared_path.read(piece) for piece in damage.value.pieces})
     assert disk.contents(store.publish()) == {"": content}
 
 
 @pytest.mark.parametrize("audited", [False, True], ids=["before it is read back", "afterwards"])
 def test_nor_is_a_small_draft_that_is_written_over(audited):
     disk, files = MemoryDisk(), {"a": b"x" * 100, "b": b"y" * 100}
-    disk.put(SHELF / "notes", files)
-    shelf = Shelf.open(SHELF / "notes", disk=disk)
-    store = Destination(shelf.manifest.link, OUT, disk=disk).open(shelf.manifest)
-    store.commit({0: shelf.read(0)})
+    disk.put(SHARED / "notes", files)
+    shared_path = SharedPath.open(SHARED / "notes", disk=disk)
+    store = Destination(shared_path.manifest.uri, OUT, disk=disk).open(shared_path.manifest)
+    store.commit({0: shared_path.read(0)})
     if audited:
         assert not store.audit([0])
     disk.write(store._places.draft / "b", 0, b"z" * 100, 100)
     with pytest.raises(Damaged):
         store.publish()
-    store.commit({0: shelf.read(0)})
+    store.commit({0: shared_path.read(0)})
     assert disk.contents(store.publish()) == files

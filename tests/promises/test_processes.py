@@ -4,12 +4,12 @@ from random import Random
 
 import pytest
 
-from tests.promises.processes import PATIENCE, network, weather_a_storm
+from tests.promises.processes import TIMEOUT, network, weather_a_storm
 from tests.promises.record import CHECKS, Part
 from tests.promises.storm import DOWNLOADERS_HARMS, Storm, figures
 from tests.promises.test_simulated import BUGS as SIMULATED_BUGS
 
-pytestmark = [pytest.mark.slow, pytest.mark.timeout(3 * PATIENCE)]
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(3 * TIMEOUT)]
 
 
 def planted(bug: str, role: str = "downloader", **fields) -> Part:
@@ -36,7 +36,7 @@ BUGS = {
 def test_every_promise_holds_through_a_storm():
     record = weather_a_storm(seed=1)
     assert record.broken() == {}
-    assert record.untried() <= {"entry_relays_are_kept"}  # that takes the simulator's wider network
+    assert record.untried() <= {"guards_are_kept"}  # that takes the simulator's wider network
     assert figures(record)["harms"].keys() == set(DOWNLOADERS_HARMS)
     assert record.find("flooded") and record.find("pong")
 
@@ -54,7 +54,7 @@ def test_each_planted_bug_is_caught_by_its_check():
     with network(cast, seed=1) as stage:
         record, storm = stage.record, Storm(stage, Random(1), gap_s=1, longest_s=1)
         storm.blow(rounds=0)
-        while stage.now() < PATIENCE and not (expected <= record.broken().keys() and record.find("waiting")):
+        while stage.now() < TIMEOUT and not (expected <= record.broken().keys() and record.find("waiting")):
             storm.wait(1)
     assert not expected - record.broken().keys()
     assert all(record.parts[node].bug for _, node in record.broken())

@@ -8,19 +8,19 @@ import pytest
 from lab import Weather
 from tests.promises import bugs, crowding
 from tests.promises.record import Part
-from tests.promises.simulated import PATIENCE, Simulated, weather_a_storm
+from tests.promises.simulated import TIMEOUT, Simulated, weather_a_storm
 from tests.promises.storm import usual_cast
 
 pytestmark = pytest.mark.slow
 
 STALL_BOUND_MS = 50
 WIDE = 30  # relays: far more on each side than a user may enter by
-LEAST_LOOKS = 100  # that see a file
+MIN_LOOKS = 100  # that see a file
 
 BUGS = {
-    "downloads_finish": bugs.never_replaces_a_channel,
-    "entry_relays_are_kept": bugs.keeps_no_entries,
-    "directories_never_sign_twice": bugs.signs_twice,
+    "downloads_finish": bugs.never_replaces_a_connection,
+    "guards_are_kept": bugs.keeps_no_guards,
+    "authorities_never_sign_twice": bugs.signs_twice,
 }
 
 
@@ -28,8 +28,8 @@ BUGS = {
 def test_every_promise_holds_through_a_storm(seed):
     record = weather_a_storm(seed)
     assert record.broken() == {}
-    assert record.untried() <= {"relay_memory_is_bounded", "entry_relays_are_kept"}
-    assert record.evidence()["visible_files_are_right"] >= LEAST_LOOKS
+    assert record.untried() <= {"relay_memory_is_bounded", "guards_are_kept"}
+    assert record.evidence()["visible_files_are_right"] >= MIN_LOOKS
 
 
 def test_every_promise_holds_and_is_tried_in_a_wide_storm():
@@ -39,9 +39,9 @@ def test_every_promise_holds_and_is_tried_in_a_wide_storm():
 
 
 @pytest.mark.parametrize("relays", [0, WIDE])
-def test_a_storm_catches_users_who_keep_no_entries(relays):
-    with bugs.keeps_no_entries():
-        assert {check for check, _ in weather_a_storm(1, relays).broken()} == {"entry_relays_are_kept"}
+def test_a_storm_catches_users_who_keep_no_guards(relays):
+    with bugs.keeps_no_guards():
+        assert {check for check, _ in weather_a_storm(1, relays).broken()} == {"guards_are_kept"}
 
 
 @pytest.mark.parametrize("check", [None, *BUGS])
@@ -55,7 +55,7 @@ def test_a_planted_bug_is_caught_by_its_check_alone(check):
         stage.nodes["seeder"].kill()
         stage.wait(30)
         stage.nodes["seeder"].start()
-        stage.wait(PATIENCE)
+        stage.wait(TIMEOUT)
     assert {name for name, _ in stage.record.broken()} == {check} - {None}
 
 

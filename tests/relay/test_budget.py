@@ -10,18 +10,18 @@ from random import Random
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from lab.rigs.directory import NETWORK, Reader, edition_of, made_up
+from lab.rigs.directory import NETWORK, Reader, consensus_of, made_up
 from lab.rigs.link import End, Rig
 from lab.rigs.onion import Bed
 from lanternfish.crypto import Opener, PrivateKey, Sealer
 from lanternfish.directory import Side
 from lanternfish.directory.messages import NO_NAME, Ask
-from lanternfish.directory.relay import Mirror, cache
+from lanternfish.directory.relay import DirectoryCache, cache
 from lanternfish.host import Host, budget
 from lanternfish.host.budget import KIB, MIB
 from lanternfish.link import Kind, Links, links, uplink
 from lanternfish.link.incoming import IDLE_TIMEOUT
-from lanternfish.link.meters import DelayGauge
+from lanternfish.link.meters import DelayMeter
 from lanternfish.node.relay import RelayNode
 from lanternfish.operator import memory_usage
 from lanternfish.relay import admission
@@ -56,18 +56,18 @@ def test_room_is_whole_until_the_tables_are_full_and_least_before_the_ceiling():
 
 
 def test_stamps_that_are_never_echoed_weigh_little():
-    gauge = DelayGauge(Random(1))
+    gauge = DelayMeter(Random(1))
     assert left_behind(lambda: [gauge.stamp(1000 + n, n / 10) for n in range(500)].clear()) < 1.25 * KIB
 
 
-def test_a_lane_keeps_nothing_of_a_burst():
+def test_a_flow_queue_keeps_nothing_of_a_burst():
     rig = Rig()
     end = rig.circuit(rig.relay(10), rig.relay())
     rig.run(2)
     for _ in range(1000):
-        end.lane.push(Kind.DATA, b"", rig.now)
+        end.flow_queue.push(Kind.DATA, b"", rig.now)
     rig.run(5)
-    assert sys.getsizeof(end.lane._cells) < 100
+    assert sys.getsizeof(end.flow_queue._cells) < 100
 
 
 def test_only_an_authentic_cell_makes_a_cipher():
@@ -95,7 +95,7 @@ def test_an_idle_link_lets_go_of_its_ciphers_and_its_table_and_still_works():
         assert not holds_cipher(each._session.sealer) and not holds_cipher(each._session.opener)
         assert sys.getsizeof(each.circuits) < 300
     end = End(link)
-    end.lane.push(Kind.CREATE, b"", rig.now)
+    end.flow_queue.push(Kind.CREATE, b"", rig.now)
     rig.run(1)
     assert end.cells
 
@@ -113,16 +113,16 @@ def test_the_oldest_idle_outgoing_link_makes_way():
 def test_a_mirror_keeps_documents_by_their_size(monkeypatch):
     monkeypatch.setattr(cache, "KEPT_PARTS", 30)
     reader = Reader(relays := [made_up(number) for number in range(200)])
-    directory_cache = Mirror(reader.host, Links(reader.host), reader.follower)
+    authority_cache = DirectoryCache(reader.host, Links(reader.host), reader.directory_client)
     for serial in range(1, 20):
-        directory_cache._keep(edition := edition_of(relays, serial), 0)
-        name = directory_cache._prepare(edition, Ask(0, bytes(32), NO_NAME, ()))
-        assert name in directory_cache._documents
-        assert sum(len(parts) for _, parts in directory_cache._documents.values()) <= 30
+        authority_cache._keep(consensus := consensus_of(relays, serial), 0)
+        name = authority_cache._prepare(consensus, Ask(0, bytes(32), NO_NAME, ()))
+        assert name in authority_cache._documents
+        assert sum(len(parts) for _, parts in authority_cache._documents.values()) <= 30
 
 
 def test_with_less_room_the_largest_holder_gives_way_and_cannot_grow_back(monkeypatch):
-    monkeypatch.setattr(admission, "MOST_HOPS", 40)
+    monkeypatch.setattr(admission, "MAX_HOPS", 40)
     bed = Bed()
     relay = bed.machines[0].node
     hog, modest = many(bed, 30), many(bed, 5, bed.add_user("modest"))
@@ -135,8 +135,8 @@ def test_with_less_room_the_largest_holder_gives_way_and_cannot_grow_back(monkey
 
 
 def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch):
-    monkeypatch.setattr(links, "MOST_INCOMING", 16)
-    monkeypatch.setattr(uplink, "MOST_QUEUED_CELLS", 800)
+    monkeypatch.setattr(links, "MAX_INCOMING", 16)
+    monkeypatch.setattr(uplink, "MAX_QUEUED_CELLS", 800)
     rig, size = Rig(), [budget.FULL]
     relay = rig.machine("relay")
     relay.key = PrivateKey.generate(rig.random)
@@ -154,7 +154,7 @@ def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch
     assert visit(10) == 10
     busy = End(next(iter(node.links._incoming)))
     for _ in range(700):
-        busy.lane.push(Kind.DATA, b"", rig.now)
+        busy.flow_queue.push(Kind.DATA, b"", rig.now)
     size[0] = budget.CEILING
     rig.run(2 * memory_usage.WEIGH_EVERY)
     assert node.links.uplink.queued <= 100

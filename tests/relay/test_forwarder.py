@@ -48,7 +48,7 @@ def test_handshakes_from_one_address_are_rationed(monkeypatch):
 
 
 def test_in_a_full_table_the_largest_holder_gives_way(monkeypatch):
-    monkeypatch.setattr(admission, "MOST_HOPS", 30)
+    monkeypatch.setattr(admission, "MAX_HOPS", 30)
     bed = Bed()
     hog = many(bed, 40)
     newcomer = many(bed, 5, bed.add_user("newcomer"))
@@ -100,17 +100,17 @@ def _tamper(inner):
     ("misdeed", "arrive"),
     [(_tamper, 0), (lambda inner: [inner] * 3, 1), (lambda inner: [core(SAY, b"forged"), inner], 1)],
 )
-def test_what_a_hostile_entry_alters_replays_or_injects_dies_at_the_middle(monkeypatch, misdeed, arrive):
+def test_what_a_hostile_guard_alters_replays_or_injects_dies_at_the_middle(monkeypatch, misdeed, arrive):
     bed = Bed()
     attempt = bed.build()
     bed.sim.run(1)
-    entry, honest = bed.machines[0].node.forwarder, Transit._forward
+    guard, honest = bed.machines[0].node.forwarder, Transit._forward
     passed_on = []
 
     def forward(hop, inner, now):
-        if hop._table is not entry:
+        if hop._table is not guard:
             passed_on.append(inner)
-        for cell in misdeed(inner) if hop._table is entry else [inner]:
+        for cell in misdeed(inner) if hop._table is guard else [inner]:
             honest(hop, cell, now)
 
     monkeypatch.setattr(Transit, "_forward", forward)
@@ -135,7 +135,7 @@ def test_a_replayed_create_is_not_acted_on_again():
     create, link = attempt.circuit._proposal.create, attempt.circuit._link
     bed.sim.run(2)
     attempt.circuit.close(bed.sim.now)
-    link.lane(77).push(Kind.CREATE, create, bed.sim.now)
+    link.flow_queue(77).push(Kind.CREATE, create, bed.sim.now)
     bed.sim.run(1)
     assert bed.held == [0, 0, 0]
     assert bed.machines[0].node.forwarder.status()["circuits_admitted"] == 1
@@ -156,9 +156,9 @@ def test_junk_for_unknown_circuits_gets_few_answers():
     bed.sim.run(1)
     before = bed.machines[0].up.packets
     for circuit_id in range(1, 2001):
-        lane = link.lane(circuit_id)
-        lane.push(Kind.DATA, b"", bed.sim.now)
-        lane.close()
+        flow_queue = link.flow_queue(circuit_id)
+        flow_queue.push(Kind.DATA, b"", bed.sim.now)
+        flow_queue.close()
         bed.sim.run(0.001)
     assert bed.machines[0].host.drops["no such circuit"] > 1000
     assert 0 < bed.machines[0].up.packets - before < 400

@@ -6,7 +6,7 @@ from lanternfish.relay import DRAIN_TIME
 
 
 def listed(world, machine):
-    return world.relays[0].node.follower.current.has_address(machine.address)
+    return world.relays[0].node.directory_client.current.has_address(machine.address)
 
 
 def test_a_download_carries_on_while_its_busiest_relay_leaves():
@@ -32,5 +32,5 @@ def test_a_relay_is_listed_again_after_a_rest_and_after_a_move():
     world.sim.run_until(lambda: listed(world, machine))
     assert not machine.node.status(world.sim.now)["draining"]
     machine.change_address()
-    machine.node.registrar.move(machine.address, world.sim.now)
+    machine.node.publisher.move(machine.address, world.sim.now)
     world.sim.run_until(lambda: listed(world, machine))

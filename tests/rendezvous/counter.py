@@ -4,8 +4,8 @@ from random import Random
 
 from lanternfish.host import Host
 from lanternfish.rendezvous import proof_of_work
-from lanternfish.rendezvous.descriptors import mailbox_id
-from lanternfish.rendezvous.introduction import SMALLEST_INTRODUCTION
+from lanternfish.rendezvous.descriptors import intro_circuit_id
+from lanternfish.rendezvous.introduction import MIN_INTRODUCTION
 from lanternfish.rendezvous.messages import Announcement, Command, Page, Receipt, Request
 from lanternfish.rendezvous.relay import services
 from lanternfish.rendezvous.topic import SEALED_SIZE
@@ -58,18 +58,18 @@ class Counter:
     def read_all(self, position=HERE):
         end = End()
         page = Page.read(Reader(self.ask(Request.LOOK_UP, position, end)))
-        found = list(page.records)
+        found = list(page.descriptors)
         while page.through < page.latest:
             end.on_cell(Command.POLL, page.through.to_bytes(4), self.now)
             self.wait(0.1)
             for _, payload in end.sent:
                 page = Page.read(Reader(payload))
-                found += page.records
+                found += page.descriptors
             end.sent.clear()
         end.on_close(self.now)
-        return [int.from_bytes(record) for record in found]
+        return [int.from_bytes(descriptor) for descriptor in found]
 
     def introduce(self, number, score=0, salt=proof_of_work.NO_SALT):
         proof = proof_of_work.Proof(salt, score.to_bytes(8))
-        body = mailbox_id(CLAIM) + proof.encode() + sized(number.to_bytes(SMALLEST_INTRODUCTION))
+        body = intro_circuit_id(CLAIM) + proof.encode() + sized(number.to_bytes(MIN_INTRODUCTION))
         return self.ask(Request.INTRODUCE, body)

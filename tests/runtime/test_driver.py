@@ -7,10 +7,10 @@ import time
 
 import pytest
 
-from lanternfish.runtime import Driver, Memory, Refused, Udp
+from lanternfish.runtime import Driver, Refused, SavedState, Udp
 from lanternfish.wire import sizes
 
-PATIENCE = 20
+TIMEOUT = 20
 
 
 class Echo:
@@ -28,7 +28,7 @@ class Echo:
 
 @pytest.fixture
 def driver(tmp_path):
-    with contextlib.closing(Driver(Udp(), Memory(tmp_path / "memory.db"))) as driver:
+    with contextlib.closing(Driver(Udp(), SavedState(tmp_path / "memory.db"))) as driver:
         yield driver
 
 
@@ -52,7 +52,7 @@ def port(driver, family):
 @pytest.mark.parametrize(("family", "address"), [(socket.AF_INET, "127.0.0.1"), (socket.AF_INET6, "::1")])
 def test_datagrams_come_and_go_with_plain_addresses(driver, family, address):
     with running(driver) as node, socket.socket(family, socket.SOCK_DGRAM) as other:
-        other.settimeout(PATIENCE)
+        other.settimeout(TIMEOUT)
         try:
             other.bind((address, 0))
         except OSError:
@@ -65,14 +65,14 @@ def test_datagrams_come_and_go_with_plain_addresses(driver, family, address):
 
 def test_an_overlong_datagram_is_not_cut_down_to_a_cell(driver):
     with running(driver), socket.socket(type=socket.SOCK_DGRAM) as other:
-        other.settimeout(PATIENCE)
+        other.settimeout(TIMEOUT)
         other.sendto(bytes(5000), ("127.0.0.1", port(driver, socket.AF_INET)))
         assert len(other.recv(9000)) > sizes.CELL
 
 
 def test_a_refused_send_is_counted_and_the_rest_leave(driver):
     with running(driver), socket.socket(type=socket.SOCK_DGRAM) as other:
-        other.settimeout(PATIENCE)
+        other.settimeout(TIMEOUT)
         other.bind(("127.0.0.1", 0))
         outbox = [(b"lost", ("127.0.0.1", 0)), (b"next", other.getsockname())]
         driver.call(lambda now: driver.host.outbox.extend(outbox))
@@ -121,7 +121,7 @@ def test_a_stuck_queue_holds_up_only_itself_and_keeps_its_order(driver):
         elif name == "second":
             driver.stop(now)
 
-    driver.host.run("disk", lambda: gate.wait(PATIENCE) and "first", done)
+    driver.host.run("disk", lambda: gate.wait(TIMEOUT) and "first", done)
     driver.host.run("disk", lambda: "second", done)
     driver.host.run("elsewhere", lambda: "other", done)
     driver.run(Echo(driver.host))
@@ -151,7 +151,7 @@ def test_what_was_remembered_in_the_last_turn_is_recalled_after_a_restart(driver
 
     driver.post(last_words)
     driver.run(Echo(driver.host))
-    assert Memory(tmp_path / "memory.db").load() == {"entries": b"abc"}
+    assert SavedState(tmp_path / "memory.db").load() == {"entries": b"abc"}
     assert (tmp_path / "memory.db").stat().st_mode & 0o077 == 0
 
 

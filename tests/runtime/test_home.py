@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lanternfish.runtime import ControlServer, Home, Memory, Refused, ask, survey
+from lanternfish.runtime import ControlServer, Home, Refused, SavedState, ask, survey
 
 
 def test_racing_processes_agree_on_one_private_key(tmp_path):
@@ -33,7 +33,7 @@ def test_a_role_is_played_once_in_a_home(tmp_path):
 
 def test_damaged_memory_is_set_aside(tmp_path):
     (tmp_path / "user.db").write_bytes(b"not a database" * 100)
-    memory = Memory(tmp_path / "user.db")
+    memory = SavedState(tmp_path / "user.db")
     assert memory.load() == {}
     memory.note({"list": b"1"})
     assert memory.save()
@@ -41,7 +41,7 @@ def test_damaged_memory_is_set_aside(tmp_path):
 
 
 def test_values_outlast_a_failing_disk_and_newer_ones_win(tmp_path):
-    memory = Memory(tmp_path / "away" / "user.db")
+    memory = SavedState(tmp_path / "away" / "user.db")
     memory.note({"list": b"1", "entries": b"a"})
     assert not memory.save()
     memory.note({"list": b"2"})

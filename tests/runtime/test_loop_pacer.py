@@ -3,18 +3,18 @@ from random import Random
 import pytest
 
 from lanternfish.host import Host
-from lanternfish.runtime.loop_pacer import Rhythm
+from lanternfish.runtime.loop_pacer import LoopPacer
 
 
 def settle(cells_per_s, *latenesses):
     """A second of wake-ups for each lateness. Returns the turn and the lag that they leave."""
     host = Host(Random(0))
-    rhythm = Rhythm(host, 0)
+    pacer = LoopPacer(host, 0)
     for second, late in enumerate(latenesses, 1):
         for _ in range(1000):
-            rhythm.woke(late)
-        rhythm.review(2 * cells_per_s * second, second)
-    return pytest.approx((rhythm.turn, host.lag))
+            pacer.woke(late)
+        pacer.review(2 * cells_per_s * second, second)
+    return pytest.approx((pacer.turn, host.lag))
 
 
 @pytest.mark.parametrize(
@@ -34,7 +34,7 @@ def test_turns_shorten_again_when_the_machine_recovers():
 
 
 def test_one_long_pause_is_not_taken_for_starvation():
-    rhythm = Rhythm(host := Host(Random(0)), 0)
-    rhythm.woke(60)
-    rhythm.review(2000, 1)
-    assert (rhythm.turn, host.lag) == (0.005, 0)
+    pacer = LoopPacer(host := Host(Random(0)), 0)
+    pacer.woke(60)
+    pacer.review(2000, 1)
+    assert (pacer.turn, host.lag) == (0.005, 0)

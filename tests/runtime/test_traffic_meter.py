@@ -4,7 +4,7 @@ import contextlib
 import pytest
 
 from lanternfish.runtime import Driver, Home, Udp
-from lanternfish.runtime.traffic_meter import DATAGRAM_BYTES, Meter
+from lanternfish.runtime.traffic_meter import DATAGRAM_BYTES, TrafficMeter
 
 LAST_MINUTE_OF_A_YEAR = calendar.timegm((2030, 12, 31, 23, 59, 0))
 
@@ -20,7 +20,9 @@ def metered(tmp_path):
             start = driver.now()
             driver.host.unix_offset = LAST_MINUTE_OF_A_YEAR - start
             changes = []
-            meter = Meter(driver, Home(tmp_path), "user", datagrams_allowed * DATAGRAM_BYTES, changes.append)
+            meter = TrafficMeter(
+                driver, Home(tmp_path), "user", datagrams_allowed * DATAGRAM_BYTES, changes.append
+            )
 
             def turn(seconds):
                 driver.host.timers.expire(start + seconds)

@@ -10,7 +10,7 @@ import pytest
 from lanternfish.runtime import udp
 from lanternfish.wire import sizes
 
-PATIENCE = 20
+TIMEOUT = 20
 SIZES = [sizes.CELL] * 20 + [0, 1, sizes.CELL - 1, sizes.CELL + 1, 5000]
 
 
@@ -30,7 +30,7 @@ def address_of(end):
 
 def read(end, count):
     heard = []
-    while len(heard) < count and select.select([end._v4], [], [], PATIENCE)[0]:
+    while len(heard) < count and select.select([end._v4], [], [], TIMEOUT)[0]:
         heard += end.receive(end._v4.fileno())
     assert end.receive(end._v4.fileno()) == []
     return heard

@@ -14,7 +14,7 @@ import pytest
 
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE
-from lanternfish.store import Damaged, Destination, Shelf
+from lanternfish.store import Damaged, Destination, SharedPath
 
 OUT = Path("/home/out")
 FINAL = OUT / "maps"
@@ -32,9 +32,9 @@ class Story:
         self.files = LONE if name.startswith("lone") else FOLDER
         origin = MemoryDisk()
         origin.put(FINAL, self.files)
-        shelf = Shelf.open(FINAL, disk=origin)
-        self.manifest = shelf.manifest
-        self.parcels = {piece: shelf.read(piece) for piece in shelf.pieces()}
+        shared_path = SharedPath.open(FINAL, disk=origin)
+        self.manifest = shared_path.manifest
+        self.parcels = {piece: shared_path.read(piece) for piece in shared_path.pieces()}
         self.disk = MemoryDisk()
         self.confirmed: set[int] = set()
         self.tolerated: dict[str, bytes] = {}  # damage that was in view before the story began
@@ -52,7 +52,7 @@ class Story:
 
     def run(self) -> None:
         for files in self.selections:
-            destination = self.attempt(lambda: Destination(self.manifest.link, OUT, disk=self.disk))
+            destination = self.attempt(lambda: Destination(self.manifest.uri, OUT, disk=self.disk))
             store = self.attempt(
                 lambda d=destination, f=files: d.open(d.stored_manifest() or self.manifest, f)
             )

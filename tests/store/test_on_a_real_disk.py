@@ -18,7 +18,7 @@ from lanternfish.store import (
     Destination,
     LocalDisk,
     PieceStore,
-    Shelf,
+    SharedPath,
     StoreError,
     saved_at,
     staging_name,
@@ -33,22 +33,24 @@ class Fetch:
     """A download from a shelf, with no network between them."""
 
     def __init__(self, root: Path, files: dict[str, bytes] = FILES) -> None:
-        self.shelf = Shelf.open(put(root / "shelf/maps", files))
+        self.shared_path = SharedPath.open(put(root / "shelf/maps", files))
         self.out, self.final = root / "out", root / "out/maps"
         self.destination = None
 
     def start(self, files=None, **options) -> PieceStore:
         if self.destination:
             self.destination.close()
-        self.destination = Destination(self.shelf.manifest.link, self.out, **options)
-        return self.destination.open(self.shelf.manifest, files)
+        self.destination = Destination(self.shared_path.manifest.uri, self.out, **options)
+        return self.destination.open(self.shared_path.manifest, files)
 
     def fill(self, store: PieceStore, pieces=None) -> PieceStore:
-        store.commit({piece: self.shelf.read(piece) for piece in pieces or store.wanted() - store.pieces()})
+        store.commit(
+            {piece: self.shared_path.read(piece) for piece in pieces or store.wanted() - store.pieces()}
+        )
         return store
 
     def inside(self, name: str) -> Path:
-        return self.out / STAGING / staging_name(self.shelf.manifest.link) / name
+        return self.out / STAGING / staging_name(self.shared_path.manifest.uri) / name
 
 
 @pytest.fixture
@@ -66,7 +68,7 @@ def test_nothing_is_in_view_until_it_is_published(tmp_path, files):
     assert not fetch.final.exists()
     assert contents(store.publish()) == files
     assert contents(fetch.start().publish()) == files
-    assert saved_at(fetch.final).manifest.link == fetch.shelf.manifest.link
+    assert saved_at(fetch.final).manifest.uri == fetch.shared_path.manifest.uri
     fetch.destination.discard()
     assert os.listdir(fetch.out) == ["maps"]
 
@@ -87,10 +89,10 @@ def test_a_restart_reads_no_content_and_can_serve_at_once(fetch):
     names = set()
     fetch.fill(fetch.start(), [0, 2])
     store = fetch.start(disk=Watched())
-    assert fetch.destination.stored_manifest().encoded == fetch.shelf.manifest.encoded
+    assert fetch.destination.stored_manifest().encoded == fetch.shared_path.manifest.encoded
     assert names == {"manifest"}
     assert store.unaudited() == sorted(store.pieces()) == [0, 2]
-    assert store.read(2) == fetch.shelf.read(2)
+    assert store.read(2) == fetch.shared_path.read(2)
 
 
 def test_only_the_chosen_files_appear(fetch):
@@ -247,17 +249,17 @@ def test_a_copy_that_is_there_already_is_adopted(fetch):
     put(fetch.final, {name: FILES[name] for name in ("a", "b/large")})
     store = fetch.start()
     assert store.pieces() == {1, 2, 3, 4}
-    assert store.read(3) == fetch.shelf.read(3)
+    assert store.read(3) == fetch.shared_path.read(3)
     assert contents(fetch.fill(store).publish()) == FILES
 
 
 def test_a_second_process_is_refused_until_the_first_is_killed(fetch):
     program = (
         "import sys, pathlib, lanternfish.manifest as m, lanternfish.store as s;"
-        "held = s.Destination(m.ShareLink.parse(sys.argv[1]), pathlib.Path(sys.argv[2]));"
+        "held = s.Destination(m.ShareUri.parse(sys.argv[1]), pathlib.Path(sys.argv[2]));"
         "print(flush=True); input()"
     )
-    command = [sys.executable, "-c", program, str(fetch.shelf.manifest.link), fetch.out]
+    command = [sys.executable, "-c", program, str(fetch.shared_path.manifest.uri), fetch.out]
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment) as first:
         first.stdout.readline()
@@ -305,34 +307,39 @@ def test_a_read_that_meets_a_rename_still_succeeds(fetch):
 
     store = fetch.fill(fetch.start(disk=Overtaken()))
     overtaker = threading.Thread(target=store.publish)
-    assert store.read(1) == fetch.shelf.read(1)
+    assert store.read(1) == fetch.shared_path.read(1)
     assert fetch.final.exists()
 
 
-def test_a_rotted_shelf_keeps_its_link_and_serves_the_rest(fetch, tmp_path):
-    root, cache = fetch.shelf.path, tmp_path / "home/hashes"
-    Shelf.open(root, cache)
+def test_a_rotted_shared_path_keeps_its_link_and_serves_the_rest(fetch, tmp_path):
+    root, cache = fetch.shared_path.path, tmp_path / "home/hashes"
+    SharedPath.open(root, cache)
     rot(root / "b/large", PIECE)
     (root / "b/large").chmod(0o444)
-    shelf = Shelf.open(root, cache)
-    assert shelf.manifest.link == fetch.shelf.manifest.link
+    shared_path = SharedPath.open(root, cache)
+    assert shared_path.manifest.uri == fetch.shared_path.manifest.uri
     with pytest.raises(Damaged):
-        shelf.read(2)
-    assert all(shelf.manifest.check(piece, shelf.read(piece)) == [] for piece in shelf.pieces() - {2})
+        shared_path.read(2)
+    assert all(
+        shared_path.manifest.check(piece, shared_path.read(piece)) == []
+        for piece in shared_path.pieces() - {2}
+    )
     shutil.rmtree(root)
     with pytest.raises(OSError, match="has gone"):
-        shelf.read(0)
+        shared_path.read(0)
 
 
 def test_an_edit_changes_the_link_and_a_rotted_cache_does_not(fetch, tmp_path):
-    root, cache = fetch.shelf.path, tmp_path / "hashes"
-    Shelf.open(root, cache)
+    root, cache = fetch.shared_path.path, tmp_path / "hashes"
+    SharedPath.open(root, cache)
     rot(next(cache.iterdir()), -1)
-    assert Shelf.open(root, cache).manifest.link == fetch.shelf.manifest.link
+    assert SharedPath.open(root, cache).manifest.uri == fetch.shared_path.manifest.uri
     (root / "a").write_bytes(b"0123456789")
     os.utime(root / "a", ns=(1, 1))
     assert (
-        Shelf.open(root, cache).manifest.link == Shelf.open(root).manifest.link != fetch.shelf.manifest.link
+        SharedPath.open(root, cache).manifest.uri
+        == SharedPath.open(root).manifest.uri
+        != fetch.shared_path.manifest.uri
     )
 
 
@@ -348,9 +355,9 @@ def test_an_edit_changes_the_link_and_a_rotted_cache_does_not(fetch, tmp_path):
     ],
 )
 def test_what_cannot_be_shared_is_explained(fetch, spoil, reason):
-    spoil(fetch.shelf.path)
+    spoil(fetch.shared_path.path)
     with pytest.raises(StoreError, match=reason):
-        Shelf.open(fetch.shelf.path)
+        SharedPath.open(fetch.shared_path.path)
 
 
 @pytest.mark.parametrize("at", [0, 3, 17, 21, 39, 40])

@@ -160,7 +160,7 @@ def test_nothing_is_set_aside_through_a_symbolic_link(fetch, tmp_path):
 
 def test_a_download_that_must_be_there_already_makes_nothing(fetch):
     with pytest.raises(OSError, match="has gone"):
-        Destination(fetch.shelf.manifest.link, fetch.out, begin=False)
+        Destination(fetch.shared_path.manifest.uri, fetch.out, begin=False)
     assert not fetch.out.exists()
 
 

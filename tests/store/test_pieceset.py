@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE, File, Manifest
-from lanternfish.manifest.manifest import MOST_PIECES
+from lanternfish.manifest.manifest import MAX_PIECES
 from lanternfish.store import Destination, PieceSet
 
 pieces = st.lists(st.integers(0, 40))
@@ -25,8 +25,8 @@ def test_it_agrees_with_a_set(first, added, removed):
 
 
 def test_a_manifest_that_claims_a_vast_file_costs_little():
-    manifest = Manifest.build("vast", [File(("vast",), MOST_PIECES // 4 * PIECE, bytes(32))], is_folder=False)
-    store = Destination(manifest.link, Path("/"), disk=MemoryDisk()).open(manifest)
+    manifest = Manifest.build("vast", [File(("vast",), MAX_PIECES // 4 * PIECE, bytes(32))], is_folder=False)
+    store = Destination(manifest.uri, Path("/"), disk=MemoryDisk()).open(manifest)
     tracemalloc.start()
     assert len(store.wanted() - store.pieces()) == manifest.piece_count
     _, peak = tracemalloc.get_traced_memory()

@@ -6,16 +6,16 @@ import errno
 import pytest
 
 from lanternfish.manifest import PIECE
-from lanternfish.store import Damaged, Destination, Shelf, StoreError
+from lanternfish.store import Damaged, Destination, SharedPath, StoreError
 
 
 @pytest.fixture
 def resting(tmp_path):
     (tmp_path / "film").write_bytes(bytes(range(256)) * (3 * PIECE // 256))
-    shelf = Shelf.open(tmp_path / "film")
-    parcels = {piece: shelf.read(piece) for piece in shelf.pieces()}
-    with contextlib.closing(Destination(shelf.manifest.link, tmp_path / "50% ?#")) as destination:
-        store = destination.open(shelf.manifest)
+    shared_path = SharedPath.open(tmp_path / "film")
+    parcels = {piece: shared_path.read(piece) for piece in shared_path.pieces()}
+    with contextlib.closing(Destination(shared_path.manifest.uri, tmp_path / "50% ?#")) as destination:
+        store = destination.open(shared_path.manifest)
         store.commit(parcels)
         store.publish()
         destination.rest()
@@ -23,7 +23,7 @@ def resting(tmp_path):
 
 
 def another_command(destination):
-    return contextlib.closing(Destination(destination.link, destination.directory))
+    return contextlib.closing(Destination(destination.uri, destination.directory))
 
 
 def test_it_is_served_but_not_changed_while_another_command_has_the_lock(resting):

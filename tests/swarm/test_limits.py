@@ -38,7 +38,7 @@ def test_the_download_limit_holds_for_all_downloads_together():
     node.limit(upload=None, download=LIMIT)
     del world.users[reader.machine]  # its check of the promises expects one download
     downloads = [
-        node.get(one.link, Destination(one.link, OUT, disk=reader.disk), began) for one in (ATLAS, DIARY)
+        node.get(one.uri, Destination(one.uri, OUT, disk=reader.disk), began) for one in (ATLAS, DIARY)
     ]
     world.sim.run(5)
     before = reader.machine.down.bytes

@@ -12,10 +12,10 @@ from random import Random
 import pytest
 
 from lab import MBIT, Machine, Weather
-from lab.world import SHELF, Original, User, World
+from lab.world import SHARED, Original, User, World
 
 FAULTS_END = 40.0
-LONGEST_FAULT = 30.0
+MAX_FAULT = 30.0
 TIME_TO_FINISH = 150.0
 
 FIRST, LAST = map(int, os.environ.get("MAYHEM_SEEDS", "0:40").split(":"))
@@ -39,7 +39,7 @@ class Mayhem:
         rotten = world.seeder(self.original, up=MBIT) if random.random() < 0.3 else None
         world.settle()
         if rotten:
-            rotten.disk.rot(SHELF / "box" / next(iter(self.original.files)), 0)
+            rotten.disk.rot(SHARED / "box" / next(iter(self.original.files)), 0)
         self.readers = [
             world.downloader(self.original, seed=random.random() < 0.5) for _ in range(random.randint(1, 3))
         ]
@@ -50,14 +50,14 @@ class Mayhem:
     def strike(self) -> None:
         world, random = self.world, self.random
         machine = random.choice(
-            random.choice([world.relays, world.relays, world.directories, [*world.users]])
+            random.choice([world.relays, world.relays, world.authorities, [*world.users]])
         )
         if machine in self.hurt:
             return
         self.hurt.add(machine)
         do, undo = random.choice(self.harms(machine, world.users.get(machine)))
         do()
-        world.sim.after(random.uniform(0.5, LONGEST_FAULT), lambda: (undo(), self.hurt.remove(machine)))
+        world.sim.after(random.uniform(0.5, MAX_FAULT), lambda: (undo(), self.hurt.remove(machine)))
 
     def harms(self, machine: Machine, user: User | None) -> list[tuple[Action, Action]]:
         rate = machine.up.rate
@@ -93,7 +93,7 @@ class Mayhem:
 def test_every_download_finishes_and_is_right(seed):
     mayhem = Mayhem(seed)
     sim = mayhem.world.sim
-    sim.run(FAULTS_END + LONGEST_FAULT)
+    sim.run(FAULTS_END + MAX_FAULT)
     sim.run_until(lambda: all(reader.saved_at for reader in mayhem.readers), TIME_TO_FINISH, step=0.5)
     for reader in mayhem.readers:
         reader.check(whole=True)

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from lanternfish.swarm import bits, messages
 from lanternfish.swarm.download import sizing
-from lanternfish.swarm.download.partial_piece import Assembly
+from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import Picker
 from lanternfish.swarm.messages import Hello, Up
 from lanternfish.wire import Malformed, Reader
@@ -51,26 +51,26 @@ def test_hello_survives_the_wire():
     assert Hello.decode(hello.encode()) == hello
 
 
-def filled(senders: list[Any]) -> Assembly:
-    assembly = Assembly(0, len(senders) * CHUNK)
-    assembly.chunks = [b"right"] * len(senders)
-    assembly.senders = list(senders)
-    assembly.missing = assembly.free = 0
-    return assembly
+def filled(senders: list[Any]) -> PartialPiece:
+    partial_piece = PartialPiece(0, len(senders) * CHUNK)
+    partial_piece.chunks = [b"right"] * len(senders)
+    partial_piece.senders = list(senders)
+    partial_piece.missing = partial_piece.free = 0
+    return partial_piece
 
 
 def test_a_wrong_block_from_one_sender_names_it_and_costs_only_that_block():
-    assembly = filled(["honest", "liar", "liar", "honest"])
-    assert assembly.reject([range(CHUNK + 1, 3 * CHUNK)]) == ["liar"]
-    assert list(bits.members(assembly.missing)) == [1, 2]
+    partial_piece = filled(["honest", "liar", "liar", "honest"])
+    assert partial_piece.reject([range(CHUNK + 1, 3 * CHUNK)]) == ["liar"]
+    assert list(bits.members(partial_piece.missing)) == [1, 2]
 
 
 def test_a_wrong_block_from_two_senders_is_settled_by_the_right_one():
-    assembly = filled(["honest", "liar"])
-    assembly.chunks[1] = b"wrong"
-    assert assembly.reject([range(2 * CHUNK)]) == []
-    assembly.chunks[1] = b"right"
-    assert assembly.liars() == ["liar"]
+    partial_piece = filled(["honest", "liar"])
+    partial_piece.chunks[1] = b"wrong"
+    assert partial_piece.reject([range(2 * CHUNK)]) == []
+    partial_piece.chunks[1] = b"right"
+    assert partial_piece.liars() == ["liar"]
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -87,7 +87,7 @@ def test_the_rarest_piece_comes_first_unless_one_is_preferred(seed):
 
 def test_a_crowd_takes_fewer_circuits_each_but_only_on_busy_relays():
     def size(others: int, rivals: float, left: int = 1000) -> int:
-        return sizing.fleet_size(1000, left, others, rivals)
+        return sizing.pool_size(1000, left, others, rivals)
 
     assert size(200, rivals=50) < size(0, rivals=50) < size(0, rivals=50, left=50)
     assert size(200, rivals=1) == size(0, rivals=1)
@@ -95,13 +95,13 @@ def test_a_crowd_takes_fewer_circuits_each_but_only_on_busy_relays():
 
 def test_on_busy_relays_the_smaller_download_goes_first_and_of_equals_the_earlier():
     def size(pieces: int, left: int) -> int:
-        return sizing.fleet_size(pieces, left, others_downloading=0, rivals=50)
+        return sizing.pool_size(pieces, left, others_downloading=0, rivals=50)
 
     assert size(80_000, 80_000) < size(800, 800) < size(100, 100)
     assert size(800, 800) < size(1600, 800)
 
 
-def test_a_greetings_length_tells_the_meeting_relay_nothing():
+def test_a_greetings_length_tells_the_rendezvous_point_relay_nothing():
     holdings = [messages.EVERYTHING, 0, 1, bits.first(3200)]
     greetings = list(map(messages.write_greeting, holdings))
     assert list(map(messages.read_greeting, greetings)) == holdings

@@ -6,13 +6,13 @@ from types import SimpleNamespace
 
 from lanternfish.host import Host, ignore
 from lanternfish.manifest import File, Manifest
-from lanternfish.swarm.disk_queue import DiskErrand
-from lanternfish.swarm.upload.piece_reader import Stock
+from lanternfish.swarm.disk_queue import DiskQueue
+from lanternfish.swarm.upload.piece_reader import PieceReader
 
 
 def test_a_download_fails_and_says_why():
     host, said = Host(Random(0), 0, {}), []
-    DiskErrand(host, "store", lambda message, now: said.append(message)).run(ignore, ignore)
+    DiskQueue(host, "store", lambda message, now: said.append(message)).run(ignore, ignore)
     host.jobs[0].failed(KeyError("lost"), 0)
     assert "KeyError('lost')" in said[0]
 
@@ -20,8 +20,10 @@ def test_a_download_fails_and_says_why():
 def test_a_seeder_withholds_the_piece():
     host, loaded = Host(Random(0), 0, {}), []
     manifest = Manifest.build("maps", [File(("a",), 1, bytes(32))])
-    stock = Stock(host, SimpleNamespace(manifest=manifest, read=ignore), 1, OrderedDict(), ignore)
-    stock.load(stock.parts, lambda parcel, now: loaded.append(parcel))
+    piece_reader = PieceReader(
+        host, SimpleNamespace(manifest=manifest, read=ignore), 1, OrderedDict(), ignore
+    )
+    piece_reader.load(piece_reader.parts, lambda parcel, now: loaded.append(parcel))
     host.jobs[0].failed(KeyError("lost"), 0)
     assert loaded == [None]
     assert sum(host.drops.values()) == 1

@@ -8,7 +8,7 @@ from random import Random
 import pytest
 
 from lab.path_model import scenarios
-from lab.path_model.model import MBIT, Channel, Fifo, Station, Wire, World
+from lab.path_model.model import MBIT, Connection, Fifo, Station, Wire, World
 from lab.path_model.scenarios import AMPLE, between
 from lanternfish.transport import receiver, sender
 from lanternfish.transport.frames import Ack
@@ -30,7 +30,7 @@ class Path:
             self.wires(downloader, self.relay),
         )
         self.heard, self.deaths = [], []
-        self.channel = Channel(
+        self.connection = Connection(
             self.world,
             self.stations,
             self.wires,
@@ -38,13 +38,13 @@ class Path:
             on_dead=self.deaths.append,
             **options,
         )
-        self.sender, self.receiver = self.channel.sender, self.channel.receiver
+        self.sender, self.receiver = self.connection.sender, self.connection.receiver
 
     def run(self, seconds):
         """Returns how many new messages arrived each second."""
         start = self.world.now
         self.world.run(start + seconds)
-        return between(self.channel, start, self.world.now) / seconds
+        return between(self.connection, start, self.world.now) / seconds
 
 
 @pytest.fixture
@@ -62,17 +62,17 @@ def test_every_message_arrives_through_heavy_loss(seed, copies):
     path = Path(loss=0.3, burst=3, seed=seed, stock=1000)
     path.sender.copies = copies
     path.run(60)
-    assert len(path.channel.arrivals) == 1000
+    assert len(path.connection.arrivals) == 1000
     assert path.sender.unacknowledged == 0
     assert not path.deaths
 
 
 @pytest.mark.parametrize(("copies", "sprints"), [(1, False), (2, True)])
 def test_only_a_transfer_that_is_ending_outruns_a_low_hint(copies, sprints):
-    path = Path(stock=12, share=2)
+    path = Path(stock=12, fair_rate=2)
     path.sender.copies = copies
     path.run(1)
-    assert (len(path.channel.arrivals) == 12) == sprints
+    assert (len(path.connection.arrivals) == 12) == sprints
 
 
 @pytest.mark.parametrize(
@@ -84,10 +84,10 @@ def test_a_path_is_filled_with_little_waste(rate, rtt, loss, seconds):
     path.run(seconds / 2)
     left_by_keepalives = rate - 1 / receiver.KEEPALIVE
     assert path.run(seconds) > 0.85 * left_by_keepalives * (1 - loss)
-    assert path.channel.duplicates <= 0.02 * path.channel.down.sent
-    assert path.relay.dropped <= 0.05 * path.channel.down.sent
+    assert path.connection.duplicates <= 0.02 * path.connection.down.sent
+    assert path.relay.dropped <= 0.05 * path.connection.down.sent
     if rate > 100:
-        assert path.channel.up.sent < path.channel.down.sent / 30
+        assert path.connection.up.sent < path.connection.down.sent / 30
 
 
 def test_the_fastest_paths_are_found_and_followed():
@@ -105,7 +105,7 @@ def test_the_rate_follows_the_share_down_and_up():
     path.relay.rate = 100
     path.run(6)
     assert 80 < path.sender.rate < 120
-    assert len(path.channel.down.deliver.__self__.cells) < 50
+    assert len(path.connection.down.deliver.__self__.cells) < 50
     path.relay.rate = 400
     path.run(5)
     assert path.run(3) > 320
@@ -114,10 +114,10 @@ def test_the_rate_follows_the_share_down_and_up():
 @pytest.mark.parametrize("pause", [0.3, 1, 20])
 def test_the_rate_survives_a_dry_spell(pause):
     path = Path(400, stock=2000)
-    while path.channel.supplied < 2000:
+    while path.connection.supplied < 2000:
         path.run(0.05)
     path.run(pause)
-    path.channel.restock(2000, path.world.now)
+    path.connection.restock(2000, path.world.now)
     path.run(0.5)
     assert path.run(1) > 340
 
@@ -133,20 +133,20 @@ def test_a_lost_tail_is_repaired_within_two_round_trips():
     path = Path(stock=500)
     path.run(10)
     path.downstream.loss = 1
-    path.channel.restock(10, path.world.now)
+    path.connection.restock(10, path.world.now)
     path.run(0.22)
     path.downstream.loss = 0
     path.run(0.8)
-    assert len(path.channel.arrivals) == 510
+    assert len(path.connection.arrivals) == 510
 
 
-def test_a_channel_outlives_an_outage_and_sends_little_into_it():
+def test_a_connection_outlives_an_outage_and_sends_little_into_it():
     path = Path(300)
     path.run(5)
     path.downstream.loss = path.upstream.loss = 1
-    before = path.channel.down.sent
+    before = path.connection.down.sent
     path.run(30)
-    assert path.channel.down.sent - before < 3 * 300
+    assert path.connection.down.sent - before < 3 * 300
     path.downstream.loss = path.upstream.loss = 0
     path.run(15)
     assert path.run(3) > 250
@@ -160,12 +160,12 @@ def test_a_silent_receiver_is_given_up():
     assert path.deaths == [pytest.approx(2 + sender.DEAD_AFTER, abs=1)]
 
 
-def test_an_idle_channel_stays_alive_on_a_few_cells():
+def test_an_idle_connection_stays_alive_on_a_few_cells():
     path = Path(loss=0.26, stock=0)
     path.run(1000)
     assert not path.deaths
     assert path.receiver.heard_at > 980
-    assert path.channel.up.sent < 220
+    assert path.connection.up.sent < 220
 
 
 def test_withdrawn_messages_are_not_resent_and_do_not_block_new_ones():
@@ -173,12 +173,12 @@ def test_withdrawn_messages_are_not_resent_and_do_not_block_new_ones():
     path.downstream.loss = 1
     path.run(1)
     path.sender.withdraw(lambda message: True)
-    withdrawn = path.channel.supplied
+    withdrawn = path.connection.supplied
     path.run(0.8)
     path.downstream.loss = 0
     path.sender.nudge(path.world.now)
     path.run(30)
-    assert len(path.channel.arrivals) == 1000 - withdrawn
+    assert len(path.connection.arrivals) == 1000 - withdrawn
     assert path.sender.unacknowledged == 0
 
 
@@ -204,7 +204,7 @@ def test_messages_ride_in_acknowledgements_while_data_flows():
         chatty.run(0.1)
     quiet.run(10)
     assert len(chatty.heard) > 90
-    assert chatty.channel.up.sent < 1.15 * quiet.channel.up.sent
+    assert chatty.connection.up.sent < 1.15 * quiet.connection.up.sent
 
 
 def test_a_ping_is_echoed_at_once_and_never_repeated():
@@ -225,7 +225,7 @@ def test_forged_cells_are_dropped_and_counted():
         path.receiver.receive(junk, 0)
     path.run(2)
     assert path.world.host.drops.total() == 6
-    assert len(path.channel.arrivals) == 10
+    assert len(path.connection.arrivals) == 10
 
 
 @pytest.mark.parametrize(
@@ -233,12 +233,12 @@ def test_forged_cells_are_dropped_and_counted():
     [lambda ack: {"bitmap": b"\xff" * len(ack.bitmap)}, lambda ack: {"end": ack.end + 5000}],
     ids=["hides losses", "runs ahead"],
 )
-def test_acknowledging_what_never_came_ends_the_channel(lie, change):
+def test_acknowledging_what_never_came_ends_the_connection(lie, change):
     lie(change)
     path = Path(loss=0.1)
     path.run(10)
     assert path.deaths
-    assert path.channel.down.sent < 200
+    assert path.connection.down.sent < 200
 
 
 @pytest.mark.parametrize("queue", [0, 0.2, 1])
@@ -254,7 +254,7 @@ def test_a_lying_clock_cannot_run_away(lie, queue):
     )
     path = Path(200)
     path.run(60)
-    assert path.channel.down.sent < 3 * 200 * 60
+    assert path.connection.down.sent < 3 * 200 * 60
 
 
 def test_random_acknowledgements_break_nothing(lie):
@@ -264,7 +264,7 @@ def test_random_acknowledgements_break_nothing(lie):
             "time": (time := random.choice([0, 1, 1e9])),
             "bitmap": bytes(byte & random.randrange(256) for byte in ack.bitmap[-random.randrange(40) :]),
             "marks": tuple((number, time * random.random()) for number, _ in ack.marks),
-            "allowance": random.choice([0, 1, math.inf]),
+            "max_rate": random.choice([0, 1, math.inf]),
         }
     )
     Path(300).run(200)
@@ -276,7 +276,7 @@ def test_times_tell_nothing_of_the_hosts_clock(lie):
     world = World(1)
     world.run(123_456)
     for _ in range(2):
-        Channel(world, scenarios.line(world, "lan", 100), scenarios.wiring("lan"), stock=0)
+        Connection(world, scenarios.line(world, "lan", 100), scenarios.wiring("lan"), stock=0)
     world.run(123_456 + 100)
     assert max(times) < 100
     assert abs(times[-1] - times[-2]) > 0.001
@@ -303,7 +303,7 @@ def test_a_short_buffer_is_not_overrun():
     assert fifo.dropped < 0.2 * fifo.passed
 
 
-def test_channels_keep_a_shared_downlink_full_and_its_queue_short():
+def test_connections_keep_a_shared_downlink_full_and_its_queue_short():
     figures = scenarios.downlink(1, mbit=8)
     assert figures["used%"] > 93
     assert figures["p50_ms"] < 100

@@ -4,7 +4,7 @@ import functools
 import math
 import statistics
 
-from lab.path_model.model import Channel, Fifo, Station, Wire, World
+from lab.path_model.model import Connection, Fifo, Station, Wire, World
 from lab.path_model.scenarios import AMPLE, between, watch
 from lanternfish.transport import Downlink
 
@@ -12,24 +12,24 @@ LINE = 600
 
 
 class Household:
-    def __init__(self, shares=(400,) * 6):
+    def __init__(self, fair_rates=(400,) * 6):
         self.world = world = World(1)
         self.line = Fifo(LINE, 0.8)
         self.downlink = Downlink(world.host, self.line.delay)
         wires = functools.cache(lambda a, b: Wire(0.2, 0.05))
         home = Station(world, AMPLE, self.line)
-        self.channels = [
-            Channel(
-                world, [Station(world, AMPLE), Station(world, share), home], wires, downlink=self.downlink
+        self.connections = [
+            Connection(
+                world, [Station(world, AMPLE), Station(world, fair_rate), home], wires, downlink=self.downlink
             )
-            for share in shares
+            for fair_rate in fair_rates
         ]
 
     def run(self, seconds):
         """Returns the messages a second, and the median queue."""
         start = self.world.now
         delays = watch(self.world, self.line, start, start + seconds)
-        arrived = sum(between(channel, start, self.world.now) for channel in self.channels)
+        arrived = sum(between(connection, start, self.world.now) for connection in self.connections)
         return arrived / seconds, statistics.median(delays)
 
     def compete(self, seconds):
@@ -43,7 +43,7 @@ class Household:
             self.world.at(self.world.now + step / 100, fill)
 
 
-def test_the_line_is_full_and_its_queue_short_even_if_some_channels_are_slow():
+def test_the_line_is_full_and_its_queue_short_even_if_some_connections_are_slow():
     home = Household((20, 20, 50, 900, 900))
     home.run(15)
     rate, queue = home.run(30)
@@ -60,10 +60,10 @@ def test_nothing_is_rationed_while_the_line_has_room():
 
 def test_a_delay_reported_while_nothing_arrives_stops_nothing():
     home = Household((60,))
-    home.channels[0].stock = 0
+    home.connections[0].stock = 0
     home.line.idle_at = 1.0
     home.run(2)
-    home.channels[0].restock(1000, home.world.now)
+    home.connections[0].restock(1000, home.world.now)
     home.run(2)
     assert home.run(2)[0] > 45
 
@@ -101,7 +101,7 @@ def test_a_short_dip_is_soon_over():
     assert home.run(3)[0] > 0.8 * LINE
 
 
-def test_many_channels_are_held_to_a_thin_line():
+def test_many_connections_are_held_to_a_thin_line():
     class Crawling:
         rtt, rate, heard_at = 1.0, 0.4, math.inf
 
@@ -111,9 +111,9 @@ def test_many_channels_are_held_to_a_thin_line():
         downlink.join(member)
     for tenth in range(1, 50):
         downlink.arrived += 2
-        downlink.allowance(members[0], world.now)
+        downlink.max_rate(members[0], world.now)
         world.run(tenth / 10)
-    assert 10 < sum(downlink.allowance(member, world.now) for member in members) <= 20
+    assert 10 < sum(downlink.max_rate(member, world.now) for member in members) <= 20
 
 
 def test_a_budget_does_not_outlast_the_traffic_that_it_was_for():

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfish.transport import LARGEST_UPSTREAM, frames
+from lanternfish.transport import MAX_UPSTREAM, frames
 from lanternfish.transport.frames import Ack
 from lanternfish.transport.upstream import WINDOW_CELLS, WINDOW_MESSAGES, Inbox, Outbox
 from lanternfish.wire import Malformed
@@ -24,7 +24,7 @@ def test_the_bitmap_gives_up_its_oldest_bits_to_a_long_message():
     encoded = Ack(True, 2.0, 9000, bitmap, marks, 0, 0, (bytes(frames.MESSAGE_ROOM - 2),)).encode()
     assert len(encoded) == frames.PLAINTEXT
     assert Ack.parse(encoded).bitmap == bitmap[-192:]
-    assert frames.MESSAGE_ROOM >= 2 + LARGEST_UPSTREAM
+    assert frames.MESSAGE_ROOM >= 2 + MAX_UPSTREAM
 
 
 @given(st.binary(max_size=200))
@@ -35,7 +35,7 @@ def test_junk_is_at_worst_malformed(junk):
 
 def test_a_message_too_long_for_any_cell_is_our_own_bug():
     with pytest.raises(ValueError, match="does not fit"):
-        Outbox().add(bytes(LARGEST_UPSTREAM + 1))
+        Outbox().add(bytes(MAX_UPSTREAM + 1))
 
 
 def test_what_was_never_sent_cannot_be_confirmed():
@@ -51,11 +51,11 @@ def test_what_was_never_sent_cannot_be_confirmed():
 def test_a_seeder_holds_little_behind_a_message_that_never_comes():
     inbox = Inbox()
     for number in range(1, 2 * WINDOW_MESSAGES):
-        assert inbox.accept(number, [bytes(LARGEST_UPSTREAM)]) == []
+        assert inbox.accept(number, [bytes(MAX_UPSTREAM)]) == []
     assert 1 < len(inbox.accept(0, [b""])) <= WINDOW_CELLS + 2
 
 
-@pytest.mark.parametrize("allowance", [-1.0, float("-inf")])
-def test_a_negative_allowance_is_malformed(allowance):
+@pytest.mark.parametrize("max_rate", [-1.0, float("-inf")])
+def test_a_negative_max_rate_is_malformed(max_rate):
     with pytest.raises(Malformed):
-        Ack.parse(Ack(False, 2.0, 10, b"", (), allowance, 0, ()).encode())
+        Ack.parse(Ack(False, 2.0, 10, b"", (), max_rate, 0, ()).encode())

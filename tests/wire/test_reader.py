@@ -31,4 +31,4 @@ def test_a_cell_fits_the_promised_mtu_under_ipv6():
 
 
 def test_a_parcel_has_room_for_a_piece_and_its_proof():
-    assert sizes.LARGEST_PARCEL >= 256 * 1024 + (16 + 64) * 32
+    assert sizes.MAX_PARCEL >= 256 * 1024 + (16 + 64) * 32

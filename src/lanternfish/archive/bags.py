@@ -15,7 +15,7 @@ from typing import Any
 
 from lanternfish.archive.fixity import check
 from lanternfish.manifest import shown
-from lanternfish.store import LOCAL, Holding, Shelf, StoreError, staging_name, walk
+from lanternfish.store import LOCAL, Holding, SharedPath, StoreError, staging_name, walk
 
 DECLARATION = "bagit.txt"
 CHECKSUMS = ["sha256", "sha512"]
@@ -23,19 +23,19 @@ CHECKSUMS = ["sha256", "sha512"]
 logging.getLogger("bagit").setLevel(logging.CRITICAL)  # it would name every file, and we report its errors
 
 
-def open_shelf(path: Path, cache: Path) -> Shelf:
+def open_shared_path(path: Path, cache: Path) -> SharedPath:
     """Like `Shelf.open`, but refuses a bag that is not valid.
 
     Each bag is validated once. After that the shelf's own hashes guard it, so a restart is quick, and rot
     costs the damaged pieces and not the whole collection.
     """
-    shelf = Shelf.open(path, cache)
-    mark = cache / f"valid-bag-{staging_name(shelf.manifest.link)}"
-    if is_bag(shelf.path) and not mark.exists():
-        validate(shelf.path)
+    shared_path = SharedPath.open(path, cache)
+    mark = cache / f"valid-bag-{staging_name(shared_path.manifest.uri)}"
+    if is_bag(shared_path.path) and not mark.exists():
+        validate(shared_path.path)
         with contextlib.suppress(OSError):
             mark.touch()
-    return shelf
+    return shared_path
 
 
 def is_bag(path: Path) -> bool:
@@ -107,7 +107,7 @@ def _wrap(folder: Path, holding: Holding) -> None:
     import bagit
 
     info = {
-        "External-Identifier": str(holding.manifest.link),
+        "External-Identifier": str(holding.manifest.uri),
         "Internal-Sender-Identifier": holding.manifest.name,
     }
     with _refusing(f"{shown(holding.path)} has a name that a bag cannot hold"):

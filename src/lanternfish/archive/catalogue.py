@@ -5,11 +5,11 @@ from typing import Annotated
 
 import msgspec
 
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed
 
 FILE_NAME = "catalogue.json"
-LARGEST_CATALOGUE = 16 << 20  # some 40,000 collections with a few lines about each
+MAX_CATALOGUE = 16 << 20  # some 40,000 collections with a few lines about each
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
 
@@ -22,7 +22,7 @@ class Item(msgspec.Struct, frozen=True):
     description: str = ""
 
     def __post_init__(self) -> None:
-        ShareLink.parse(self.link)
+        ShareUri.parse(self.link)
 
 
 class Catalogue(msgspec.Struct, frozen=True):

@@ -12,8 +12,8 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.archive.downloads import download_at, refuse_near_downloads, spelled
-from lanternfish.manifest import HASH, LARGEST_MANIFEST, Manifest, Tree
-from lanternfish.store import LOCAL, STAGING, Holding, Kind, Shelf, StoreError, saved_at, walk
+from lanternfish.manifest import HASH, MAX_MANIFEST, Manifest, Tree
+from lanternfish.store import LOCAL, STAGING, Holding, Kind, SharedPath, StoreError, saved_at, walk
 from lanternfish.store.source import DAMAGE, hash_pieces
 
 
@@ -46,14 +46,14 @@ def expected_at(
     if not (accept or (baseline and (LOCAL.stat(vetted) or saved_at(path)))):
         refuse_near_downloads(spelled(LOCAL.resolve(path)))
     if accept or not baseline:
-        manifest = shared if shared and not accept else Shelf.open(path, cache).manifest
-        draft, stored = record.with_suffix(".new"), manifest.link.info_hash + manifest.encoded
+        manifest = shared if shared and not accept else SharedPath.open(path, cache).manifest
+        draft, stored = record.with_suffix(".new"), manifest.uri.info_hash + manifest.encoded
         LOCAL.write(draft, 0, stored, len(stored))
         LOCAL.sync(draft)
         draft.replace(record)
         LOCAL.sync(baselines)
     else:
-        stored = LOCAL.read(record, 0, HASH + LARGEST_MANIFEST)
+        stored = LOCAL.read(record, 0, HASH + MAX_MANIFEST)
         if hashlib.sha256(stored[HASH:]).digest() != stored[:HASH]:
             raise StoreError("its record is itself damaged; make a new one with --accept")
         manifest = Manifest(stored[HASH:])

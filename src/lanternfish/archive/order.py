@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 
 from lanternfish.host import ignore
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.store import Destination, StoreError
 from lanternfish.swarm.download import Download
@@ -19,7 +19,7 @@ class Order:
     def __init__(
         self,
         user: UserNode,
-        link: ShareLink,
+        uri: ShareUri,
         claim: Callable[[], Destination],
         now: float,
         on_end: Callable[[Path | None, float], object],
@@ -30,7 +30,7 @@ class Order:
     ) -> None:
         self.moved_at = now  # when it last made progress
         self._user = user
-        self._link = link
+        self._uri = uri
         self._on_end = on_end
         self._seed = seed
         self._files = files
@@ -51,7 +51,7 @@ class Order:
         if self._closed:
             self._user.host.run(QUEUE, destination.close, ignore)
             return
-        self._download = self._user.get(self._link, destination, now, seed=self._seed, files=self._files)
+        self._download = self._user.get(self._uri, destination, now, seed=self._seed, files=self._files)
         self._timer.set(now)
 
     def _on_refused(self, error: Exception, now: float) -> None:
@@ -83,5 +83,5 @@ class Order:
 
     def _fail(self, message: str, now: float) -> None:
         self.close(now)
-        self._user.host.report("failed", link=str(self._link), message=message)
+        self._user.host.report("failed", link=str(self._uri), message=message)
         self._on_end(None, now)

@@ -5,9 +5,9 @@ import hashlib
 from dataclasses import dataclass, field
 
 from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, derive, verify
-from lanternfish.manifest import LARGEST_MANIFEST, ShareLink
-from lanternfish.manifest.share_uri import read_link, write_link
-from lanternfish.rendezvous import RECORD_SIZE
+from lanternfish.manifest import MAX_MANIFEST, ShareUri
+from lanternfish.manifest.share_uri import read_uri, write_uri
+from lanternfish.rendezvous import DESCRIPTOR_SIZE
 from lanternfish.wire import Malformed, Reader
 
 SCHEME = "lanternfish-catalogue:"
@@ -19,7 +19,7 @@ LATEST_VERSION = 2**63 - 1
 VERSION_SIZE = 8
 DEED_SIZE = KEY_SIZE + SIGNATURE_SIZE
 _CONTEXT = b"lanternfish catalogue"
-_STATED = VERSION_SIZE + ShareLink.SIZE
+_STATED = VERSION_SIZE + ShareUri.SIZE
 
 
 def generation_of(version: int) -> int:
@@ -35,19 +35,19 @@ def deed_statement(generation: int, working_key: bytes) -> bytes:
 
 
 @dataclass(frozen=True, slots=True)
-class CatalogueLink:
+class CatalogueUri:
     key: bytes = field(repr=False)  # Ed25519
 
     @classmethod
-    def parse(cls, text: str) -> "CatalogueLink":
-        return cls(read_link(text, SCHEME, KEY_SIZE))
+    def parse(cls, text: str) -> "CatalogueUri":
+        return cls(read_uri(text, SCHEME, KEY_SIZE))
 
     @classmethod
-    def of(cls, secret: bytes) -> "CatalogueLink":
+    def of(cls, secret: bytes) -> "CatalogueUri":
         return cls(SigningKey(secret).public)
 
     def __str__(self) -> str:
-        return write_link(SCHEME, self.key)
+        return write_uri(SCHEME, self.key)
 
     @property
     def fingerprint(self) -> str:
@@ -56,44 +56,44 @@ class CatalogueLink:
         return "-".join(letters[at : at + 4] for at in range(0, len(letters), 4))
 
     @property
-    def topic(self) -> ShareLink:
+    def topic(self) -> ShareUri:
         """The collection, which does not exist, among whose announcements the pointers are kept."""
-        return ShareLink(derive(self.key, _CONTEXT), 0)
+        return ShareUri(derive(self.key, _CONTEXT), 0)
 
 
 @dataclass(frozen=True, slots=True)
 class Pointer:
     key: bytes = field(repr=False)
     version: int  # it follows the time, so that it rises even after the publisher restores an old backup
-    edition: ShareLink
+    edition: ShareUri
     _signed: bytes = field(repr=False)
 
     @classmethod
-    def sign(cls, secret: bytes, version: int, edition: ShareLink) -> "Pointer":
+    def sign(cls, secret: bytes, version: int, edition: ShareUri) -> "Pointer":
         body = version.to_bytes(VERSION_SIZE) + edition.encode()
         signature = SigningKey(secret).sign(_CONTEXT + body)
-        return cls(CatalogueLink.of(secret).key, version, edition, body + signature)
+        return cls(CatalogueUri.of(secret).key, version, edition, body + signature)
 
     @classmethod
-    def decode(cls, link: CatalogueLink, record: bytes) -> "Pointer":
+    def decode(cls, uri: CatalogueUri, record: bytes) -> "Pointer":
         """Raises `Malformed` unless that catalogue's publisher signed it."""
         reader = Reader(record)
-        version, edition = reader.uint(VERSION_SIZE), ShareLink.decode(reader.take(ShareLink.SIZE))
-        signature, signer = reader.take(SIGNATURE_SIZE), link.key
+        version, edition = reader.uint(VERSION_SIZE), ShareUri.decode(reader.take(ShareUri.SIZE))
+        signature, signer = reader.take(SIGNATURE_SIZE), uri.key
         if generation := generation_of(version):
             signer = reader.take(KEY_SIZE)
-            if not verify(link.key, deed_statement(generation, signer), reader.take(SIGNATURE_SIZE)):
+            if not verify(uri.key, deed_statement(generation, signer), reader.take(SIGNATURE_SIZE)):
                 raise Malformed("a deed is not signed by the catalogue's key")
         if not verify(signer, _CONTEXT + record[:_STATED], signature):
             raise Malformed("a pointer is not signed by the catalogue's key")
-        if version > LATEST_VERSION or not 0 < edition.manifest_size <= LARGEST_MANIFEST:
+        if version > LATEST_VERSION or not 0 < edition.manifest_size <= MAX_MANIFEST:
             raise Malformed("a pointer is out of range")
-        return cls(link.key, version, edition, record[: len(record) - reader.remaining])
+        return cls(uri.key, version, edition, record[: len(record) - reader.remaining])
 
-    def with_deed(self, link: CatalogueLink, deed: bytes) -> "Pointer":
+    def with_deed(self, uri: CatalogueUri, deed: bytes) -> "Pointer":
         """For one that a working key has signed. Raises `Malformed` unless the deed entitles it to."""
-        return self.decode(link, self._signed + deed)
+        return self.decode(uri, self._signed + deed)
 
     def encode(self) -> bytes:
         """As long as a seeder's record, so that a ring relay cannot tell them apart."""
-        return self._signed.ljust(RECORD_SIZE, b"\0")
+        return self._signed.ljust(DESCRIPTOR_SIZE, b"\0")

@@ -7,8 +7,8 @@ Readers would ignore what it announced, and it might take the newer pointer's pl
 from collections.abc import Callable
 from functools import partial
 
-from lanternfish.archive.pointer import CatalogueLink, Pointer
-from lanternfish.archive.publisher import Herald
+from lanternfish.archive.pointer import CatalogueUri, Pointer
+from lanternfish.archive.publisher import CataloguePublisher
 from lanternfish.archive.subscriber import SETTLING
 from lanternfish.directory import Side
 from lanternfish.node.user import UserNode
@@ -17,7 +17,7 @@ from lanternfish.rendezvous.client import Lookup
 WATCH_INTERVAL = 0.25
 
 
-class Debut:
+class PublisherStartup:
     def __init__(
         self,
         user: UserNode,
@@ -30,18 +30,18 @@ class Debut:
         self._pointer = self._newest = pointer
         self._on_findable = on_findable
         self._on_outranked = on_outranked
-        self._herald: Herald | None = None
+        self._publisher: CataloguePublisher | None = None
         self._answered = False
         self._timer = user.host.timer(self._watch, now)
-        link, circuits = CatalogueLink(pointer.key), user.circuits(Side.SEED)
-        decode = partial(Pointer.decode, link)
-        self._lookup = Lookup(user.host, circuits, user.follower, link.topic, now, decode, self._hear)
+        uri, circuits = CatalogueUri(pointer.key), user.circuits(Side.SEED)
+        decode = partial(Pointer.decode, uri)
+        self._lookup = Lookup(user.host, circuits, user.directory_client, uri.topic, now, decode, self._hear)
 
     def close(self, now: float) -> None:
         self._timer.cancel()
         self._lookup.close(now)
-        if self._herald:
-            self._herald.close(now)
+        if self._publisher:
+            self._publisher.close(now)
 
     def _hear(self, pointer: Pointer, now: float) -> None:
         if pointer.version > self._newest.version:
@@ -54,6 +54,6 @@ class Debut:
             return
         self._lookup.close(now)
         if self._newest is self._pointer:
-            self._herald = Herald(self._user, self._pointer, now, self._on_findable)
+            self._publisher = CataloguePublisher(self._user, self._pointer, now, self._on_findable)
         else:
             self._on_outranked(self._newest, now)

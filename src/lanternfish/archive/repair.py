@@ -20,7 +20,7 @@ from lanternfish.store import (
     Holding,
     Kind,
     PieceStore,
-    Shelf,
+    SharedPath,
     Source,
     StoreError,
     saved_at,
@@ -35,13 +35,13 @@ class Repair:
         self._holding = holding
         self._files = files
         self._cache = cache
-        self._link = holding.manifest.link
+        self._uri = holding.manifest.uri
         self._staging = holding.path.parent / STAGING
-        self._scratch = self._staging / f"repair-{staging_name(self._link)}"
+        self._scratch = self._staging / f"repair-{staging_name(self._uri)}"
 
     def prepare(self) -> None:
         """Copies the good pieces of the damaged files to the side."""
-        with contextlib.closing(Destination(self._link, self._scratch)) as destination:
+        with contextlib.closing(Destination(self._uri, self._scratch)) as destination:
             store = destination.open(self._holding.manifest, self._files)
             with contextlib.ExitStack() as stack:
                 if source := self._source(stack):
@@ -49,7 +49,7 @@ class Repair:
 
     def claim(self) -> Destination:
         """Where to download the files to."""
-        return Destination(self._link, self._scratch)
+        return Destination(self._uri, self._scratch)
 
     def finish(self, label: str) -> Path:
         """Once they are saved there. Returns the folder, named by `label`, that holds what was replaced."""
@@ -73,11 +73,11 @@ class Repair:
         holding, source = self._holding, None
         with contextlib.suppress(StoreError, OSError):
             if saved_at(holding.path):
-                destination = Destination(self._link, holding.path.parent, repair=True)
+                destination = Destination(self._uri, holding.path.parent, repair=True)
                 stack.callback(destination.close)
                 return destination.open(holding.manifest, holding.files)
-            source = Shelf.open(holding.path, self._cache)
-        return source if source and source.manifest.link == self._link else None
+            source = SharedPath.open(holding.path, self._cache)
+        return source if source and source.manifest.uri == self._uri else None
 
     def _make_way(self, path: Path) -> None:
         for folder in reversed(path.parents[: len(path.parts) - len(self._staging.parts)]):

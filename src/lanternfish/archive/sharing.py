@@ -10,13 +10,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-from lanternfish.archive.bags import open_shelf
+from lanternfish.archive.bags import open_shared_path
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store import LOCAL, STAGING, Changes, Kind, Shelf, StoreError, staging_name, walk
+from lanternfish.store import LOCAL, STAGING, Changes, Kind, SharedPath, StoreError, staging_name, walk
 from lanternfish.store.hashes import Hashes, load, record_of, save
 
 # Of one path. Beyond it, links that cannot be served are forgotten first, and then the oldest.
-MOST_LINKS = 32
+MAX_LINKS = 32
 NAMES_SHOWN = 3
 
 ORDER = "order"  # lists the records beside it, the latest first
@@ -27,32 +27,32 @@ _Record = tuple[str, Hashes]  # the collection's name, and its files
 class Given(NamedTuple):
     """A link that was given out."""
 
-    shelf: Shelf
+    shared_path: SharedPath
     public: bool
 
 
 @dataclass(frozen=True, slots=True)
 class Offering:
-    shelf: Shelf
+    shared_path: SharedPath
     earlier: list[Given]  # to be served as well
     notice: str | None
 
 
-def resume(path: Path, cache: Path, link: str, public: bool) -> Offering:
+def resume(path: Path, cache: Path, uri: str, public: bool) -> Offering:
     """Keeps to the link that was being served, whatever has happened to the files or their disk."""
     given = _given(path, cache)
-    shelf = next((one.shelf for one in given if str(one.shelf.manifest.link) == link), None)
-    if shelf is None:
+    shared_path = next((one.shared_path for one in given if str(one.shared_path.manifest.uri) == uri), None)
+    if shared_path is None:
         return offer(path, cache, public)
-    return _offering(shelf, given, cache, public, _additions(shelf))
+    return _offering(shared_path, given, cache, public, _additions(shared_path))
 
 
 def offer(path: Path, cache: Path, public: bool) -> Offering:
     """Shares what is there now, and with it each earlier link whose files are all still there."""
     given = _given(path, cache)
-    last = given[0].shelf if given else None
+    last = given[0].shared_path if given else None
     try:
-        shelf = open_shelf(path, cache)
+        shared_path = open_shared_path(path, cache)
     except StoreError as error:
         # Something that was added cannot be shared, which is no reason to stop serving the rest.
         was_served = LOCAL.stat(record_of(cache, LOCAL.resolve(path), ".links"))
@@ -60,14 +60,16 @@ def offer(path: Path, cache: Path, public: bool) -> Offering:
             return _offering(last, given, cache, public, f"It is shared as it was before, since {error}.")
         raise
     notice = None
-    if last and last.manifest.link != shelf.manifest.link:
-        fate = "still" if _is_part(last.manifest, shelf.manifest) else "no longer"
-        notice = f"{shelf.manifest.name} has changed, so it has a new link. The old one is {fate} served."
-    return _offering(shelf, given, cache, public, notice)
+    if last and last.manifest.uri != shared_path.manifest.uri:
+        fate = "still" if _is_part(last.manifest, shared_path.manifest) else "no longer"
+        notice = (
+            f"{shared_path.manifest.name} has changed, so it has a new link. The old one is {fate} served."
+        )
+    return _offering(shared_path, given, cache, public, notice)
 
 
 def last_shared(path: Path, cache: Path) -> Manifest | None:
-    return next((one.shelf.manifest for one in _given(path, cache)), None)
+    return next((one.shared_path.manifest for one in _given(path, cache)), None)
 
 
 def withdraw(path: Path, cache: Path) -> None:
@@ -86,20 +88,20 @@ def _given(path: Path, cache: Path) -> list[Given]:
     if not LOCAL.stat(folder):
         # Early versions kept only the hashes of the last reading, and not whether it was public.
         hashes = load(LOCAL, record_of(cache, root), Hashes)
-        return [Given(Shelf(LOCAL, root, path.name, hashes), False)] if hashes else []
+        return [Given(SharedPath(LOCAL, root, path.name, hashes), False)] if hashes else []
     given = []
     for name in load(LOCAL, folder / ORDER, list[str]) or sorted(set(LOCAL.names(folder)) - {ORDER}):
         if record := load(LOCAL, folder / name, _Record):
-            given.append(Given(Shelf(LOCAL, root, *record), name.endswith(PUBLIC)))
+            given.append(Given(SharedPath(LOCAL, root, *record), name.endswith(PUBLIC)))
     return given
 
 
 def _remember(given: list[Given], folder: Path) -> None:
     """A sound record is never written again, so no crash can cost a link."""
-    names = [staging_name(one.shelf.manifest.link) + PUBLIC * one.public for one in given]
+    names = [staging_name(one.shared_path.manifest.uri) + PUBLIC * one.public for one in given]
     for name, one in zip(names, given, strict=True):
         if not load(LOCAL, folder / name, _Record):
-            save(LOCAL, folder / name, (one.shelf.manifest.name, one.shelf.hashes()))
+            save(LOCAL, folder / name, (one.shared_path.manifest.name, one.shared_path.hashes()))
     if names != load(LOCAL, folder / ORDER, list[str]):
         save(LOCAL, folder / ORDER, names)
         with contextlib.suppress(OSError):
@@ -107,38 +109,40 @@ def _remember(given: list[Given], folder: Path) -> None:
                 LOCAL.remove(folder / name)
 
 
-def _offering(shelf: Shelf, given: list[Given], cache: Path, public: bool, notice: str | None) -> Offering:
-    others = [one for one in given if one.shelf.manifest.link != shelf.manifest.link]
-    others.sort(key=lambda one: not _is_part(one.shelf.manifest, shelf.manifest))
-    kept = [Given(shelf, public), *others][:MOST_LINKS]
-    _remember(kept, record_of(cache, shelf.path, ".links"))
+def _offering(
+    shared_path: SharedPath, given: list[Given], cache: Path, public: bool, notice: str | None
+) -> Offering:
+    others = [one for one in given if one.shared_path.manifest.uri != shared_path.manifest.uri]
+    others.sort(key=lambda one: not _is_part(one.shared_path.manifest, shared_path.manifest))
+    kept = [Given(shared_path, public), *others][:MAX_LINKS]
+    _remember(kept, record_of(cache, shared_path.path, ".links"))
     # Those who hold a link that was hidden must not learn the address from a later one that is public.
     earlier = [
-        Given(one.shelf, one.public and public)
+        Given(one.shared_path, one.public and public)
         for one in kept[1:]
-        if _is_part(one.shelf.manifest, shelf.manifest)
+        if _is_part(one.shared_path.manifest, shared_path.manifest)
     ]
-    return Offering(shelf, earlier, notice)
+    return Offering(shared_path, earlier, notice)
 
 
 def _is_part(old: Manifest, new: Manifest) -> bool:
     return old.is_folder == new.is_folder and set(old.files) <= set(new.files)
 
 
-def _is_whole(shelf: Shelf) -> bool:
+def _is_whole(shared_path: SharedPath) -> bool:
     try:
-        return not shelf.changes().files
+        return not shared_path.changes().files
     except OSError:
         return False
 
 
-def _additions(shelf: Shelf) -> str | None:
+def _additions(shared_path: SharedPath) -> str | None:
     """File managers leave hidden files everywhere, and those are not worth a word."""
-    ours = {file.path for file in shelf.manifest.files}
+    ours = {file.path for file in shared_path.manifest.files}
     with contextlib.suppress(OSError):
         added = [
             parts
-            for parts, entry in walk(LOCAL, shelf.path, STAGING)
+            for parts, entry in walk(LOCAL, shared_path.path, STAGING)
             if parts and entry.kind is Kind.FILE and parts not in ours and not parts[-1].startswith(".")
         ]
         if added:
@@ -151,11 +155,11 @@ class Condition(NamedTuple):
     notice: str | None
 
 
-def survey(shelf: Shelf) -> Condition:
+def survey(shared_path: SharedPath) -> Condition:
     """What can still be served, and what the owner should do about the rest."""
-    manifest, where = shelf.manifest, shown(shelf.path)
+    manifest, where = shared_path.manifest, shown(shared_path.path)
     try:
-        changes = shelf.changes()
+        changes = shared_path.changes()
     except OSError as error:
         cause = "has gone" if error.errno == errno.ENODEV else f"cannot be read ({error.strerror})"
         return Condition(0, f"{where} {cause}. Check its disk; it is served again as soon as it is back.")

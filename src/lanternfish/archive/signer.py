@@ -10,12 +10,12 @@ from lanternfish.archive.pointer import (
     DEED_SIZE,
     LATEST_VERSION,
     TIME_BITS,
-    CatalogueLink,
+    CatalogueUri,
     Pointer,
     deed_statement,
 )
 from lanternfish.crypto import KEY_SIZE, SigningKey
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed, Reader
 
 GENERATION_SIZE = 4
@@ -23,39 +23,39 @@ GENERATION_SIZE = 4
 
 @dataclass(frozen=True, slots=True, repr=False)
 class Signer:
-    link: CatalogueLink
+    uri: CatalogueUri
     secret: bytes
     generation: int = 0
     deed: bytes = b""
 
     @classmethod
     def lasting(cls, secret: bytes) -> "Signer":
-        return cls(CatalogueLink.of(secret), secret)
+        return cls(CatalogueUri.of(secret), secret)
 
     @classmethod
     def appoint(cls, lasting: bytes, secret: bytes, after: int, unix_time: float) -> "Signer":
         """Generations count minutes, so that they rise even on a machine that knows of no earlier one."""
         generation, public = max(int(unix_time // 60), after + 1), SigningKey(secret).public
         deed = public + SigningKey(lasting).sign(deed_statement(generation, public))
-        return cls(CatalogueLink.of(lasting), secret, generation, deed)
+        return cls(CatalogueUri.of(lasting), secret, generation, deed)
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Signer":
         """Raises `Malformed` unless readers would accept what it signs."""
         reader = Reader(encoded)
-        link, secret = CatalogueLink(reader.take(KEY_SIZE)), reader.take(KEY_SIZE)
-        signer = cls(link, secret, reader.uint(GENERATION_SIZE), reader.take(DEED_SIZE))
+        uri, secret = CatalogueUri(reader.take(KEY_SIZE)), reader.take(KEY_SIZE)
+        signer = cls(uri, secret, reader.uint(GENERATION_SIZE), reader.take(DEED_SIZE))
         if signer.first_version > LATEST_VERSION:
             raise Malformed("no such generation")
-        signer.sign(signer.first_version, ShareLink.of(b"any edition"))
+        signer.sign(signer.first_version, ShareUri.of(b"any edition"))
         return signer
 
     def encode(self) -> bytes:
-        return self.link.key + self.secret + self.generation.to_bytes(GENERATION_SIZE) + self.deed
+        return self.uri.key + self.secret + self.generation.to_bytes(GENERATION_SIZE) + self.deed
 
     @property
     def first_version(self) -> int:
         return self.generation << TIME_BITS
 
-    def sign(self, version: int, edition: ShareLink) -> Pointer:
-        return Pointer.sign(self.secret, version, edition).with_deed(self.link, self.deed)
+    def sign(self, version: int, edition: ShareUri) -> Pointer:
+        return Pointer.sign(self.secret, version, edition).with_deed(self.uri, self.deed)

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lanternfish.archive.catalogue import Catalogue
-from lanternfish.archive.pointer import CatalogueLink, Pointer
+from lanternfish.archive.pointer import CatalogueUri, Pointer
 from lanternfish.store import LOCAL, Disk
 from lanternfish.wire import Malformed
 
@@ -22,7 +22,7 @@ _SCHEMA = """CREATE TABLE IF NOT EXISTS catalogues
 
 @dataclass(frozen=True, slots=True)
 class Subscription:
-    link: CatalogueLink
+    uri: CatalogueUri
     newest: Pointer
     version: int | None  # of the edition that is held, which may be older than the newest
     catalogue: Catalogue | None
@@ -37,20 +37,20 @@ class Subscriptions:
         self.disk = disk
         self._path = folder / "catalogues.db"
 
-    def links(self) -> list[CatalogueLink]:
+    def links(self) -> list[CatalogueUri]:
         with self._transaction() as database:
             rows = database.execute("SELECT key, pointer FROM catalogues")
             # Decoding checks the signature, so a damaged key cannot pass for another catalogue.
-            return [CatalogueLink(Pointer.decode(CatalogueLink(key), pointer).key) for key, pointer in rows]
+            return [CatalogueUri(Pointer.decode(CatalogueUri(key), pointer).key) for key, pointer in rows]
 
-    def get(self, link: CatalogueLink) -> Subscription | None:
+    def get(self, uri: CatalogueUri) -> Subscription | None:
         with self._transaction() as database:
             query = "SELECT pointer, held, document FROM catalogues WHERE key = ?"
-            if not (row := database.execute(query, [link.key]).fetchone()):
+            if not (row := database.execute(query, [uri.key]).fetchone()):
                 return None
             pointer, held, document = row
             return Subscription(
-                link, Pointer.decode(link, pointer), held, document and Catalogue.decode(document)
+                uri, Pointer.decode(uri, pointer), held, document and Catalogue.decode(document)
             )
 
     def see(self, pointer: Pointer) -> None:
@@ -68,10 +68,10 @@ class Subscriptions:
                 [pointer.version, catalogue.encode(), pointer.key, pointer.version],
             )
 
-    def drop(self, link: CatalogueLink) -> None:
+    def drop(self, uri: CatalogueUri) -> None:
         with self._transaction() as database:
             database.execute("PRAGMA secure_delete = ON")
-            database.execute("DELETE FROM catalogues WHERE key = ?", [link.key])
+            database.execute("DELETE FROM catalogues WHERE key = ?", [uri.key])
 
     @contextlib.contextmanager
     def _transaction(self) -> Iterator[sqlite3.Connection]:

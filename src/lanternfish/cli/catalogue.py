@@ -19,7 +19,7 @@ from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
     from lanternfish.archive.catalogue import Item
-    from lanternfish.archive.pointer import CatalogueLink, Pointer
+    from lanternfish.archive.pointer import CatalogueUri, Pointer
     from lanternfish.archive.subscriptions import Subscription, Subscriptions
     from lanternfish.client.client import Limits
 
@@ -27,10 +27,10 @@ WATCH_INTERVAL = 0.25
 EXPLAIN_INTERVAL = 6
 
 
-def _parse_link(text: str) -> "CatalogueLink":
-    from lanternfish.archive.pointer import CatalogueLink
+def _parse_link(text: str) -> "CatalogueUri":
+    from lanternfish.archive.pointer import CatalogueUri
 
-    return CatalogueLink.parse(link_text(text))
+    return CatalogueUri.parse(link_text(text))
 
 
 CATALOGUE_LINK = Parsed("link", _parse_link)
@@ -62,15 +62,24 @@ def publish(
     from lanternfish.archive import bags, sharing
     from lanternfish.archive.catalogue import Catalogue, Item
     from lanternfish.archive.publisher import issue
-    from lanternfish.archive.publisher_startup import Debut
+    from lanternfish.archive.publisher_startup import PublisherStartup
     from lanternfish.client.catalogue_keys import signer_of
     from lanternfish.store import StoreError
     from lanternfish.swarm.upload import Seeding
 
     def begin(now: float) -> list[Part]:
-        seedings = [work.user.share(shelf, now, public=public) for shelf in (edition, *shelves.values())]
-        older = filter(None, (work.user.share_quietly(one.shelf, now, public=one.public) for one in earlier))
-        return [Debut(work.user, pointer, now, partial(findable, seedings), outranked), *seedings, *older]
+        seedings = [
+            work.user.share(shared_path, now, public=public)
+            for shared_path in (edition, *shared_paths.values())
+        ]
+        older = filter(
+            None, (work.user.share_quietly(one.shared_path, now, public=one.public) for one in earlier)
+        )
+        return [
+            PublisherStartup(work.user, pointer, now, partial(findable, seedings), outranked),
+            *seedings,
+            *older,
+        ]
 
     def outranked(newer: "Pointer", now: float) -> None:
         rivals.append(newer)
@@ -99,26 +108,26 @@ def publish(
     earlier: list[sharing.Given] = []
     with Process(common, "publish") as process, home.exclusive("catalogue"):
         signer = signer_of(home)
-        link = signer.link
+        link = signer.uri
         if (last := subscriptions.get(link)) and last.catalogue:
             title = title or last.catalogue.title
             publisher = last.catalogue.publisher if publisher is None else publisher
         if not title:
             raise Refused("A new catalogue needs a title. Give one with --title.")
         try:
-            shelves, items = {}, {}
+            shared_paths, items = {}, {}
             for path in paths:
                 if not common.json:
                     remark(f"Reading {path}")
                 offering = sharing.offer(Path(os.path.abspath(path)), home.folder("hashes"), public)
-                shelf = offering.shelf
+                shared_path = offering.shared_path
                 earlier += offering.earlier
                 if offering.notice and not common.json:
                     remark(offering.notice)
-                manifest, text = shelf.manifest, bags.description(shelf.path)
-                shelves[manifest.link] = shelf
-                items[manifest.link] = Item(
-                    manifest.name, str(manifest.link), len(manifest.files), manifest.total_bytes, text
+                manifest, text = shared_path.manifest, bags.description(shared_path.path)
+                shared_paths[manifest.uri] = shared_path
+                items[manifest.uri] = Item(
+                    manifest.name, str(manifest.uri), len(manifest.files), manifest.total_bytes, text
                 )
             listed = tuple(sorted(items.values(), key=lambda item: (item.name, item.link)))
             now = process.driver.now()
@@ -164,7 +173,7 @@ def rekey(common: Common, lasting: Path) -> None:
 @click.argument("link", type=CATALOGUE_LINK)
 @common
 @limits
-def subscribe(common: Common, link: "CatalogueLink", limits: "Limits") -> None:
+def subscribe(common: Common, link: "CatalogueUri", limits: "Limits") -> None:
     """Fetch a catalogue's newest edition, and remember the catalogue. Give - to read LINK from stdin."""
     _refresh(common, [link], math.inf, limits)
 
@@ -175,7 +184,7 @@ def subscribe(common: Common, link: "CatalogueLink", limits: "Limits") -> None:
 @limits
 def update(common: Common, patience: float, limits: "Limits") -> None:
     """Fetch the newest edition of each catalogue that you follow."""
-    _refresh(common, [subscription.link for subscription in _chosen(common, None)], patience, limits)
+    _refresh(common, [subscription.uri for subscription in _chosen(common, None)], patience, limits)
 
 
 @catalogue.command("list")
@@ -216,7 +225,7 @@ def unsubscribe(common: Common, which: str) -> None:
     chosen = _chosen(common, which)
     if len(chosen) > 1:
         raise Refused(f"{len(chosen)} catalogues match {which!r}. Name one by its signer or its link.")
-    _subscriptions(common).drop(chosen[0].link)
+    _subscriptions(common).drop(chosen[0].uri)
 
 
 @catalogue.command()
@@ -226,7 +235,7 @@ def unsubscribe(common: Common, which: str) -> None:
 )
 @common
 @limits
-def mirror(common: Common, link: "CatalogueLink", to: Path, limits: "Limits") -> None:
+def mirror(common: Common, link: "CatalogueUri", to: Path, limits: "Limits") -> None:
     """Download and seed all that a catalogue lists, and follow its new editions, until stopped."""
     from lanternfish.archive.mirror import CatalogueMirror
     from lanternfish.runtime.disks import missing_disk, remember_disk
@@ -249,7 +258,7 @@ def mirror(common: Common, link: "CatalogueLink", to: Path, limits: "Limits") ->
         )
 
 
-def _refresh(common: Common, links: list["CatalogueLink"], patience: float, limits: "Limits") -> None:
+def _refresh(common: Common, links: list["CatalogueUri"], patience: float, limits: "Limits") -> None:
     import tempfile
 
     from lanternfish.archive.subscriber import Subscriber
@@ -288,10 +297,10 @@ def _refresh(common: Common, links: list["CatalogueLink"], patience: float, limi
         if known:
             _show_heading(common, known)
         if subscriber.refusal or not (heard and known and known.up_to_date):
-            troubles.append(f"{subscriber.link.fingerprint}: {subscriber.refusal or subscriber.waiting}")
+            troubles.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.waiting}")
         elif heard.version < known.newest.version:
             message = f"Only an older edition, of {_date(heard.version)}, was on offer. It was ignored."
-            show({"event": "outdated", "link": str(known.link), "message": message}, began)
+            show({"event": "outdated", "link": str(known.uri), "message": message}, began)
     if troubles:
         raise Refused(f"Not brought up to date. {'; '.join(troubles)}. Try again later.")
 
@@ -312,7 +321,7 @@ def _chosen(common: Common, which: str | None) -> list["Subscription"]:
     if which is None:
         return known
     # A publisher chooses its title, and could put another's link in it.
-    named = [s for s in known if which.lower() in (str(s.link), s.link.fingerprint)]
+    named = [s for s in known if which.lower() in (str(s.uri), s.uri.fingerprint)]
     if chosen := named or [
         s for s in known if s.catalogue and which.casefold() in s.catalogue.title.casefold()
     ]:
@@ -321,7 +330,7 @@ def _chosen(common: Common, which: str | None) -> list["Subscription"]:
 
 
 def _show_heading(common: Common, subscription: "Subscription") -> None:
-    link, document = subscription.link, subscription.catalogue
+    link, document = subscription.uri, subscription.catalogue
     if common.json:
         emit(
             {
@@ -352,7 +361,7 @@ def _show(common: Common, subscription: "Subscription", items: Sequence["Item"])
     _show_heading(common, subscription)
     for item in items:
         if common.json:
-            emit({"event": "collection", "signer": subscription.link.fingerprint} | msgspec.to_builtins(item))
+            emit({"event": "collection", "signer": subscription.uri.fingerprint} | msgspec.to_builtins(item))
             continue
         result("")
         result(f"  {item.name} ({describe_size(item.files, item.bytes)})")

@@ -36,23 +36,23 @@ def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, l
     """
     import platformdirs
 
-    from lanternfish.client.client import Library
+    from lanternfish.client.client import Client
     from lanternfish.daemon.api import Api
 
     def stop(now: float) -> None:
-        library.stop(now)
+        client.stop(now)
         process.finish(now)
 
     with Process(common, "daemon") as process:
         process.enter_context(common.home.exclusive("daemon"))
-        library = Library(process.driver, common.home, process.network, limits, lasting=True)
-        process.callback(library.close)
+        client = Client(process.driver, common.home, process.network, limits, lasting=True)
+        process.callback(client.close)
         folder = (downloads or platformdirs.user_downloads_path()).expanduser().absolute()
-        api = Api(process.driver, library, process.network, folder, page_port)
+        api = Api(process.driver, client, process.network, folder, page_port)
         process.host.report("ready", **({"page": api.page_url()} if page else {}))
         if not common.json:
             process.show = _log
-        process.run(library.user, on_signal=stop, answer=api.answer)
+        process.run(client.user, on_signal=stop, answer=api.answer)
 
 
 def _log(event: Event, now: float) -> None:

@@ -66,7 +66,7 @@ def _examine(common: Common, to: Path, patience: float) -> Iterator[Finding]:
     except Refused as refusal:
         yield Finding("network file", "problem", str(refusal), "Whoever runs your network has a copy.")
         return
-    found = f"names {len(network.directories)} directories"
+    found = f"names {len(network.authorities)} directories"
     if network.testing:
         yield Finding("network file", "warning", f"{found}, for testing", "Do not rely on it to hide you.")
     else:
@@ -104,7 +104,7 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
     def look(now: float) -> None:
         nonlocal circuits
         circuits = user.status(now)["circuits_ready"]
-        if (circuits and user.follower.caught_up) or now > began + patience:
+        if (circuits and user.directory_client.caught_up) or now > began + patience:
             user.stand_by(False, now)
             process.finish(now)
         else:
@@ -114,7 +114,7 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
         process.show = ignore
         began = process.driver.now()
         user = UserNode(process.host, process.network, began)
-        user.follower.on_answer.append(lambda address, now: answered.add(address))
+        user.directory_client.on_answer.append(lambda address, now: answered.add(address))
         user.stand_by(True, began)
         timer = process.host.timer(look, began)
         process.run(user)
@@ -131,8 +131,10 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
         return
     yield Finding("UDP", "ok", "the network answers")
     yield buffers
-    if (relays := user.follower.current) is None:
-        yield Finding("relay list", "problem", user.follower.waiting or "", "Tell whoever runs your network.")
+    if (relays := user.directory_client.current) is None:
+        yield Finding(
+            "relay list", "problem", user.directory_client.waiting or "", "Tell whoever runs your network."
+        )
         return
     yield check_clock(process.host.unix_time(process.driver.now()) - relays.serial)
     yield check_relays(relays)

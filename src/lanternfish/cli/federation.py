@@ -39,9 +39,9 @@ def keygen(common: Common) -> None:
 @common
 def run(common: Common, listen: Address, listen6: Address | None, bandwidth: float) -> None:
     """Check relays, and sign the list of them with the other directories."""
-    from lanternfish.node.authority import DirectoryNode
+    from lanternfish.node.authority import AuthorityNode
 
-    members = [member.key.word for member in common.network().directories]
+    members = [member.key.word for member in common.network().authorities]
     if not (common.home.path / "directory.key").exists():
         raise Refused(
             f"{common.home.path} has no directory key. Name the right home, or run `directory keygen`."
@@ -50,7 +50,7 @@ def run(common: Common, listen: Address, listen6: Address | None, bandwidth: flo
     if public_word(secret) not in members:
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
     with Process(common, "directory", "directory", listen, listen6) as process:
-        process.run(DirectoryNode(process.host, process.network, secret, process.driver.now(), bandwidth))
+        process.run(AuthorityNode(process.host, process.network, secret, process.driver.now(), bandwidth))
 
 
 @click.group()

@@ -20,14 +20,14 @@ from lanternfish.directory import Network, parse_address
 from lanternfish.runtime import Home, Refused, explain, units
 
 if TYPE_CHECKING:
-    from lanternfish.manifest import ShareLink
+    from lanternfish.manifest import ShareUri
 
 Function = Callable[..., Any]
 
 SETTINGS_FILE = "settings.toml"
 NETWORK_FILE = "network.toml"
-LONGEST_NETWORK_FILE = 1 << 16
-LONGEST_LINK = 1024
+MAX_NETWORK_FILE = 1 << 16
+MAX_LINK = 1024
 
 _setting_names: set[str] = set()
 
@@ -46,15 +46,15 @@ class Parsed(click.ParamType):  # type: ignore[type-arg]
             self.fail(str(error), param, ctx)
 
 
-def _parse_link(text: str) -> "ShareLink":
-    from lanternfish.manifest import ShareLink
+def _parse_link(text: str) -> "ShareUri":
+    from lanternfish.manifest import ShareUri
 
-    return ShareLink.parse(link_text(text))
+    return ShareUri.parse(link_text(text))
 
 
 def link_text(argument: str) -> str:
     # Every user of a machine can read a process's arguments, and a link is all it takes to download.
-    return (sys.stdin.readline(LONGEST_LINK) if argument == "-" else argument).strip()
+    return (sys.stdin.readline(MAX_LINK) if argument == "-" else argument).strip()
 
 
 def _parse_seconds(text: str) -> float:
@@ -104,7 +104,7 @@ class Common:
             raise Refused("No network is known yet. Name its file once, with --network FILE.")
         try:
             with open(path, "rb") as file:
-                return Network.parse(file.read(LONGEST_NETWORK_FILE).decode(errors="replace"))
+                return Network.parse(file.read(MAX_NETWORK_FILE).decode(errors="replace"))
         except OSError as error:
             raise Refused(f"Cannot read the network file {explain(error)}. Name it with --network.") from None
         except ValueError as error:

@@ -24,7 +24,7 @@ if TYPE_CHECKING:
     from lanternfish.store import Holding
 
 NAMES_SHOWN = 10  # the log has them all
-LONGEST_SLEEP = 60  # a sleep does not count the time for which the machine is suspended
+MAX_SLEEP = 60  # a sleep does not count the time for which the machine is suspended
 
 
 @click.command()
@@ -96,7 +96,7 @@ class _Inspector:
             if not self._common.json and due[path] > time.time():
                 remark(f"The next check is of {path}, in {show_duration(due[path] - time.time())}.")
             while (left := due[path] - time.time()) > 0:
-                time.sleep(min(left, LONGEST_SLEEP))
+                time.sleep(min(left, MAX_SLEEP))
             self.inspect(path)
             due[path] = time.time() + every
 
@@ -164,7 +164,7 @@ class _Inspector:
                 show(event, now)
 
         def begin(now: float) -> list[Order]:
-            link = holding.manifest.link
+            link = holding.manifest.uri
             order = Order(work.user, link, repair.claim, now, lambda _, now: work.finish(now), files=files)
             watch(order, now)
             return [order]

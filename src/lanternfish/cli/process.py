@@ -48,7 +48,7 @@ class Process(contextlib.ExitStack):
         # With no route of either kind we are merely offline, and IPv4 is the likelier to come back.
         self.host.has_ipv4 = not any(
             member.address6 and has_route(member.address6) and not has_route(member.address)
-            for member in self.network.directories
+            for member in self.network.authorities
         )
         self.show: Callable[[Event, float], object] = emit_event if common.json else Narrator()
         self.driver.listeners.append(lambda event, now: self.show(event, now))

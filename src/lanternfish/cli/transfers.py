@@ -14,13 +14,13 @@ from lanternfish.cli.process import Process
 from lanternfish.cli.remote import Remote
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
-from lanternfish.runtime.control_socket import MOST_FIXED_CIRCUITS
+from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.units import show_size
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
-    from lanternfish.client.transfers import Intent, Transfer
-    from lanternfish.manifest import ShareLink
+    from lanternfish.client.transfers import ResumeData, Transfer
+    from lanternfish.manifest import ShareUri
 
 Show = Callable[[Event, float], object]
 
@@ -38,14 +38,14 @@ Show = Callable[[Event, float], object]
 )
 @click.option("--seed", is_flag=True, help="Serve it to others too, during and after, until stopped.")
 @click.option(
-    "--circuits", type=click.IntRange(1, MOST_FIXED_CIRCUITS), help="Fix how many circuits carry data."
+    "--circuits", type=click.IntRange(1, MAX_FIXED_CIRCUITS), help="Fix how many circuits carry data."
 )
 @click.option("--detach", is_flag=True, help="Leave it to the daemon, and return at once.")
 @common
 @limits
 def get(
     common: Common,
-    link: "ShareLink",
+    link: "ShareUri",
     to: str,
     only: tuple[str, ...],
     seed: bool,
@@ -57,7 +57,7 @@ def get(
 
     Give - as the LINK to read it from stdin, where other users of this machine cannot see it.
     """
-    from lanternfish.client.transfers import Intent
+    from lanternfish.client.transfers import ResumeData
 
     daemon, to = Remote(common), os.path.abspath(to)
     if daemon.takes_over() or detach:
@@ -71,12 +71,12 @@ def get(
             for event in daemon.follow(added["id"]):
                 show(event, monotonic())
         return
-    intent = Intent(
+    resume_data = ResumeData(
         "get", to, str(link), seed=seed, circuits=circuits, files=[] if only else None, only=[*only]
     )
     with _progress(common) as show:
-        _alone(common, "get", [intent], limits, show, until=None if seed else "saved")
-    if not intent.saved:
+        _alone(common, "get", [resume_data], limits, show, until=None if seed else "saved")
+    if not resume_data.saved:
         raise Refused("Stopped before the end. Run the same command again to resume.")
 
 
@@ -90,14 +90,14 @@ def share(common: Common, paths: tuple[str, ...], public: bool, limits: "Limits"
 
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
     """
-    from lanternfish.client.transfers import Intent
+    from lanternfish.client.transfers import ResumeData
 
     daemon, show = Remote(common), emit_event if common.json else Narrator()
-    intents = [Intent("share", os.path.abspath(path), public=public) for path in paths]
+    wanted = [ResumeData("share", os.path.abspath(path), public=public) for path in paths]
     if not daemon.takes_over():
-        _alone(common, "share", intents, limits, show)
+        _alone(common, "share", wanted, limits, show)
         return
-    for added in [daemon.call("share", path=intent.path, public=public) for intent in intents]:
+    for added in [daemon.call("share", path=resume_data.path, public=public) for resume_data in wanted]:
         for event in daemon.follow(added["id"]):
             show(event, monotonic())
     if not common.json:
@@ -108,14 +108,14 @@ def share(common: Common, paths: tuple[str, ...], public: bool, limits: "Limits"
 @click.argument("link", type=LINK)
 @common
 @limits
-def files(common: Common, link: "ShareLink", limits: "Limits") -> None:
+def files(common: Common, link: "ShareUri", limits: "Limits") -> None:
     """List a collection's files without fetching them."""
-    from lanternfish.client.transfers import Intent
+    from lanternfish.client.transfers import ResumeData
 
-    intent = Intent("get", str(common.home.path), str(link), files=[])
+    resume_data = ResumeData("get", str(common.home.path), str(link), files=[])
     limits = Remote(common).completes(limits)
     [transfer] = _alone(
-        common, "files", [intent], limits, emit_event if common.json else Narrator(), "manifest"
+        common, "files", [resume_data], limits, emit_event if common.json else Narrator(), "manifest"
     )
     if transfer.manifest is None:
         raise Refused("Stopped before the list of files arrived.")
@@ -132,7 +132,7 @@ def files(common: Common, link: "ShareLink", limits: "Limits") -> None:
 @click.argument("link", type=LINK)
 @click.option("--interval", type=SECONDS, default="1", help="The time between probes.")
 @common
-def ping(common: Common, link: "ShareLink", interval: float) -> None:
+def ping(common: Common, link: "ShareUri", interval: float) -> None:
     """Time single cells to a seeder and back."""
     from lanternfish.node.user import UserNode
 
@@ -146,18 +146,18 @@ def ping(common: Common, link: "ShareLink", interval: float) -> None:
 def _alone(
     common: Common,
     command: str,
-    intents: "list[Intent]",
+    wanted: "list[ResumeData]",
     limits: "Limits",
     show: Show,
     until: str | None = None,
 ) -> "list[Transfer]":
     """Runs transfers in this process, until that event, a failure or a signal."""
-    from lanternfish.client.client import Library
+    from lanternfish.client.client import Client
 
     failures = []
 
     def stop(now: float) -> None:
-        library.stop(now)
+        client.stop(now)
         process.finish(now)
 
     def watch(event: Event, now: float) -> None:
@@ -168,11 +168,11 @@ def _alone(
 
     with Process(common, command) as process:
         process.show = show
-        library = Library(process.driver, common.home, process.network, limits, lasting=False)
-        process.callback(library.close)
+        client = Client(process.driver, common.home, process.network, limits, lasting=False)
+        process.callback(client.close)
         process.driver.listeners.append(watch)
-        transfers = [library.add(intent, process.driver.now()) for intent in intents]
-        process.run(library.user, on_signal=stop)
+        transfers = [client.add(resume_data, process.driver.now()) for resume_data in wanted]
+        process.run(client.user, on_signal=stop)
     if failures:
         raise Refused(failures[0])
     return transfers

@@ -19,13 +19,13 @@ class Part(Protocol):
 class Work:
     def __init__(self, common: Common, process: Process, limits: "Limits") -> None:
         from lanternfish.node.user import UserNode
-        from lanternfish.runtime.traffic_meter import Meter
+        from lanternfish.runtime.traffic_meter import TrafficMeter
 
         limits = Remote(common).completes(limits)
         self.user = UserNode(process.host, process.network, process.driver.now())
         self.user.limit(limits.upload, limits.download)
         self._process = process
-        self._meter = Meter(process.driver, common.home, "user", limits.monthly, self._follow_meter)
+        self._meter = TrafficMeter(process.driver, common.home, "user", limits.monthly, self._follow_meter)
         process.callback(self._meter.close)
         self._begin: Callable[[float], Sequence[Part]] | None = None
         self._parts: Sequence[Part] = ()

@@ -4,7 +4,7 @@ import contextlib
 import os
 from pathlib import Path
 
-from lanternfish.archive.pointer import CatalogueLink, generation_of
+from lanternfish.archive.pointer import CatalogueUri, generation_of
 from lanternfish.archive.signer import Signer
 from lanternfish.archive.subscriptions import Subscriptions
 from lanternfish.runtime.errors import Refused
@@ -25,7 +25,7 @@ def signer_of(home: Home) -> Signer:
     raise Refused(f"{home.path / WORKING} is damaged. Make another with `lanternfish catalogue rekey`.")
 
 
-def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time: float) -> CatalogueLink:
+def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time: float) -> CatalogueUri:
     """`path` holds the lasting key, or is to. If this is interrupted, it can be run again."""
     if path.resolve().is_relative_to(home.path.resolve()):
         raise Refused("The lasting key must be kept outside the home. Name a file on another disk.")
@@ -37,9 +37,9 @@ def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time:
         with open(path, "x", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
             file.write(home.secret(ROLE).hex() + "\n")
     lasting = _read_hex(path)
-    if len(lasting) != SECRET_BYTES or (current and current.link != CatalogueLink.of(lasting)):
+    if len(lasting) != SECRET_BYTES or (current and current.uri != CatalogueUri.of(lasting)):
         raise Refused(f"{path} is not the lasting key of this home's catalogue. Name the file that is.")
-    known = subscriptions.get(CatalogueLink.of(lasting))
+    known = subscriptions.get(CatalogueUri.of(lasting))
     last = max(current.generation if current else 0, generation_of(known.newest.version) if known else 0)
     signer = Signer.appoint(lasting, os.urandom(SECRET_BYTES), last, unix_time)
     leaving = at_home.exists() and home.secret(ROLE) == lasting
@@ -49,7 +49,7 @@ def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time:
     home.write(WORKING, signer.encode().hex() + "\n")
     if leaving:
         at_home.unlink()
-    return signer.link
+    return signer.uri
 
 
 def _working(home: Home) -> Signer | None:

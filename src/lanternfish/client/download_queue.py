@@ -7,15 +7,15 @@ that alone, and then none ever finishes (journal/checking-promises.md).
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
-MOST_AT_ONCE = 32
-MOST_CHECKS_AT_ONCE = 16  # of saved downloads, after a restart; each holds three descriptors until it is done
-PATIENCE = 60  # one that gets nothing for this long goes to the back of the line
+MAX_AT_ONCE = 32
+MAX_CHECKS_AT_ONCE = 16  # of saved downloads, after a restart; each holds three descriptors until it is done
+STALL_TIMEOUT = 60  # one that gets nothing for this long goes to the back of the line
 
 T = TypeVar("T")
 
 
-class Turns(Generic[T]):
-    def __init__(self, is_stuck: Callable[[T, float], bool], most: int = MOST_AT_ONCE) -> None:
+class DownloadQueue(Generic[T]):
+    def __init__(self, is_stuck: Callable[[T, float], bool], most: int = MAX_AT_ONCE) -> None:
         self._most = most
         self._is_stuck = is_stuck
         self._line: dict[T, float] = {}  # each with when it was last seen not to be stuck
@@ -28,7 +28,7 @@ class Turns(Generic[T]):
         for each in list(line):
             if len(line) <= self._most or not self._is_stuck(each, now):
                 line[each] = now
-            elif now > line[each] + PATIENCE:
+            elif now > line[each] + STALL_TIMEOUT:
                 del line[each]
                 line[each] = now
         self._line = line

@@ -14,58 +14,58 @@ from typing import Annotated, Any
 
 import msgspec
 
-from lanternfish.client.transfers import Intent
-from lanternfish.manifest import ShareLink
+from lanternfish.client.transfers import ResumeData
+from lanternfish.manifest import ShareUri
 from lanternfish.runtime.damage import set_aside
 from lanternfish.runtime.errors import Refused, explain
 from lanternfish.runtime.home import Home
 
-INTENTS = "library.json"
+RESUME_FILE = "library.json"
 PROGRESS = "progress.json"
 
 Size = Annotated[int, msgspec.Meta(ge=0)]
 
 
-class Register:
+class TransferList:
     def __init__(self, home: Home) -> None:
         self._home = home
-        self._noted = self._written = {INTENTS: "", PROGRESS: ""}
+        self._noted = self._written = {RESUME_FILE: "", PROGRESS: ""}
         self._lines: dict[str, tuple[dict[str, Any], str]] = {}  # by id: a record, and its text
         self._writing = threading.Lock()
 
-    def load(self) -> list[Intent]:
+    def load(self) -> list[ResumeData]:
         """Blocks. Damage costs only the records that it touches."""
-        path = self._home.path / INTENTS
+        path = self._home.path / RESUME_FILE
         try:
             text = path.read_bytes().decode(errors="replace")
         except FileNotFoundError:
             return []
-        intents = {intent.id: intent for intent in _sound_intents(text)}
-        if len(intents) != _count_records(text):
+        transfers = {resume_data.id: resume_data for resume_data in _sound_resume_data(text)}
+        if len(transfers) != _count_records(text):
             advice = "Add again any collection that `lanternfish list` lacks; none of their data is lost."
             set_aside(path, advice, in_place=True)
         # Without this file the figures are merely a little old, until each download has opened its store.
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
             stored = (self._home.path / PROGRESS).read_bytes()
             for id, figures in msgspec.json.decode(stored, type=dict[str, tuple[Size, Size]]).items():
-                if id in intents and not intents[id].saved and figures[0] <= figures[1]:
-                    intents[id].verified_bytes, intents[id].total_bytes = figures
-        return list(intents.values())
+                if id in transfers and not transfers[id].saved and figures[0] <= figures[1]:
+                    transfers[id].verified_bytes, transfers[id].total_bytes = figures
+        return list(transfers.values())
 
-    def note(self, intents: Iterable[Intent]) -> None:
-        intents = list(intents)
+    def note(self, transfers: Iterable[ResumeData]) -> None:
+        transfers = list(transfers)
         # Encoding thousands of records for a change to one would hold up the loop.
         earlier, self._lines = self._lines, {}
-        for record in msgspec.to_builtins(intents):
+        for record in msgspec.to_builtins(transfers):
             line = earlier.get(record["id"])
             if line is None or line[0] != record:
                 line = record, json.dumps(record | {"crc": _crc(record)})
             self._lines[record["id"]] = line
         text = f"[{', '.join(text for _, text in self._lines.values())}]\n"
-        self._noted = {INTENTS: text, PROGRESS: _progress(intents)}
+        self._noted = {RESUME_FILE: text, PROGRESS: _progress(transfers)}
 
-    def note_progress(self, intents: Iterable[Intent]) -> None:
-        self._noted = self._noted | {PROGRESS: _progress(intents)}
+    def note_progress(self, transfers: Iterable[ResumeData]) -> None:
+        self._noted = self._noted | {PROGRESS: _progress(transfers)}
 
     @property
     def behind(self) -> bool:
@@ -87,8 +87,8 @@ class Register:
                     self._written = self._written | {name: text}
 
 
-def _progress(intents: Iterable[Intent]) -> str:
-    unfinished = (one for one in intents if one.kind == "get" and one.total_bytes and not one.saved)
+def _progress(transfers: Iterable[ResumeData]) -> str:
+    unfinished = (one for one in transfers if one.kind == "get" and one.total_bytes and not one.saved)
     return json.dumps({one.id: (one.verified_bytes, one.total_bytes) for one in unfinished}) + "\n"
 
 
@@ -104,16 +104,16 @@ def _count_records(text: str) -> int | None:
     return None
 
 
-def _sound_intents(text: str) -> Iterator[Intent]:
+def _sound_resume_data(text: str) -> Iterator[ResumeData]:
     """Parses each record by itself. Quotes in a string are escaped, so no name can pass for a record."""
     decoder, unchecked = json.JSONDecoder(), '"crc":' not in text  # as the first release wrote it
     for start in re.finditer(r'\{\s*"kind"', text):
         with contextlib.suppress(ValueError, RecursionError, msgspec.ValidationError):
             record, _ = decoder.raw_decode(text, start.start())
             whole = record.pop("crc", None) == _crc(record) or unchecked
-            intent = msgspec.convert(record, Intent)
-            if intent.kind != "share" or intent.link:
-                ShareLink.parse(intent.link or "")
-            usable = os.path.isabs(intent.path) and b"\0" not in os.fsencode(intent.path)
-            if usable and intent.kind in ("get", "share") and whole:
-                yield intent
+            resume_data = msgspec.convert(record, ResumeData)
+            if resume_data.kind != "share" or resume_data.link:
+                ShareUri.parse(resume_data.link or "")
+            usable = os.path.isabs(resume_data.path) and b"\0" not in os.fsencode(resume_data.path)
+            if usable and resume_data.kind in ("get", "share") and whole:
+                yield resume_data

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 
 from lanternfish.host import Event, ignore
-from lanternfish.manifest import Manifest, ShareLink
+from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.disks import missing_disk, remember_disk
 from lanternfish.runtime.errors import Refused, excuse, explain
@@ -25,7 +25,7 @@ from lanternfish.store import (
     Destination,
     PieceSet,
     PieceStore,
-    Shelf,
+    SharedPath,
     StoreError,
     mount_point,
     staging_name,
@@ -56,7 +56,7 @@ def new_id() -> str:
 
 
 @dataclass(slots=True)
-class Intent:
+class ResumeData:
     """What is kept of a transfer across restarts."""
 
     kind: str  # "get" or "share"
@@ -85,12 +85,12 @@ class Owner(Protocol):
 
     def advanced(self, now: float) -> None: ...
 
-    def with_link(self, link: str) -> "Transfer | None": ...
+    def with_link(self, uri: str) -> "Transfer | None": ...
 
 
 class Transfer(ABC):
-    def __init__(self, owner: Owner, intent: Intent) -> None:
-        self.intent = intent
+    def __init__(self, owner: Owner, resume_data: ResumeData) -> None:
+        self.resume_data = resume_data
         self.manifest: Manifest | None = None
         self.error: str | None = None
         self.failed_at = 0.0
@@ -105,7 +105,7 @@ class Transfer(ABC):
     @property
     def finished(self) -> bool:
         """There is nothing left to run for."""
-        return self.intent.saved is not None and not self.intent.seed
+        return self.resume_data.saved is not None and not self.resume_data.seed
 
     def start(self, now: float) -> None:
         self._attempt, self.error = object(), None
@@ -152,13 +152,13 @@ class Transfer(ABC):
     def _fail(self, message: str, now: float) -> None:
         self.stop(now)
         self.error, self.failed_at = message, now
-        self._host.report("failed", link=self.intent.link, message=message)
+        self._host.report("failed", link=self.resume_data.link, message=message)
 
 
 class Share(Transfer):
-    def __init__(self, owner: Owner, intent: Intent) -> None:
-        super().__init__(owner, intent)
-        self._shelf: Shelf | None = None
+    def __init__(self, owner: Owner, resume_data: ResumeData) -> None:
+        super().__init__(owner, resume_data)
+        self._shared_path: SharedPath | None = None
         self._seeding: Seeding | None = None
         self._earlier: dict[Given, Seeding | None] = {}  # links from before files were added
         self._afresh = False
@@ -168,19 +168,19 @@ class Share(Transfer):
 
     def read_again(self, now: float) -> None:
         """Only its owner's asking gives a share a new link. A restart keeps to the old one."""
-        if not (self.is_reading and (self._afresh or not self.intent.link)):
+        if not (self.is_reading and (self._afresh or not self.resume_data.link)):
             self.stop(now)
-            self._afresh, self.intent.notice = True, None
+            self._afresh, self.resume_data.notice = True, None
 
     def withdraw(self) -> None:
         from lanternfish.archive.sharing import withdraw
 
-        home, path = self._owner.home, Path(self.intent.path)
+        home, path = self._owner.home, Path(self.resume_data.path)
         self._host.run("hashing", lambda: withdraw(path, home.folder("hashes")), ignore, ignore)
 
     def start(self, now: float) -> None:
         super().start(now)
-        self._host.report("reading", message=f"Reading {self.intent.path}")
+        self._host.report("reading", message=f"Reading {self.resume_data.path}")
         self._run("hashing", self._open, self._on_open)  # one queue, since disks dislike being hurried
 
     def stop(self, now: float) -> None:
@@ -207,31 +207,41 @@ class Share(Transfer):
         return range(self.manifest.piece_count if self.manifest else 0)
 
     def reader(self, now: float) -> ParcelReader | None:
-        return ("playback", self._shelf.read) if self._shelf else None
+        return ("playback", self._shared_path.read) if self._shared_path else None
 
     def _open(self) -> "Offering":
         from lanternfish.archive import sharing  # not above, where every download would wait for it
 
-        intent, cache = self.intent, self._owner.home.folder("hashes")
-        if intent.link and not self._afresh:
-            return sharing.resume(Path(intent.path), cache, intent.link, intent.public)
-        return sharing.offer(Path(intent.path), cache, intent.public)
+        resume_data, cache = self.resume_data, self._owner.home.folder("hashes")
+        if resume_data.link and not self._afresh:
+            return sharing.resume(Path(resume_data.path), cache, resume_data.link, resume_data.public)
+        return sharing.offer(Path(resume_data.path), cache, resume_data.public)
 
     def _on_open(self, offering: "Offering", now: float) -> None:
-        intent, shelf, manifest = self.intent, offering.shelf, offering.shelf.manifest
-        if (twin := self._owner.with_link(str(manifest.link))) not in (None, self):
+        resume_data, shared_path, manifest = (
+            self.resume_data,
+            offering.shared_path,
+            offering.shared_path.manifest,
+        )
+        if (twin := self._owner.with_link(str(manifest.uri))) not in (None, self):
             assert twin
-            self._fail(f"{intent.path} is the same collection as in {twin.intent.path}; keep only one", now)
+            self._fail(
+                f"{resume_data.path} is the same collection as in {twin.resume_data.path}; keep only one", now
+            )
             return
-        self._shelf, self.manifest = shelf, manifest
+        self._shared_path, self.manifest = shared_path, manifest
         self._afresh, self._remark, self._trouble = False, offering.notice, None
-        if intent.link not in (None, str(manifest.link)) and not self._remark:
+        if resume_data.link not in (None, str(manifest.uri)) and not self._remark:
             self._remark = f"{manifest.name} has a new link. The old one is no longer served."
-        intent.link, intent.name, intent.notice = str(manifest.link), manifest.name, self._remark
-        if intent.notice:
-            self._host.report("changed", link=intent.link, message=intent.notice)
-        intent.total_bytes = intent.verified_bytes = manifest.total_bytes
-        self._seeding = self._owner.user.share(shelf, now, public=intent.public)
+        resume_data.link, resume_data.name, resume_data.notice = (
+            str(manifest.uri),
+            manifest.name,
+            self._remark,
+        )
+        if resume_data.notice:
+            self._host.report("changed", link=resume_data.link, message=resume_data.notice)
+        resume_data.total_bytes = resume_data.verified_bytes = manifest.total_bytes
+        self._seeding = self._owner.user.share(shared_path, now, public=resume_data.public)
         self._earlier = dict.fromkeys(offering.earlier)
         self._survey(now)
         self._owner.advanced(now)
@@ -239,30 +249,32 @@ class Share(Transfer):
     def _survey(self, now: float) -> None:
         from lanternfish.archive.sharing import survey
 
-        assert self._shelf
+        assert self._shared_path
         for given, seeding in self._earlier.items():
             if not seeding or seeding.closed:  # another transfer had that link, and may have let go
-                self._earlier[given] = self._owner.user.share_quietly(given.shelf, now, public=given.public)
-        self._run("survey", partial(survey, self._shelf), self._on_surveyed)
+                self._earlier[given] = self._owner.user.share_quietly(
+                    given.shared_path, now, public=given.public
+                )
+        self._run("survey", partial(survey, self._shared_path), self._on_surveyed)
 
     def _on_surveyed(self, condition: "Condition", now: float) -> None:
         assert self.manifest
         self._survey_timer.set(now + SURVEY_INTERVAL + SURVEY_TIME_PER_FILE * len(self.manifest.files))
-        self.intent.verified_bytes = condition.sound_bytes
+        self.resume_data.verified_bytes = condition.sound_bytes
         if condition.notice != self._trouble:
-            self._trouble, self.intent.notice = condition.notice, condition.notice or self._remark
+            self._trouble, self.resume_data.notice = condition.notice, condition.notice or self._remark
             if self._trouble:
-                self._host.report("changed", link=self.intent.link, message=self._trouble)
+                self._host.report("changed", link=self.resume_data.link, message=self._trouble)
             for seeding in filter(None, [self._seeding, *self._earlier.values()]):
                 seeding.recheck(now)
 
 
 class Get(Transfer):
-    def __init__(self, owner: Owner, intent: Intent) -> None:
-        super().__init__(owner, intent)
-        assert intent.link
-        self._link = ShareLink.parse(intent.link)
-        self._queue = store_queue(self._link)  # the download's own, so that we follow its last job
+    def __init__(self, owner: Owner, resume_data: ResumeData) -> None:
+        super().__init__(owner, resume_data)
+        assert resume_data.link
+        self._uri = ShareUri.parse(resume_data.link)
+        self._queue = store_queue(self._uri)  # the download's own, so that we follow its last job
         self._download: Download | None = None
         self._held: Collection[int] = ()  # while there is no download to ask
         self._looked = False
@@ -292,13 +304,15 @@ class Get(Transfer):
 
     @property
     def needs_seeders(self) -> bool:
-        choosing = self.manifest and self.intent.files == [] and not self.intent.only
-        return not (self.intent.saved or choosing)
+        choosing = self.manifest and self.resume_data.files == [] and not self.resume_data.only
+        return not (self.resume_data.saved or choosing)
 
     @property
     def needs_checking(self) -> bool:
         """It was saved, and has not been read back since it last started. An absent disk needs no turn."""
-        return bool(self.intent.saved and not self._absence and not (self._download and self._download.saved))
+        return bool(
+            self.resume_data.saved and not self._absence and not (self._download and self._download.saved)
+        )
 
     def is_stuck(self, now: float) -> bool:
         """For want of a seeder or of its disk."""
@@ -325,11 +339,11 @@ class Get(Transfer):
 
     def choose(self, files: Iterable[int] | None, now: float) -> None:
         """Adds to the choice of files. None is all of them."""
-        intent, was_choosing = self.intent, self.intent.files == []
-        chosen = None if files is None or intent.files is None else sorted({*intent.files, *files})
-        if chosen == intent.files:
+        resume_data, was_choosing = self.resume_data, self.resume_data.files == []
+        chosen = None if files is None or resume_data.files is None else sorted({*resume_data.files, *files})
+        if chosen == resume_data.files:
             return
-        intent.files, intent.saved = chosen, None
+        resume_data.files, resume_data.saved = chosen, None
         if was_choosing and self._download and self._download.manifest:
             self._download.choose(chosen, now)
         else:
@@ -357,26 +371,31 @@ class Get(Transfer):
 
     def hear(self, event: Event, now: float) -> None:
         """Something that the node reported about this link."""
-        intent, download = self.intent, self._download
+        resume_data, download = self.resume_data, self._download
         if download is None:
             return
         match event["event"]:
             case "manifest" if download.manifest:
-                self.manifest, intent.name = download.manifest, download.manifest.name
-                if intent.files == []:
-                    intent.total_bytes = download.manifest.total_bytes
-                if intent.only:
-                    self._run(self._queue, partial(_match, download.manifest, intent.only), self._on_matched)
+                self.manifest, resume_data.name = download.manifest, download.manifest.name
+                if resume_data.files == []:
+                    resume_data.total_bytes = download.manifest.total_bytes
+                if resume_data.only:
+                    self._run(
+                        self._queue, partial(_match, download.manifest, resume_data.only), self._on_matched
+                    )
                 self._owner.advanced(now)
             case "progress":
-                intent.verified_bytes, intent.total_bytes = event["verified_bytes"], event["total_bytes"]
-                if intent.verified_bytes < intent.total_bytes:
-                    intent.saved = None
+                resume_data.verified_bytes, resume_data.total_bytes = (
+                    event["verified_bytes"],
+                    event["total_bytes"],
+                )
+                if resume_data.verified_bytes < resume_data.total_bytes:
+                    resume_data.saved = None
             case "set_aside":
-                intent.notice = event["message"]
+                resume_data.notice = event["message"]
                 self._owner.changed(now)
-            case "saved" if not intent.only:
-                intent.saved = event["path"]
+            case "saved" if not resume_data.only:
+                resume_data.saved = event["path"]
                 self._owner.advanced(now)
             case "failed":
                 self.stop(now)
@@ -386,9 +405,9 @@ class Get(Transfer):
         download = self._download
         if download is None:
             return {"state": "looking", "waiting": self._absence}
-        if self.intent.saved and download.seeding:
+        if self.resume_data.saved and download.seeding:
             return {"state": "seeding"} | download.seeding.status(now)
-        choosing = self.intent.files == [] and not self.intent.only
+        choosing = self.resume_data.files == [] and not self.resume_data.only
         state = "looking" if not download.manifest else "choosing" if choosing else "downloading"
         return {"state": state} | download.status(now)
 
@@ -409,7 +428,7 @@ class Get(Transfer):
 
     def _look_again(self, now: float) -> None:
         def looked(staged: bool, now: float) -> None:
-            if staged and self.intent.saved:
+            if staged and self.resume_data.saved:
                 self.stop(now)  # to wait its turn, as the disk may have brought back thousands
                 self._owner.advanced(now)
             else:
@@ -418,32 +437,39 @@ class Get(Transfer):
         self._run(self._queue, self._is_staged, looked)
 
     def _on_sought(self, found: tuple[Destination, str, bool] | str, now: float) -> None:
-        intent = self.intent
+        resume_data = self.resume_data
         if isinstance(found, str):
             absence = {"stage": "disk", "cause": found, "retry_s": LOOK_AGAIN}
             self._claim_timer.set(now + LOOK_AGAIN)
             if absence != self._absence:
                 self._absence = absence
-                self._host.report("waiting", link=intent.link, **absence)
+                self._host.report("waiting", link=resume_data.link, **absence)
                 self._owner.advanced(now)
             return
-        destination, intent.mount, staged = found
+        destination, resume_data.mount, staged = found
         self._absence, self._insisted = None, False
         if not staged:
-            intent.verified_bytes, intent.saved = 0, None
+            resume_data.verified_bytes, resume_data.saved = 0, None
         self._on_claimed(destination, now)
 
     def _on_claimed(self, destination: Destination, now: float) -> None:
-        intent = self.intent
+        resume_data = self.resume_data
         self._host.run(self._queue, self._hand_over, ignore)
         self._download = self._owner.user.get(
-            self._link, destination, now, seed=intent.seed, circuits=intent.circuits, files=intent.files
+            self._uri,
+            destination,
+            now,
+            seed=resume_data.seed,
+            circuits=resume_data.circuits,
+            files=resume_data.files,
         )
 
     def _on_matched(self, matches: dict[str, list[int]], now: float) -> None:
-        self.intent.only = []
+        self.resume_data.only = []
         if unmatched := [pattern for pattern, files in matches.items() if not files]:
-            self._fail(f"no file of {self.intent.name} matches {unmatched[0]!r}; list them with `files`", now)
+            self._fail(
+                f"no file of {self.resume_data.name} matches {unmatched[0]!r}; list them with `files`", now
+            )
         else:
             self.choose([file for files in matches.values() for file in files], now)
 
@@ -453,32 +479,34 @@ class Get(Transfer):
     # The rest runs on the queue.
 
     def _is_staged(self) -> bool:
-        return Path(self.intent.path, STAGING, staging_name(self._link)).exists()
+        return Path(self.resume_data.path, STAGING, staging_name(self._uri)).exists()
 
     def _claim_or_explain(self, insisted: bool) -> tuple[Destination, str, bool] | str:
         """The claim, its mount point and whether it was there already; or else what is being waited for."""
-        intent, folder = self.intent, Path(self.intent.path)
+        resume_data, folder = self.resume_data, Path(self.resume_data.path)
         mount, staged = mount_point(folder), self._is_staged()
         if not staged:
-            if intent.mount not in (None, mount):
+            if resume_data.mount not in (None, mount):
                 return (
-                    f"it was being saved to the disk at {intent.mount}, where {folder} no longer leads. "
+                    f"it was being saved to the disk at {resume_data.mount}, where {folder} no longer leads. "
                     "Nothing is lost: reconnect its disk, or remove this download to get it elsewhere"
                 )
             if cause := missing_disk(self._owner.home, folder):
                 return cause
             # An emptied folder cannot be told from another disk in the same place, so its owner decides.
-            if intent.verified_bytes and not (insisted or (intent.name and (folder / intent.name).exists())):
+            if resume_data.verified_bytes and not (
+                insisted or (resume_data.name and (folder / resume_data.name).exists())
+            ):
                 return (
                     f"what had been fetched has gone from {folder}: reconnect its disk or put it back. "
-                    f"To begin again there: lanternfish resume {intent.id}"
+                    f"To begin again there: lanternfish resume {resume_data.id}"
                 )
         remember_disk(self._owner.home, folder)
         return self._take_claim(begin=not staged), mount, staged
 
     def _take_claim(self, begin: bool = False) -> Destination:
         self._drop_claim()
-        self._claim = Destination(self._link, Path(self.intent.path), begin=begin)
+        self._claim = Destination(self._uri, Path(self.resume_data.path), begin=begin)
         return self._claim
 
     def _hand_over(self) -> None:
@@ -494,7 +522,7 @@ class Get(Transfer):
             claim = self._take_claim()
             if (manifest := claim.stored_manifest()) is None:
                 raise StoreError("nothing of this collection is stored")
-            self._store = claim.open(manifest, self.intent.files)
+            self._store = claim.open(manifest, self.resume_data.files)
         return self._store
 
 

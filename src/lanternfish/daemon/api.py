@@ -14,18 +14,18 @@ from typing import Annotated, Any
 
 import msgspec
 
-from lanternfish.client.client import Library
-from lanternfish.client.transfers import Get, Intent, Transfer
+from lanternfish.client.client import Client
+from lanternfish.client.transfers import Get, ResumeData, Transfer
 from lanternfish.daemon.views import Views, list_files
 from lanternfish.directory import Network
-from lanternfish.manifest import ShareLink
-from lanternfish.runtime.control_socket import MOST_FIXED_CIRCUITS
+from lanternfish.manifest import ShareUri
+from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.disks import missing_disk
 from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.errors import Refused, explain
 from lanternfish.store import Destination, StoreError, mount_point
 
-MOST_SUGGESTIONS = 50
+MAX_SUGGESTIONS = 50
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 
@@ -44,7 +44,7 @@ class GetParams(Params):
     files: list[Count] | None = None
     only: list[str] = []
     seed: bool = False
-    circuits: Annotated[int, msgspec.Meta(ge=1, le=MOST_FIXED_CIRCUITS)] | None = None
+    circuits: Annotated[int, msgspec.Meta(ge=1, le=MAX_FIXED_CIRCUITS)] | None = None
 
 
 class ShareParams(Params):
@@ -72,12 +72,12 @@ class FoldersParams(Params):
 
 class Api:
     def __init__(
-        self, driver: Driver, library: Library, network: Network, folder: Path, page_port: int
+        self, driver: Driver, client: Client, network: Network, folder: Path, page_port: int
     ) -> None:
         """`folder` is where the page proposes to save things."""
         self.driver = driver
-        self._library = library
-        self._views = Views(driver, library)
+        self._client = client
+        self._views = Views(driver, client)
         self._folder = folder
         self._methods: dict[str, tuple[type[Params], Callable[[Any], Any]]] = {
             "list": (Params, self._list),
@@ -119,10 +119,10 @@ class Api:
 
     def find(self, which: str) -> Transfer:
         """On the loop."""
-        transfers = self._library.transfers
+        transfers = self._client.transfers
         if which in transfers:
             return transfers[which]
-        found = [one for one in transfers.values() if which in (one.intent.link, one.intent.name)]
+        found = [one for one in transfers.values() if which in (one.resume_data.link, one.resume_data.name)]
         if len(found) > 1:
             raise Refused("Several collections have that name. Give one's id, which `list` shows.")
         if not found:
@@ -131,17 +131,17 @@ class Api:
 
     def _change(self, change: Callable[[float], Transfer]) -> dict[str, Any]:
         summary = self.driver.call(lambda now: self._views.summary(change(now), now))
-        self._library.save()
+        self._client.save()
         return summary
 
     def _list(self, _: Params) -> dict[str, Any]:
-        return self._library.tell(self._views.overview) | {"folder": str(self._folder)}
+        return self._client.tell(self._views.overview) | {"folder": str(self._folder)}
 
     def _summary(self, which: Which) -> dict[str, Any]:
-        return self._library.tell(lambda now: self._views.summary(self.find(which.id), now))
+        return self._client.tell(lambda now: self._views.summary(self.find(which.id), now))
 
     def _show(self, which: Which) -> dict[str, Any]:
-        finish = self._library.tell(lambda now: self._views.detail(self.find(which.id), now))
+        finish = self._client.tell(lambda now: self._views.detail(self.find(which.id), now))
         return finish()
 
     def _files(self, asked: FilesParams) -> dict[str, Any]:
@@ -152,33 +152,33 @@ class Api:
 
     def _get(self, asked: GetParams) -> dict[str, Any]:
         try:
-            link = ShareLink.parse(asked.link)
+            link = ShareUri.parse(asked.link)
         except ValueError as error:
             raise Refused(_capital(str(error))) from None
         if asked.files:
             raise Refused("Pass `files` as [] and then call `choose`, or name the files in `only`.")
         folder = _absolute(asked.to)
-        if not self.driver.call(lambda now: self._library.with_link(str(link))):
+        if not self.driver.call(lambda now: self._client.with_link(str(link))):
             try:
-                if cause := missing_disk(self._library.home, folder):
+                if cause := missing_disk(self._client.home, folder):
                     raise Refused(_capital(cause))
                 Destination(link, folder).close()  # so that a folder that will not do is refused at once
             except StoreError as error:
                 raise Refused(str(error)) from None
             except OSError as error:
                 raise Refused(f"Cannot save there: {explain(error)}. Choose another folder.") from None
-        intent = Intent("get", str(folder), str(link), seed=asked.seed, circuits=asked.circuits)
-        intent.mount = mount_point(folder)
-        intent.files, intent.only = [] if asked.only else asked.files, asked.only
-        return self._change(lambda now: self._library.add(intent, now))
+        resume_data = ResumeData("get", str(folder), str(link), seed=asked.seed, circuits=asked.circuits)
+        resume_data.mount = mount_point(folder)
+        resume_data.files, resume_data.only = [] if asked.only else asked.files, asked.only
+        return self._change(lambda now: self._client.add(resume_data, now))
 
     def _share(self, asked: ShareParams) -> dict[str, Any]:
         path = _absolute(asked.path)
         if not os.access(path, os.R_OK):
             raise Refused(f"{path} is missing or unreadable. Give the path of a file or folder.")
         # It is named at once, so that one which cannot be read can still be listed and removed by name.
-        intent = Intent("share", str(path), public=asked.public, name=path.name)
-        return self._change(lambda now: self._library.add(intent, now))
+        resume_data = ResumeData("share", str(path), public=asked.public, name=path.name)
+        return self._change(lambda now: self._client.add(resume_data, now))
 
     def _choose(self, asked: ChooseParams) -> dict[str, Any]:
         def choose(now: float) -> Transfer:
@@ -195,7 +195,7 @@ class Api:
     def _pause(self, which: Which, paused: bool) -> dict[str, Any]:
         def pause(now: float) -> Transfer:
             transfer = self.find(which.id)
-            self._library.pause(transfer, paused, now)
+            self._client.pause(transfer, paused, now)
             return transfer
 
         return self._change(pause)
@@ -203,8 +203,8 @@ class Api:
     def _remove(self, asked: RemoveParams) -> dict[str, Any]:
         def remove(now: float) -> Transfer:
             transfer = self.find(asked.id)
-            self._library.remove(transfer, now)
-            if asked.discard and isinstance(transfer, Get) and not transfer.intent.saved:
+            self._client.remove(transfer, now)
+            if asked.discard and isinstance(transfer, Get) and not transfer.resume_data.saved:
                 transfer.discard()
             return transfer
 
@@ -235,6 +235,6 @@ def _folders(asked: FoldersParams) -> list[str]:
                 and (start or not entry.name.startswith("."))
                 and entry.is_dir()
             )
-            return sorted(itertools.islice(folders, MOST_SUGGESTIONS))
+            return sorted(itertools.islice(folders, MAX_SUGGESTIONS))
     except (OSError, ValueError):
         return []

@@ -5,8 +5,8 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import Any
 
-from lanternfish.client.client import RETRY_AFTER, Library
-from lanternfish.client.download_queue import MOST_AT_ONCE
+from lanternfish.client.client import RETRY_AFTER, Client
+from lanternfish.client.download_queue import MAX_AT_ONCE
 from lanternfish.client.transfers import Get, Transfer
 from lanternfish.manifest import PIECE, Manifest
 from lanternfish.runtime.driver import Driver
@@ -15,7 +15,7 @@ from lanternfish.store import PieceSet
 
 HISTORY_SPAN = 120
 SETTLING_TIME = 10  # the time left is reckoned from the mean rate over this long
-MOST_MARKS = 440  # in the map of pieces
+MAX_MARKS = 440  # in the map of pieces
 
 # All that the page will show by itself. None of these can hold a script, which is why SVG is not here.
 MEDIA_TYPES = {
@@ -68,43 +68,48 @@ class _Rates:
 
 
 class Views:
-    def __init__(self, driver: Driver, library: Library) -> None:
+    def __init__(self, driver: Driver, client: Client) -> None:
         self._udp = driver.udp
-        self._library = library
+        self._client = client
         self._rates: dict[str, _Rates] = {}  # by transfer
         self._up, self._down = _Rates(), _Rates()
         self._timer = driver.host.timer(self._sample, driver.now() + 1)
 
     def overview(self, now: float) -> dict[str, Any]:
-        library = self._library
-        relays = library.user.follower.current
+        client = self._client
+        relays = client.user.directory_client.current
         return {
-            "transfers": [self.summary(transfer, now) for transfer in library.transfers.values()],
+            "transfers": [self.summary(transfer, now) for transfer in client.transfers.values()],
             "relays": len(relays.relays) if relays else None,
             "download_rate": self._down.mean(3),
             "upload_rate": self._up.mean(3),
-            "download_limit": library.limits.download,
-            "upload_limit": library.limits.upload,
+            "download_limit": client.limits.download,
+            "upload_limit": client.limits.upload,
             "month": {
-                "used_bytes": library.meter and library.meter.used,
-                "limit_bytes": library.limits.monthly,
+                "used_bytes": client.meter and client.meter.used,
+                "limit_bytes": client.limits.monthly,
             },
         }
 
     def summary(self, transfer: Transfer, now: float) -> dict[str, Any]:
-        intent, activity = transfer.intent, self._activity(transfer, now)
-        rates = self._rates.get(intent.id, _Rates()) if transfer.running else _Rates()
-        under_way = activity["state"] == "downloading" and intent.verified_bytes
+        resume_data, activity = transfer.resume_data, self._activity(transfer, now)
+        rates = self._rates.get(resume_data.id, _Rates()) if transfer.running else _Rates()
+        under_way = activity["state"] == "downloading" and resume_data.verified_bytes
         pace = rates.mean(SETTLING_TIME) if under_way else 0
         return {
-            **{name: getattr(intent, name) for name in ("id", "kind", "name", "link", "path", "saved")},
-            **{name: getattr(intent, name) for name in ("public", "seed", "verified_bytes", "total_bytes")},
+            **{name: getattr(resume_data, name) for name in ("id", "kind", "name", "link", "path", "saved")},
+            **{
+                name: getattr(resume_data, name)
+                for name in ("public", "seed", "verified_bytes", "total_bytes")
+            },
             "state": activity["state"],
             "rate": rates.mean(3),
-            "left_s": round(((intent.total_bytes or 0) - intent.verified_bytes) / pace) if pace else None,
+            "left_s": round(((resume_data.total_bytes or 0) - resume_data.verified_bytes) / pace)
+            if pace
+            else None,
             "waiting": activity.get("waiting"),
             "error": transfer.error,
-            "notice": intent.notice,
+            "notice": resume_data.notice,
         }
 
     def detail(self, transfer: Transfer, now: float) -> Callable[[], dict[str, Any]]:
@@ -112,7 +117,7 @@ class Views:
         contents = self.contents(transfer, now)
         fields = self.summary(transfer, now) | {
             "file_count": len(contents.manifest.files) if contents else None,
-            "history": list(self._rates.get(transfer.intent.id, _Rates()).history),
+            "history": list(self._rates.get(transfer.resume_data.id, _Rates()).history),
             "circuits": self._activity(transfer, now).get("circuits", []),
         }
         return lambda: fields | {"pieces": map_pieces(contents)}
@@ -122,8 +127,8 @@ class Views:
             transfer.look_inside(now)
         if transfer.manifest is None:
             return None
-        files, held = transfer.intent.files, transfer.held()
-        if transfer.running and transfer.intent.verified_bytes and not held:
+        files, held = transfer.resume_data.files, transfer.held()
+        if transfer.running and transfer.resume_data.verified_bytes and not held:
             return None  # its store is being opened, and until then its pieces would seem to have gone
         chosen = None if files is None else frozenset(files)
         return Contents(transfer.manifest, chosen, held.copy() if isinstance(held, PieceSet) else held)
@@ -139,23 +144,23 @@ class Views:
             }
         if transfer.finished:
             return {"state": "saved"}
-        if transfer.intent.paused:
+        if transfer.resume_data.paused:
             return {"state": "paused"}
         queued = {
             "stage": "queue",
             "cause": "other saved downloads are being checked first"
-            if transfer.intent.saved
-            else f"{MOST_AT_ONCE} downloads are running",
+            if transfer.resume_data.saved
+            else f"{MAX_AT_ONCE} downloads are running",
             "retry_s": None,
         }
-        return {"state": "waiting", "waiting": self._library.limit_wait(now) or queued}
+        return {"state": "waiting", "waiting": self._client.limit_wait(now) or queued}
 
     def _sample(self, now: float) -> None:
         self._timer.set(now + 1)
         self._up.count(self._udp.sent * DATAGRAM_BYTES)
         self._down.count(self._udp.received * DATAGRAM_BYTES)
-        self._rates = {id: self._rates.get(id) or _Rates() for id in self._library.transfers}
-        for id, transfer in self._library.transfers.items():
+        self._rates = {id: self._rates.get(id) or _Rates() for id in self._client.transfers}
+        for id, transfer in self._client.transfers.items():
             activity = transfer.activity(now) if transfer.running else {}
             if "sent_bytes" in activity:
                 self._rates[id].count(activity["sent_bytes"])
@@ -172,7 +177,7 @@ def map_pieces(contents: Contents | None) -> dict[str, Any]:
     wanted: Collection[int] = range(count)
     if contents.chosen is not None:
         wanted = PieceSet(piece for file in contents.chosen for piece in manifest.pieces_of(file))
-    marks = min(count, MOST_MARKS)
+    marks = min(count, MAX_MARKS)
     text, total = "", 0
     for mark in range(marks):
         run = [

@@ -8,14 +8,14 @@ The modules here are the formats that all three share.
 """
 
 from lanternfish.directory.addresses import parse_address, show_address
-from lanternfish.directory.keys import DirectorySecret, public_word
-from lanternfish.directory.network import Directory, Network
+from lanternfish.directory.keys import AuthoritySecret, public_word
+from lanternfish.directory.network import AuthorityInfo, Network
 from lanternfish.directory.relays import ID_SIZE, Relay, RelayList, Side, relay_id
 
 __all__ = [
     "ID_SIZE",
-    "Directory",
-    "DirectorySecret",
+    "AuthorityInfo",
+    "AuthoritySecret",
     "Network",
     "Relay",
     "RelayList",

@@ -24,7 +24,7 @@ from lanternfish.wire import Malformed, Reader
 DIGEST_SIZE = 32
 DRAW_SIZE = 16
 NO_COMMITMENT = bytes(DRAW_SIZE)
-MOST_HANDOVERS = 64  # beyond this the oldest is forgotten, and network files from before it stop working
+MAX_HANDOVERS = 64  # beyond this the oldest is forgotten, and network files from before it stop working
 
 
 class Subject(IntEnum):
@@ -56,7 +56,7 @@ class Header:
     @classmethod
     def read(cls, reader: Reader) -> "Header":
         serial, network, successor = reader.uint(8), Network.read(reader), read_successor(reader)
-        commitments = tuple(reader.take(DRAW_SIZE) for _ in (successor or network).directories)
+        commitments = tuple(reader.take(DRAW_SIZE) for _ in (successor or network).authorities)
         return cls(serial, network, successor, commitments, reader.take(DIGEST_SIZE))
 
     def encode(self) -> bytes:
@@ -87,7 +87,7 @@ class Signed:
         return self.header.encode() + bytes([len(self.signatures)]) + b"".join(signatures)
 
     def check(self, trusted: Network) -> None:
-        members, signed = trusted.directories, self.header.statement
+        members, signed = trusted.authorities, self.header.statement
         if self.header.network != trusted or len(self.signatures) < trusted.majority:
             raise Malformed("not signed by a majority of our directories")
         for seat, signature in self.signatures.items():
@@ -96,15 +96,15 @@ class Signed:
 
 
 @dataclass(frozen=True, slots=True)
-class Edition:
+class Consensus:
     signed: Signed
     records: Records = field(repr=False)
     handovers: tuple[Signed, ...] = ()  # oldest first, this edition's own included
 
     @classmethod
-    def blank(cls, network: Network) -> "Edition":
+    def blank(cls, network: Network) -> "Consensus":
         """What a node holds before its first list, and what a new network's first votes build on."""
-        header = Header(0, network, None, (NO_COMMITMENT,) * len(network.directories), digest_records(()))
+        header = Header(0, network, None, (NO_COMMITMENT,) * len(network.authorities), digest_records(()))
         return cls(Signed(header, {}), ())
 
     @property
@@ -125,9 +125,11 @@ class Edition:
         """Who must sign the next one."""
         return self.header.successor or self.header.network
 
-    def followed_by(self, signed: Signed, records: Records, handovers: tuple[Signed, ...] = ()) -> "Edition":
+    def followed_by(
+        self, signed: Signed, records: Records, handovers: tuple[Signed, ...] = ()
+    ) -> "Consensus":
         own = (signed,) if signed.header.successor else ()
-        return Edition(signed, records, (self.handovers + handovers + own)[-MOST_HANDOVERS:])
+        return Consensus(signed, records, (self.handovers + handovers + own)[-MAX_HANDOVERS:])
 
     def document(self, since: int = 0, base: Records | None = None) -> bytes:
         """This edition, for a node whose own has the serial `since` and, if we still know them, `base`."""
@@ -135,7 +137,7 @@ class Edition:
         headers = bytes([len(handovers)]) + b"".join(signed.encode() for signed in [*handovers, self.signed])
         return headers + bytes([base is not None]) + difference(base or (), self.records)
 
-    def read_next(self, document: bytes) -> "Edition":
+    def read_next(self, document: bytes) -> "Consensus":
         """The edition in a stranger's document, if it is genuine. It need not be newer than this one."""
         reader = Reader(document)
         trusted, serial, handovers = self.trusted, self.serial, []

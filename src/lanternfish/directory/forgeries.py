@@ -3,29 +3,29 @@
 Only failures count, and by address, so no flood from elsewhere can shut a real directory out.
 """
 
-from lanternfish.directory.keys import DirectoryKey
-from lanternfish.host import Allowance, trim
+from lanternfish.directory.keys import AuthorityKey
+from lanternfish.host import TokenBucket, trim
 from lanternfish.wire import Address
 
 # Beyond these, whatever an address sends is taken for a forgery unread. A check takes about 0.1 ms.
 FORGERIES_PER_S = 4
 FORGERY_BURST = 8
-MOST_FORGERS = 4096  # then the oldest is forgotten
+MAX_FORGERS = 4096  # then the oldest is forgotten
 
 
 class Forgeries:
     def __init__(self) -> None:
-        self._forgers: dict[Address, Allowance] = {}
+        self._forgers: dict[Address, TokenBucket] = {}
 
     def is_genuine(
-        self, key: DirectoryKey, statement: bytes, signature: bytes, source: Address, now: float
+        self, key: AuthorityKey, statement: bytes, signature: bytes, source: Address, now: float
     ) -> bool:
-        allowance = self._forgers.get(source) or Allowance(FORGERY_BURST)
-        if allowance.left(FORGERIES_PER_S, now) < 1:
+        bucket = self._forgers.get(source) or TokenBucket(FORGERY_BURST)
+        if bucket.left(FORGERIES_PER_S, now) < 1:
             return False
         if key.signed(statement, signature):
             return True
-        allowance.spend()
-        self._forgers[source] = allowance
-        trim(self._forgers, MOST_FORGERS)
+        bucket.spend()
+        self._forgers[source] = bucket
+        trim(self._forgers, MAX_FORGERS)
         return False

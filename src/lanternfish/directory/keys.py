@@ -11,14 +11,14 @@ CHECKSUM_SIZE = 1  # catches a mistyped word, and makes it a whole number of bas
 
 
 @dataclass(frozen=True, slots=True)
-class DirectoryKey:
+class AuthorityKey:
     """The public half."""
 
     signing: bytes = field(repr=False)  # Ed25519
     link: bytes = field(repr=False)  # X25519
 
     @classmethod
-    def parse(cls, word: str) -> "DirectoryKey":
+    def parse(cls, word: str) -> "AuthorityKey":
         try:
             raw = base64.b32decode(word, casefold=True)
         except ValueError:
@@ -37,12 +37,12 @@ class DirectoryKey:
         return verify(self.signing, statement, signature)
 
 
-class DirectorySecret:
+class AuthoritySecret:
     def __init__(self, secret: bytes) -> None:
         self._secret = secret
         self._signer = SigningKey(self.derive(b"signing"))
         self.link_secret = self.derive(b"link")
-        self.public = DirectoryKey(self._signer.public, PrivateKey(self.link_secret).public)
+        self.public = AuthorityKey(self._signer.public, PrivateKey(self.link_secret).public)
 
     def derive(self, label: bytes) -> bytes:
         return hmac.digest(self._secret, b"lanternfish directory " + label, "sha256")
@@ -53,4 +53,4 @@ class DirectorySecret:
 
 def public_word(secret: bytes) -> str:
     """What `directory keygen` prints."""
-    return DirectorySecret(secret).public.word
+    return AuthoritySecret(secret).public.word

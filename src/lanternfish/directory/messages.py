@@ -10,8 +10,8 @@ from lanternfish.link import Link, Links
 from lanternfish.wire import Malformed, Reader
 
 PART_SIZE = 1280
-MOST_PARTS = 1024  # of one document: the largest list that the format allows, with its handovers
-MOST_PARTS_ASKED = 32
+MAX_PARTS = 1024  # of one document: the largest list that the format allows, with its handovers
+MAX_PARTS_ASKED = 32
 FIRST_PARTS = 4  # enough for a hundred relays, yet cheap to ask of every directory at once
 NAME_SIZE = 8
 NO_NAME = bytes(NAME_SIZE)
@@ -65,7 +65,7 @@ class Ask:
     @classmethod
     def read(cls, reader: Reader) -> "Ask":
         serial, digest, name, count = reader.uint(8), reader.take(32), reader.take(NAME_SIZE), reader.uint(1)
-        if count > MOST_PARTS_ASKED:
+        if count > MAX_PARTS_ASKED:
             raise Malformed("asks for too much")
         return cls(serial, digest, name, tuple(reader.uint(2) for _ in range(count)))
 
@@ -87,6 +87,6 @@ class Part:
     def read(cls, reader: Reader) -> "Part":
         echo, serial, name = reader.take(NAME_SIZE), reader.uint(8), reader.take(NAME_SIZE)
         count, number = reader.uint(2), reader.uint(2)
-        if count > MOST_PARTS or number >= max(count, 1):
+        if count > MAX_PARTS or number >= max(count, 1):
             raise Malformed("no such part")
         return cls(echo, serial, name, count, number, reader.rest())

@@ -16,32 +16,32 @@ from lanternfish.directory.addresses import (
     read_address,
     show_address,
 )
-from lanternfish.directory.keys import DirectoryKey
+from lanternfish.directory.keys import AuthorityKey
 from lanternfish.wire import Address, Malformed, Reader
 
-MOST_DIRECTORIES = 9
+MAX_AUTHORITIES = 9
 
 
 @dataclass(frozen=True, slots=True)
-class Directory:
-    key: DirectoryKey
+class AuthorityInfo:
+    key: AuthorityKey
     address: Address = field(repr=False)
     address6: Address | None = field(default=None, repr=False)  # a second one, for users without IPv4
 
     @classmethod
-    def parse(cls, text: str) -> "Directory":
+    def parse(cls, text: str) -> "AuthorityInfo":
         word, at, addresses = text.partition("@")
         if not at:
             raise ValueError(f"{text[:20]!r} is not a directory: write KEY@HOST:PORT")
         first, comma, second = addresses.partition(",")
-        member = cls(DirectoryKey.parse(word), parse_address(first), parse_address(second) if comma else None)
+        member = cls(AuthorityKey.parse(word), parse_address(first), parse_address(second) if comma else None)
         if member.address6 and (is_ipv6(member.address) or not is_ipv6(member.address6)):
             raise ValueError("give a directory with two addresses as KEY@IPV4:PORT,[IPV6]:PORT")
         return member
 
     @classmethod
-    def read(cls, reader: Reader) -> "Directory":
-        key, form = DirectoryKey(reader.take(KEY_SIZE), reader.take(KEY_SIZE)), reader.uint(1)
+    def read(cls, reader: Reader) -> "AuthorityInfo":
+        key, form = AuthorityKey(reader.take(KEY_SIZE), reader.take(KEY_SIZE)), reader.uint(1)
         if form > 2:
             raise Malformed("unknown form of address")
         return cls(key, read_address(reader, form == 1), read_address(reader, True) if form == 2 else None)
@@ -60,14 +60,14 @@ class Directory:
 
 @dataclass(frozen=True)
 class Network:
-    directories: tuple[Directory, ...]  # in the order of their signing keys, whatever the file's order
+    authorities: tuple[AuthorityInfo, ...]  # in the order of their signing keys, whatever the file's order
     testing: bool = False
 
     @classmethod
-    def create(cls, directories: Iterable[str], testing: bool = False) -> "Network":
-        members = sorted(map(Directory.parse, directories), key=lambda member: member.key.signing)
-        if not 1 <= len(members) <= MOST_DIRECTORIES:
-            raise ValueError(f"a network needs 1 to {MOST_DIRECTORIES} directories; three is usual")
+    def create(cls, authorities: Iterable[str], testing: bool = False) -> "Network":
+        members = sorted(map(AuthorityInfo.parse, authorities), key=lambda member: member.key.signing)
+        if not 1 <= len(members) <= MAX_AUTHORITIES:
+            raise ValueError(f"a network needs 1 to {MAX_AUTHORITIES} directories; three is usual")
         if len({member.key.signing for member in members}) < len(members):
             raise ValueError("a directory key appears twice: give each directory its own")
         if len({member.address for member in members}) < len(members):
@@ -85,19 +85,19 @@ class Network:
             table = tomllib.loads(text)
         except (tomllib.TOMLDecodeError, RecursionError) as error:
             raise ValueError(f"not a network file ({error}): make one with `network create`") from None
-        directories, testing = table.get("directories"), table.get("testing", False)
-        if not isinstance(directories, list) or not all(isinstance(entry, str) for entry in directories):
+        authorities, testing = table.get("directories"), table.get("testing", False)
+        if not isinstance(authorities, list) or not all(isinstance(entry, str) for entry in authorities):
             raise ValueError("not a network file (it lists no directories): make one with `network create`")
         if not isinstance(testing, bool):
             raise ValueError("`testing` in the network file must be true or false")
-        return cls.create(directories, testing)
+        return cls.create(authorities, testing)
 
     def to_toml(self) -> str:
         lines = [
             "# A Lanternfish network. Its users trust whatever a majority of these directories sign.",
             f"testing = {str(self.testing).lower()}",
             "directories = [",
-            *(f'    "{directory}",' for directory in self.directories),
+            *(f'    "{authority}",' for authority in self.authorities),
             "]",
         ]
         return "\n".join(lines) + "\n"
@@ -105,15 +105,15 @@ class Network:
     @classmethod
     def read(cls, reader: Reader) -> "Network":
         testing, count = reader.uint(1), reader.uint(1)
-        if testing > 1 or not 1 <= count <= MOST_DIRECTORIES:
+        if testing > 1 or not 1 <= count <= MAX_AUTHORITIES:
             raise Malformed("not a network")
-        members = tuple(Directory.read(reader) for _ in range(count))
+        members = tuple(AuthorityInfo.read(reader) for _ in range(count))
         if any(a.key.signing >= b.key.signing for a, b in pairwise(members)):
             raise Malformed("directories out of order")
         return cls(members, bool(testing))
 
     def encode(self) -> bytes:
-        return bytes([self.testing, len(self.directories)]) + b"".join(d.encode() for d in self.directories)
+        return bytes([self.testing, len(self.authorities)]) + b"".join(d.encode() for d in self.authorities)
 
     @cached_property
     def digest(self) -> bytes:
@@ -121,8 +121,8 @@ class Network:
 
     @property
     def majority(self) -> int:
-        return len(self.directories) // 2 + 1
+        return len(self.authorities) // 2 + 1
 
-    def seat(self, key: DirectoryKey) -> int | None:
+    def seat(self, key: AuthorityKey) -> int | None:
         """A directory's number in messages."""
-        return next((seat for seat, member in enumerate(self.directories) if member.key == key), None)
+        return next((seat for seat, member in enumerate(self.authorities) if member.key == key), None)

@@ -10,7 +10,7 @@ MINUTE, HOUR, DAY = 60, 3600, 86400
 
 @dataclass(frozen=True, slots=True)
 class Periods:
-    edition: int  # between lists
+    consensus: int  # between lists
     step: float  # each of the three steps in which the directories agree on one
     follow: float  # between the times that a node asks for a newer one unprompted
     probe: float  # between a directory's questions to a relay that answers
@@ -18,20 +18,20 @@ class Periods:
     misses: int  # unanswered questions in a row that make a relay dead; one in ten is lost on a bad link
     probation: float  # before a new relay is vouched for
     stable_after: float  # before it may be an entry relay
-    gauge: float  # between measurements of a relay's capacity
-    regauge: float  # the same, after it fell short of its claim
-    gauge_wait: float  # how long a new relay is kept off the list for want of a measurement
+    measure: float  # between measurements of a relay's capacity
+    remeasure: float  # the same, after it fell short of its claim
+    measure_wait: float  # how long a new relay is kept off the list for want of a measurement
     unproven: float  # the most capacity that it is then listed with
-    gauge_budget: float  # bytes a second that a directory spends on those
-    new_entry: float  # a user may replace one delisted entry relay this often
-    fleet: int  # with more relays than this, lists and routine messages slow down in proportion
+    measure_budget: float  # bytes a second that a directory spends on those
+    new_guard: float  # a user may replace one delisted entry relay this often
+    large_network: int  # with more relays than this, lists and routine messages slow down in proportion
 
     def stretch(self, relays: int) -> float:
-        return max(1.0, relays / self.fleet)
+        return max(1.0, relays / self.large_network)
 
 
 REAL = Periods(
-    edition=10 * MINUTE,
+    consensus=10 * MINUTE,
     step=30,
     follow=15 * MINUTE,
     probe=MINUTE,
@@ -39,16 +39,16 @@ REAL = Periods(
     misses=24,
     probation=5 * MINUTE,
     stable_after=2 * HOUR,
-    gauge=12 * HOUR,
-    regauge=HOUR,
-    gauge_wait=5 * MINUTE,
+    measure=12 * HOUR,
+    remeasure=HOUR,
+    measure_wait=5 * MINUTE,
     unproven=125_000,
-    gauge_budget=400_000,
-    new_entry=2 * HOUR,
-    fleet=5000,
+    measure_budget=400_000,
+    new_guard=2 * HOUR,
+    large_network=5000,
 )
 TESTING = Periods(
-    edition=3,
+    consensus=3,
     step=0.95,
     follow=3,
     probe=3,
@@ -56,13 +56,13 @@ TESTING = Periods(
     misses=16,
     probation=0,
     stable_after=0,
-    gauge=HOUR,
-    regauge=MINUTE,
-    gauge_wait=45,
+    measure=HOUR,
+    remeasure=MINUTE,
+    measure_wait=45,
     unproven=math.inf,  # thousands cannot be measured in the few minutes that a test lasts
-    gauge_budget=4_000_000,
-    new_entry=30,
-    fleet=300,
+    measure_budget=4_000_000,
+    new_guard=30,
+    large_network=300,
 )
 
 

@@ -12,9 +12,9 @@ from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
 from lanternfish.directory.relays import PLACE_SIZE, Relay, Side
 from lanternfish.wire import Malformed, Reader
 
-MOST_RELAYS = 12_000
+MAX_RELAYS = 12_000
 FAMILY_SIZE = 8
-LARGEST_CAPACITY = 2**32 - 1
+MAX_CAPACITY = 2**32 - 1
 
 SEED, STABLE, IPV6, SECOND_ADDRESS, FAMILY = (1 << bit for bit in range(5))
 RATING = slice(KEY_SIZE, KEY_SIZE + 5)  # the flags and the capacity: all that changes often
@@ -90,6 +90,6 @@ def apply_difference(old: Records, reader: Reader) -> Records:
     for _ in range(reader.uint(2)):
         start = reader.take(KEY_SIZE + 1)
         records.append(start + reader.take(_size(start[-1]) - len(start)))
-    if len(records) > MOST_RELAYS or len(by_key(records)) < len(records):
+    if len(records) > MAX_RELAYS or len(by_key(records)) < len(records):
         raise Malformed("too many relays, or one twice")
     return tuple(sorted(records))

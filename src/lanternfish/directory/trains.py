@@ -9,18 +9,18 @@ from lanternfish.link import WIRE_BYTES, Link
 from lanternfish.wire import sizes
 
 TRAIN_TIME = 0.1
-SHORTEST_TRAIN = 16
+MIN_TRAIN = 16
 ATTEMPTS = 4
 
 
 def train_length(rate: float) -> int:
-    return max(SHORTEST_TRAIN, math.ceil(rate * TRAIN_TIME / WIRE_BYTES))
+    return max(MIN_TRAIN, math.ceil(rate * TRAIN_TIME / WIRE_BYTES))
 
 
 def send_train(link: Link, circuit_id: int, cells: int, now: float) -> None:
     """The relay's part."""
     left = iter([bytes(sizes.BODY)] * cells)
-    lane = link.lane(circuit_id)
-    lane.weight = cells  # the whole train costs one turn, so only quiet circuits go ahead of it
-    lane.source = lambda now: next(left, None)
-    lane.wake(now)
+    flow_queue = link.flow_queue(circuit_id)
+    flow_queue.weight = cells  # the whole train costs one turn, so only quiet circuits go ahead of it
+    flow_queue.source = lambda now: next(left, None)
+    flow_queue.wake(now)

@@ -4,19 +4,19 @@ Protocol objects never touch a socket, clock or disk. They are told the time, an
 on their `Host`. A driver carries it out: `daemon` on a real machine, `lab` in virtual time.
 """
 
-from lanternfish.host.bounds import Allowance, trim
+from lanternfish.host.bounds import TokenBucket, trim
 from lanternfish.host.copies import give_own_copies
 from lanternfish.host.host import Event, Host, Job, Node, ignore
 from lanternfish.host.timers import Timer, Timers
 
 __all__ = [
-    "Allowance",
     "Event",
     "Host",
     "Job",
     "Node",
     "Timer",
     "Timers",
+    "TokenBucket",
     "give_own_copies",
     "ignore",
     "trim",

@@ -4,7 +4,7 @@ import math
 from typing import Any
 
 
-class Allowance:
+class TokenBucket:
     """A token bucket, which starts full. The rate is given at each use, as it often follows the uplink's."""
 
     __slots__ = ("_at", "_left", "burst")

@@ -4,9 +4,9 @@ A link keeps no order and repeats nothing, so one circuit's loss is never anothe
 knows circuits only by their numbers.
 """
 
-from lanternfish.link.cell import DATA, LARGEST_MESSAGE, WIRE_BYTES, Kind
+from lanternfish.link.cell import DATA, MAX_MESSAGE, WIRE_BYTES, Kind
 from lanternfish.link.link import Carried, Link
 from lanternfish.link.links import Links
-from lanternfish.link.uplink import Lane, Uplink
+from lanternfish.link.uplink import FlowQueue, Uplink
 
-__all__ = ["DATA", "LARGEST_MESSAGE", "WIRE_BYTES", "Carried", "Kind", "Lane", "Link", "Links", "Uplink"]
+__all__ = ["DATA", "MAX_MESSAGE", "WIRE_BYTES", "Carried", "FlowQueue", "Kind", "Link", "Links", "Uplink"]

@@ -19,7 +19,7 @@ KIND_AND_CIRCUIT = (1 << LOSS_SHIFT) - 1
 
 HEADER = struct.Struct(">II")  # the head and the report
 
-LARGEST_MESSAGE = sizes.BODY - 3
+MAX_MESSAGE = sizes.BODY - 3
 
 # What a cell costs on an IPv4 uplink. IPv6 adds 1.4%, which fits in the shaper's margin.
 WIRE_BYTES = sizes.CELL + 28

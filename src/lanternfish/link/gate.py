@@ -11,7 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from lanternfish.crypto import PrivateKey, Responder, derive
-from lanternfish.host import Allowance, Host, budget, trim
+from lanternfish.host import Host, TokenBucket, budget, trim
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, WIRE_BYTES
 from lanternfish.link.session import Session
@@ -21,9 +21,9 @@ from lanternfish.wire import Address, Malformed
 # A handshake takes about 0.2 ms.
 UNPROVEN_HANDSHAKES_PER_S = 50  # beyond it cookies are required
 PROVEN_HANDSHAKES_PER_S = 500
-HANDSHAKES_PER_PARTY_PER_S = 4
+HANDSHAKES_PER_NETBLOCK_PER_S = 4
 HANDSHAKE_BURST = 256
-PARTY_BURST = 16
+NETBLOCK_BURST = 16
 BUSY_LOAD = 0.95
 
 # The most of the uplink that each kind of answer may take.
@@ -39,11 +39,11 @@ COOKIE_PERIOD = 120
 TOKEN_PERIOD = 86_400
 
 # In both tables the oldest entry makes way.
-MOST_HALF_OPEN = budget.HALF_OPEN_LINKS.entries
-MOST_PARTIES = 2 * MOST_HALF_OPEN
+MAX_HALF_OPEN = budget.HALF_OPEN_LINKS.entries
+MAX_NETBLOCKS = 2 * MAX_HALF_OPEN
 
 
-def party_of(address: Address, testing: bool = False) -> str:
+def netblock_of(address: Address, testing: bool = False) -> str:
     """What one party can be assumed to hold: an IPv4 address, an IPv6 /64, or under test just a port."""
     if testing:
         return f"{address[0]} {address[1]}"
@@ -85,11 +85,11 @@ class Gate:
         self._by_hello: dict[tuple[bytes, Address], HalfOpen] = {}
         self._reset_key = derive(identity.secret, b"lanternfish reset")  # must outlive a restart
         self._cookie_key = host.random.randbytes(32)
-        self._parties: dict[str, Allowance] = {}
-        self._unproven, self._proven = Allowance(HANDSHAKE_BURST), Allowance(HANDSHAKE_BURST)
+        self._netblocks: dict[str, TokenBucket] = {}
+        self._unproven, self._proven = TokenBucket(HANDSHAKE_BURST), TokenBucket(HANDSHAKE_BURST)
         # For the answers, with their bursts in cells.
-        self._unproven_replies, self._proven_replies = Allowance(128), Allowance(64)
-        self._cookies, self._resets, self._courtesies = Allowance(32), Allowance(32), Allowance(128)
+        self._unproven_replies, self._proven_replies = TokenBucket(128), TokenBucket(64)
+        self._cookies, self._resets, self._courtesies = TokenBucket(32), TokenBucket(32), TokenBucket(128)
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
         index = datagram[:INDEX]
@@ -142,7 +142,7 @@ class Gate:
 
     def _open(self, message: bytes, source: Address, now: float) -> HalfOpen:
         session, reply = self.respond(handshake.PROLOGUE, message, now)
-        if len(self.half_open) >= MOST_HALF_OPEN:
+        if len(self.half_open) >= MAX_HALF_OPEN:
             self.forget(next(iter(self.half_open)))
         entry = HalfOpen(session, source, message, reply, now)
         self.half_open[session.index] = self._by_hello[message, source] = entry
@@ -163,18 +163,18 @@ class Gate:
 
     def _admits_proven(self, source: Address, now: float) -> bool:
         if not self._is_relay(source):
-            party = party_of(source, self._testing)
-            if party not in self._parties:
-                self._parties[party] = Allowance(PARTY_BURST)
-                trim(self._parties, MOST_PARTIES)
-            if self._behind or not self._parties[party].take(HANDSHAKES_PER_PARTY_PER_S, now):
+            netblock = netblock_of(source, self._testing)
+            if netblock not in self._netblocks:
+                self._netblocks[netblock] = TokenBucket(NETBLOCK_BURST)
+                trim(self._netblocks, MAX_NETBLOCKS)
+            if self._behind or not self._netblocks[netblock].take(HANDSHAKES_PER_NETBLOCK_PER_S, now):
                 return False
         return self._proven.take(PROVEN_HANDSHAKES_PER_S, now) and self._affords(
             self._proven_replies, REPLY_FRACTION, now
         )
 
-    def _affords(self, allowance: Allowance, fraction: float, now: float) -> bool:
-        return allowance.take(fraction * self._uplink.rate / WIRE_BYTES, now)
+    def _affords(self, bucket: TokenBucket, fraction: float, now: float) -> bool:
+        return bucket.take(fraction * self._uplink.rate / WIRE_BYTES, now)
 
     def _answer(self, start: bytes, address: Address, now: float) -> None:
         self._uplink.send_handshake(handshake.pad(start, self._host.random), address, now)

@@ -8,12 +8,12 @@ from lanternfish.link.cell import KIND_SHIFT, Kind
 from lanternfish.link.gate import Gate, HalfOpen
 from lanternfish.link.sealed import SealedLink, Table
 from lanternfish.link.session import Session
-from lanternfish.link.uplink import Held, Lane
+from lanternfish.link.uplink import FlowQueue, Held
 from lanternfish.wire import Address, Malformed
 
 IDLE_TIMEOUT = 360  # longer than the other end waits, so that it is the one to close
 CHALLENGE_EVERY = 0.1
-REKEY_AT_MOST_EVERY = 30
+MIN_REKEY_INTERVAL = 30
 
 
 class IncomingLink(SealedLink):
@@ -30,7 +30,7 @@ class IncomingLink(SealedLink):
         self._use(opened.session, now)
         self._expiry = self._host.timer(self._expire, now + IDLE_TIMEOUT)
 
-    def hold(self, lane: Lane, cell: Held | None) -> None:
+    def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
         """An incoming link that is not open never will be."""
 
     def _came_differently(self, session: Session, source: Address, now: float) -> None:
@@ -60,7 +60,7 @@ class IncomingLink(SealedLink):
 
     def _rekey(self, message: bytes, now: float) -> None:
         if not self._offer or self._offer[0] != message:
-            if now - self._rekeyed_at < REKEY_AT_MOST_EVERY:
+            if now - self._rekeyed_at < MIN_REKEY_INTERVAL:
                 return
             self._rekeyed_at = now
             try:

@@ -7,7 +7,7 @@ from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.link.cell import CIRCUIT_KINDS, CIRCUIT_MASK, KIND_SHIFT, Kind
-from lanternfish.link.uplink import Held, Lane, Uplink
+from lanternfish.link.uplink import FlowQueue, Held, Uplink
 from lanternfish.wire import Address, Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
 
@@ -30,7 +30,7 @@ class Switchboard(Protocol):
 
 class Link(ABC):
     __slots__ = (
-        "_common_lane",
+        "_common_flow_queue",
         "_host",
         "_switchboard",
         "_uplink",
@@ -58,7 +58,7 @@ class Link(ABC):
         self._switchboard = switchboard
         self._host = switchboard.host
         self._uplink = uplink
-        self._common_lane: Lane | None = None  # most links never need one
+        self._common_flow_queue: FlowQueue | None = None  # most links never need one
 
     @property
     def kept_waiting(self) -> bool:
@@ -67,23 +67,23 @@ class Link(ABC):
 
     @property
     def messages_waiting(self) -> int:
-        return self._common_lane.waiting if self._common_lane else 0
+        return self._common_flow_queue.waiting if self._common_flow_queue else 0
 
-    def lane(self, circuit_id: int) -> Lane:
-        return Lane(self._uplink, self, circuit_id)
+    def flow_queue(self, circuit_id: int) -> FlowQueue:
+        return FlowQueue(self._uplink, self, circuit_id)
 
     def send(self, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
         """For refusals and the like. They share one lane, so provoking many of them gains no priority."""
-        self._common_lane = self._common_lane or self.lane(0)
-        self._common_lane.push(kind, body, now, circuit_id)
+        self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
+        self._common_flow_queue.push(kind, body, now, circuit_id)
 
     def send_message(self, heading: int, body: bytes, now: float) -> None:
         self.send(Kind.MESSAGE, 0, bytes([heading]) + sized(body), now)
 
     def favour_messages(self, weight: float) -> None:
         """They get as many turns in the uplink as that many other lanes."""
-        self._common_lane = self._common_lane or self.lane(0)
-        self._common_lane.weight = weight
+        self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
+        self._common_flow_queue.weight = weight
 
     @abstractmethod
     def close(self, now: float) -> None:
@@ -94,7 +94,7 @@ class Link(ABC):
         """The uplink has given this cell its turn."""
 
     @abstractmethod
-    def hold(self, lane: Lane, cell: Held | None) -> None:
+    def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
         """A lane was given a cell, or woken, while the link was not open."""
 
     def _deliver(self, head: int, body: bytes, now: float) -> None:
@@ -151,7 +151,7 @@ class Loop(Link):
         self._other._arrived.append((head, body.ljust(sizes.BODY, b"\0")))
         self._other._timer.set_by(now)
 
-    def hold(self, lane: Lane, cell: Held | None) -> None:
+    def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
         """A loop that is not open never will be."""
 
     def _deliver_arrived(self, now: float) -> None:

@@ -9,7 +9,7 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.host import Host, budget
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
-from lanternfish.link.gate import Gate, party_of
+from lanternfish.link.gate import Gate, netblock_of
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, Loop
 from lanternfish.link.meters import LAGS_IN_A_DELAY
@@ -17,15 +17,15 @@ from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.link.sealed import SealedLink
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import Uplink
-from lanternfish.link.uplink_estimator import LEAST_QUEUE, Governor
+from lanternfish.link.uplink_estimator import MIN_QUEUE, UplinkEstimator
 from lanternfish.wire import Address, sizes
 
 # At either limit an old link without circuits makes way, and failing that the newcomer is refused.
-MOST_INCOMING = budget.INCOMING_LINKS.entries
-MOST_INCOMING_BY_PARTY = 128  # many users may share an address
+MAX_INCOMING = budget.INCOMING_LINKS.entries
+MAX_INCOMING_BY_NETBLOCK = 128  # many users may share an address
 EVICTION_SEARCH = 128
 
-WITNESSES_ASKED = 3
+NEIGHBOURS_ASKED = 3
 FRESH_FOR = 0.5
 SECOND_OPINION_EVERY = 0.4
 OPINION_LASTS = 1.5  # until the next can have come
@@ -51,7 +51,7 @@ class Links:
         """
         self.host = host
         self.testing = testing  # many nodes may share an address
-        self.uplink = Uplink(host, Governor(ceiling, self._ask_others))
+        self.uplink = Uplink(host, UplinkEstimator(ceiling, self._ask_others))
         self.on_stray: Callable[[Link, Kind, int, bytes, float], None] = self._drop_stray
         self.headings: dict[int, Callable[[Link, bytes, float], None]] = {}
         self.is_relay: Callable[[Address], bool] = lambda address: False
@@ -62,7 +62,7 @@ class Links:
         self.held = 0  # cells waiting for links to open
         self._outgoing: dict[tuple[Address, bytes], OutgoingLink] = {}
         self._incoming: dict[SealedLink, None] = {}  # ordered sets
-        self._by_party: dict[str, dict[SealedLink, None]] = {}
+        self._by_netblock: dict[str, dict[SealedLink, None]] = {}
         self._most_outgoing = most_outgoing
         self._second_opinion_at = 0.0
         self._loop: Loop | None = None
@@ -102,7 +102,7 @@ class Links:
         if self._gate and key == self._gate.identity.public:
             if not self._loop or self._loop.closed:
                 self._loop = Loop(
-                    self, Uplink(self.host, Governor(LOOP_RATE, self._ask_others)), address, now
+                    self, Uplink(self.host, UplinkEstimator(LOOP_RATE, self._ask_others)), address, now
                 )
             return self._loop
         if (address, key) not in self._outgoing:
@@ -113,21 +113,23 @@ class Links:
     def downlink_delay(self, now: float) -> float:
         """The queue in a user's own downlink, in seconds: what all its links' cells have in common."""
         links = [link for link in self._outgoing.values() if link.is_open]
-        delay = min((link.gauge.inward_s for link in links if now - link.heard_at < FRESH_FOR), default=0.0)
+        delay = min((link.meter.inward_s for link in links if now - link.heard_at < FRESH_FOR), default=0.0)
         # The queue may be at the one or two relays that we hear from. Then another link will show none.
         quiet = [link for link in links if link.circuits and now - link.heard_at >= FRESH_FOR]
-        if quiet and delay > LEAST_QUEUE:
+        if quiet and delay > MIN_QUEUE:
             other = max(quiet, key=lambda link: link.heard_at)
             if now >= self._second_opinion_at:
                 self._second_opinion_at = now + SECOND_OPINION_EVERY
                 other.ping(now)
             if now - other.heard_at < OPINION_LASTS:
-                delay = min(delay, other.gauge.inward_s)
+                delay = min(delay, other.meter.inward_s)
         return max(0.0, delay - LAGS_IN_A_DELAY * self.host.lag)
 
     def messages_waiting(self, address: Address) -> int:
         """In the uplink, for all the links that the party at that address has opened to us."""
-        return sum(link.messages_waiting for link in self._by_party.get(party_of(address, self.testing), ()))
+        return sum(
+            link.messages_waiting for link in self._by_netblock.get(netblock_of(address, self.testing), ())
+        )
 
     def status(self, now: float) -> dict[str, Any]:
         uplink = self.uplink
@@ -135,14 +137,14 @@ class Links:
             "links": len(self._outgoing) + len(self._incoming),
             "uplink_rate": round(uplink.rate),
             "uplink_utilisation": round(uplink.utilisation, 3),
-            "uplink_cuts": uplink.governor.cuts,
+            "uplink_cuts": uplink.estimator.cuts,
             "queued_cells": uplink.queued,
             "sent_bytes": uplink.sent_bytes,
         }
 
     def fit(self, now: float) -> None:
         """Follows a change in the host's room. Links that carry circuits stay."""
-        _close_idle(self._incoming, MOST_INCOMING * self.host.room, now)
+        _close_idle(self._incoming, MAX_INCOMING * self.host.room, now)
         _close_idle(self._outgoing.values(), self._most_outgoing * self.host.room, now)
         self.uplink.fit()
 
@@ -157,9 +159,9 @@ class Links:
         if isinstance(link, OutgoingLink):
             del self._outgoing[link.address, link.key]
             return
-        del self._incoming[link], self._by_party[link.party][link]
-        if not self._by_party[link.party]:
-            del self._by_party[link.party]
+        del self._incoming[link], self._by_netblock[link.netblock][link]
+        if not self._by_netblock[link.netblock]:
+            del self._by_netblock[link.netblock]
 
     def _admit(self, gate: Gate, datagram: bytes, source: Address, now: float) -> None:
         opened = gate.half_open[datagram[:INDEX]]
@@ -168,19 +170,19 @@ class Links:
             self.host.drops["forged or repeated cell"] += 1
             return
         gate.forget(opened.session.index)
-        siblings = self._by_party.get(party_of(opened.address, self.testing), {})
-        fits = self.is_relay(opened.address) or _make_room(siblings, MOST_INCOMING_BY_PARTY, now)
-        if not fits or not _make_room(self._incoming, int(MOST_INCOMING * self.host.room), now):
+        siblings = self._by_netblock.get(netblock_of(opened.address, self.testing), {})
+        fits = self.is_relay(opened.address) or _make_room(siblings, MAX_INCOMING_BY_NETBLOCK, now)
+        if not fits or not _make_room(self._incoming, int(MAX_INCOMING * self.host.room), now):
             self.host.drops["too many links"] += 1
             return
         link = IncomingLink(self, gate, opened, now)
-        self._incoming[link] = self._by_party.setdefault(link.party, {})[link] = None
+        self._incoming[link] = self._by_netblock.setdefault(link.netblock, {})[link] = None
         link.receive(opened.session, cell, source, now)
 
-    def _ask_others(self, witnesses: Container[str], now: float) -> bool:
+    def _ask_others(self, neighbours: Container[str], now: float) -> bool:
         links = itertools.chain(self._outgoing.values(), reversed(self._incoming))
-        others = (link for link in links if link.is_open and link.party not in witnesses)
-        asked = list(itertools.islice(others, WITNESSES_ASKED))
+        others = (link for link in links if link.is_open and link.netblock not in neighbours)
+        asked = list(itertools.islice(others, NEIGHBOURS_ASKED))
         for link in asked:
             link.ping(now)
         return bool(asked)

@@ -19,7 +19,7 @@ WRAP = 1 << 12
 TAG_TICKS = 16  # a tag is a stamp's high bits
 ECHO_BITS = 20
 
-MOST_MARKS = 48  # awaiting an echo. Beyond it the oldest is forgotten
+MAX_MARKS = 48  # awaiting an echo. Beyond it the oldest is forgotten
 _MARK = struct.Struct("dQ")  # when a stamp was sent, and the uplink's cells by then
 
 # The least delay is remembered for one to two of these, so that a new route or a drifting clock is learnt.
@@ -63,7 +63,7 @@ class Baseline:
         return max(0, delay - min(self._least, self._least_before)) / TICKS_PER_S
 
 
-class DelayGauge:
+class DelayMeter:
     __slots__ = (
         "_echo",
         "_inward",
@@ -89,7 +89,7 @@ class DelayGauge:
     @property
     def is_behind(self) -> bool:
         """Stamps should be rare, or behind a deep queue each would be forgotten before its echo came."""
-        return len(self._tags) > MOST_MARKS // 2
+        return len(self._tags) > MAX_MARKS // 2
 
     def stamp(self, sent_cells: int, now: float) -> None:
         """Puts the time in `report`, for a cell that leaves now."""
@@ -98,7 +98,7 @@ class DelayGauge:
         tag = self._stamp // TAG_TICKS
         tags, marks = self._tags, self._marks
         at = tags.find(tag)
-        if at >= 0 or len(tags) == MOST_MARKS:
+        if at >= 0 or len(tags) == MAX_MARKS:
             at = max(at, 0)
             tags, marks = (
                 tags[:at] + tags[at + 1 :],
@@ -128,7 +128,7 @@ class DelayGauge:
         return (int(now * TICKS_PER_S) + self._zero) % WRAP
 
 
-class LossGauge:
+class LossMeter:
     """Tells heavy loss, in levels: at level n, at most 2 ** (-n / 2) of the cells arrive."""
 
     __slots__ = ("_heard", "_number", "inward", "outward")

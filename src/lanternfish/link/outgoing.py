@@ -8,10 +8,10 @@ from lanternfish.crypto import Initiator
 from lanternfish.host import budget
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
-from lanternfish.link.meters import DelayGauge
+from lanternfish.link.meters import DelayMeter
 from lanternfish.link.sealed import SealedLink, Table
 from lanternfish.link.session import Session
-from lanternfish.link.uplink import Held, Lane
+from lanternfish.link.uplink import FlowQueue, Held
 from lanternfish.wire import Address, Malformed
 
 # Copies of the HELLO in each round, and the wait after it.
@@ -21,8 +21,8 @@ GENTLE_HELLO_ROUNDS = ((2, 0.35), (2, 0.45), (1, 0.7), (1, 1.2), (1, 2.3))
 GENTLE_PING_ROUNDS, GENTLE_ROUND_TIME = (0, 1, 1), 1.5
 
 # Cells kept while links open. Beyond either limit new ones are dropped.
-MOST_HELD_BY_LINK = 256
-MOST_HELD = budget.HELD_CELLS.entries
+MAX_HELD_BY_LINK = 256
+MAX_HELD = budget.HELD_CELLS.entries
 
 UNMEASURED_RTT = 0.3
 IDLE_TIMEOUT = 300  # an open link saves the next circuit a round trip, and costs nothing on the wire
@@ -69,7 +69,7 @@ class OutgoingLink(SealedLink):
         self._dialler = table
         self._initiator: Initiator | None = None
         self._index = self._token = self._cookie = b""  # `_index` is for the session to come
-        self._held: list[tuple[Lane, Held | None]] = []
+        self._held: list[tuple[FlowQueue, Held | None]] = []
         self._unanswered_creates: set[int] = set()
         self._creating_since = now
         self._hello_rounds = GENTLE_HELLO_ROUNDS if gently else HELLO_ROUNDS
@@ -95,13 +95,13 @@ class OutgoingLink(SealedLink):
         elif self._finish(datagram[INDEX : INDEX + handshake.REPLY], now):
             self._opened(now)
 
-    def hold(self, lane: Lane, cell: Held | None) -> None:
-        if self.closed or (cell is None and (lane, None) in self._held):
+    def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
+        if self.closed or (cell is None and (flow_queue, None) in self._held):
             return
-        if len(self._held) >= MOST_HELD_BY_LINK or self._dialler.held >= MOST_HELD:
+        if len(self._held) >= MAX_HELD_BY_LINK or self._dialler.held >= MAX_HELD:
             self._host.drops["link not open"] += 1
             return
-        self._held.append((lane, cell))
+        self._held.append((flow_queue, cell))
         self._dialler.held += 1
 
     def reset(self, now: float) -> None:
@@ -114,7 +114,7 @@ class OutgoingLink(SealedLink):
             self._end(now)
             return
         self._suspend()
-        self.gauge = DelayGauge(self._host.random)  # the neighbour's next link will have another clock
+        self.meter = DelayMeter(self._host.random)  # the neighbour's next link will have another clock
         self._hello_round = 0
         self._timer.set(now)
         self._lose([circuit_id for circuit_id in self.circuits if circuit_id not in building], now)
@@ -196,12 +196,12 @@ class OutgoingLink(SealedLink):
 
     def _opened(self, now: float) -> None:
         self._timer.set(now + KEEPALIVE_INTERVAL)
-        for lane, cell in self._release():
+        for flow_queue, cell in self._release():
             if cell:
                 kind, body, circuit_id = cell
-                lane.push(kind, body, now, circuit_id)
+                flow_queue.push(kind, body, now, circuit_id)
             else:
-                lane.wake(now)
+                flow_queue.wake(now)
         # The other end has no link until a cell comes, and our gauge no base until one returns.
         self.ping(now)
         for delay in CALIBRATION_PINGS if self._dialler.behind_nat else ():
@@ -211,7 +211,7 @@ class OutgoingLink(SealedLink):
         if self.is_open and now > self._sent_at + CALIBRATION_PINGS[0] / 2:
             self.ping(now)
 
-    def _release(self) -> list[tuple[Lane, Held | None]]:
+    def _release(self) -> list[tuple[FlowQueue, Held | None]]:
         held, self._held = self._held, []
         self._dialler.held -= len(held)
         return held

@@ -8,7 +8,7 @@ import math
 from abc import abstractmethod
 from typing import Protocol
 
-from lanternfish.host import Allowance, give_own_copies
+from lanternfish.host import TokenBucket, give_own_copies
 from lanternfish.link.cell import (
     CIRCUIT_MASK,
     DATA,
@@ -20,9 +20,9 @@ from lanternfish.link.cell import (
     STAMPED,
     Kind,
 )
-from lanternfish.link.gate import party_of
+from lanternfish.link.gate import netblock_of
 from lanternfish.link.link import Link, Switchboard
-from lanternfish.link.meters import LAGS_IN_A_DELAY, DelayGauge, LossGauge
+from lanternfish.link.meters import LAGS_IN_A_DELAY, DelayMeter, LossMeter
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import CREDIT, Uplink
 from lanternfish.link.uplink_estimator import DEEP_QUEUE, HEAVY_LOSS, Reading
@@ -30,8 +30,8 @@ from lanternfish.wire import Address
 from lanternfish.wire.sizes import BODY
 
 # How long cells may go unanswered before a ping. A false alarm doubles it, and a lively neighbour halves it.
-LEAST_PATIENCE = 0.5
-MOST_PATIENCE = 32.0
+MIN_PING_TIMEOUT = 0.5
+MAX_PING_TIMEOUT = 32.0
 LIVELY_CELLS = 128
 
 # Pings in each round before the link is given up. Loss comes in runs of packets, so it takes many: with
@@ -48,7 +48,7 @@ UNREPORTED_CELLS = 64
 UNREPORTED_FOR = 0.1
 
 ATTEND_EVERY = 0.02  # also the least time between stamps, which keeps their tags apart
-STAMP_AT_LEAST_EVERY = 0.1  # oftener if the governor is short of reports
+MAX_STAMP_INTERVAL = 0.1  # oftener if the governor is short of reports
 RTT_GROWTH, RTT_SLACK = 1.01, 1e-4  # at each echo, so that a longer route is learnt in time
 OLD_SESSION_GRACE = 10  # cells under the last keys may still be on their way
 
@@ -77,8 +77,8 @@ class SealedLink(Link):
         "_heard",
         "_heard_by_alarm",
         "_losses",
-        "_patience",
         "_ping_rounds",
+        "_ping_timeout",
         "_pinged_at",
         "_pongs",
         "_retire",
@@ -93,8 +93,8 @@ class SealedLink(Link):
         "_unanswered",
         "_unanswered_since",
         "_watch",
-        "gauge",
-        "party",
+        "meter",
+        "netblock",
     )
 
     _session: Session  # while open
@@ -104,21 +104,21 @@ class SealedLink(Link):
 
     def __init__(self, table: Table, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)
-        self.party = party_of(address, table.testing)
+        self.netblock = netblock_of(address, table.testing)
         self._table = table
         self._sessions: list[Session] = []  # the current one, and one beside it at most
-        self._control = self.lane(0)
+        self._control = self.flow_queue(0)
         self._control.weight, self._control.head_start = CONTROL_WEIGHT, CREDIT
-        self._pongs = Allowance(sum(PING_ROUNDS))
-        self.gauge = DelayGauge(self._host.random)
+        self._pongs = TokenBucket(sum(PING_ROUNDS))
+        self.meter = DelayMeter(self._host.random)
         self._their_report = 0
         self._attend_at = self._stamped_at = self._pinged_at = -math.inf
         self._sent_at = now  # give or take ATTEND_EVERY
         self._unanswered = 0  # cells sent since one was heard
         self._unanswered_since = now
         self._heard = self._heard_by_alarm = 0  # cells in all, and up to the last false alarm
-        self._losses = LossGauge()
-        self._patience = LEAST_PATIENCE
+        self._losses = LossMeter()
+        self._ping_timeout = MIN_PING_TIMEOUT
         self._ping_rounds: tuple[int, ...] = PING_ROUNDS
         self._round_time = ROUND_TIME
         self._round = 0  # of pings. Zero while the neighbour is not in doubt
@@ -178,7 +178,7 @@ class SealedLink(Link):
 
     def _creating(self, circuit_id: int, now: float) -> None:
         """A CREATE is leaving, so somebody waits to hear whether this way is open."""
-        self._patience = LEAST_PATIENCE
+        self._ping_timeout = MIN_PING_TIMEOUT
 
     def _answer_ping(self, now: float) -> None:
         if self._pongs.take(PONGS_PER_S, now):
@@ -187,7 +187,7 @@ class SealedLink(Link):
     def _seal(self, head: int, body: bytes) -> bytes:
         session = self._session
         return session.their_index + session.sealer.seal(
-            _write_header(head, self.gauge.report) + body.ljust(BODY, b"\0")
+            _write_header(head, self.meter.report) + body.ljust(BODY, b"\0")
         )
 
     def _attend(self, head: int, now: float) -> int:
@@ -196,19 +196,17 @@ class SealedLink(Link):
         if head < _CREATED:
             self._creating(head & CIRCUIT_MASK, now)
         if not self._round:
-            self._watch.set_by(now + self._patience + self.rtt)
+            self._watch.set_by(now + self._ping_timeout + self.rtt)
         if self._unanswered >= UNREPORTED_CELLS and now - self.heard_at >= UNREPORTED_FOR and not self._round:
             self.ping(now)
         self._attend_at = now + ATTEND_EVERY
         age = now - self._stamped_at
         if age < ATTEND_EVERY:
             return 0
-        if age < STAMP_AT_LEAST_EVERY and (
-            self.gauge.is_behind or not self._uplink.governor.wants_stamp(now)
-        ):
+        if age < MAX_STAMP_INTERVAL and (self.meter.is_behind or not self._uplink.estimator.wants_stamp(now)):
             return 0
         self._stamped_at = now
-        self.gauge.stamp(self._uplink.sent_cells, now)
+        self.meter.stamp(self._uplink.sent_cells, now)
         return STAMPED | self._losses.inward << LOSS_SHIFT
 
     def _read_report(self, report: int, head: int, now: float) -> None:
@@ -216,21 +214,21 @@ class SealedLink(Link):
         if stamped := head >= STAMPED:
             self._losses.outward = head >> LOSS_SHIFT & LOSS_MASK
             self._losses.count(self._session.opener.number, self._heard)
-        if echo := self.gauge.read(report, stamped, now):
+        if echo := self.meter.read(report, stamped, now):
             sent_at, sent_cells, queued_s = echo
             # An echo waits for a cell to ride in, so it can only show that the round trip is shorter.
             self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH + RTT_SLACK)
             if queued_s is not None:
                 queued_s = max(0.0, queued_s - LAGS_IN_A_DELAY * self._host.lag)
-                reading = Reading(sent_at, sent_cells, queued_s, self.party, self._losses.arriving)
-                self._uplink.governor.observe(reading, now)
+                reading = Reading(sent_at, sent_cells, queued_s, self.netblock, self._losses.arriving)
+                self._uplink.estimator.observe(reading, now)
                 if queued_s < DEEP_QUEUE and reading.arriving > HEAVY_LOSS:
                     self.sound_at = now
 
     def _check(self, now: float) -> None:
         if self._round and self.heard_at >= self._doubted_at:
             self._round, self._heard_by_alarm = 0, self._heard
-            self._patience = min(2 * self._patience, MOST_PATIENCE)
+            self._ping_timeout = min(2 * self._ping_timeout, MAX_PING_TIMEOUT)
         if not self._round:
             due = self._doubt_due()
             if now < due:
@@ -253,9 +251,9 @@ class SealedLink(Link):
         if (
             self._heard - self._heard_by_alarm >= LIVELY_CELLS
         ):  # it has talked without a pause, so a pause is news
-            self._patience = max(self._patience / 2, LEAST_PATIENCE)
-            return self.heard_at + self._patience + self.rtt
-        return self._unanswered_since + self._patience + self.rtt if self._unanswered else math.inf
+            self._ping_timeout = max(self._ping_timeout / 2, MIN_PING_TIMEOUT)
+            return self.heard_at + self._ping_timeout + self.rtt
+        return self._unanswered_since + self._ping_timeout + self.rtt if self._unanswered else math.inf
 
     def _add_session(self, session: Session) -> None:
         self._retire_old_session()

@@ -14,12 +14,12 @@ from typing import Protocol
 
 from lanternfish.host import Host, budget
 from lanternfish.link.cell import KIND_SHIFT, WIRE_BYTES, Kind
-from lanternfish.link.uplink_estimator import Governor
+from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.wire import Address
 
 # Cells that a lane may send ahead of the bulk: more, the less of its share it usually takes. With one figure
 # for all, bulk lanes that run just under their share would rank with the quiet ones, and queue before them.
-LEAST_CREDIT, CREDIT = 8, 16
+MIN_CREDIT, CREDIT = 8, 16
 QUIET_CREDIT = 10  # with more than this in hand, a lane does not wait for the next batch either
 HABIT_CENSUSES = 4
 
@@ -28,16 +28,16 @@ HABIT_CENSUSES = 4
 STALE_AFTER = 1.5
 SPARED_CELLS = 8
 
-MOST_QUEUED_CELLS = budget.QUEUED_CELLS.entries  # beyond it the longest lanes are halved
-MOST_QUEUED_HANDSHAKES = 256  # beyond it new ones are dropped
+MAX_QUEUED_CELLS = budget.QUEUED_CELLS.entries  # beyond it the longest lanes are halved
+MAX_QUEUED_HANDSHAKES = 256  # beyond it new ones are dropped
 
 WAKE_INTERVAL = 0.002  # a backlog is served in batches this long, to save wake-ups
 CELLS_PER_TURN = 192  # then the loop gets to read its socket
 
 CENSUS_INTERVAL = 1.0
-LEAST_ACTIVE = 0.2  # recent cells; a lane with fewer is no longer counted
+MIN_ACTIVE = 0.2  # recent cells; a lane with fewer is no longer counted
 PACE_CENSUSES = 8
-CROWDED_SHARE = 10_000 / 8 / WIRE_BYTES
+CROWDED_FAIR_RATE = 10_000 / 8 / WIRE_BYTES
 
 _DATA = Kind.DATA << KIND_SHIFT
 
@@ -51,10 +51,10 @@ class Transmitter(Protocol):
 
     def transmit(self, head: int, body: bytes, now: float) -> None: ...
 
-    def hold(self, lane: "Lane", cell: Held | None) -> None: ...
+    def hold(self, flow_queue: "FlowQueue", cell: Held | None) -> None: ...
 
 
-class Lane:
+class FlowQueue:
     """One circuit's place in the uplink's queue, in one direction.
 
     Relays `push`. Endpoints set `source` and call `wake`, so that a cell is made only when it can leave.
@@ -118,22 +118,22 @@ class Lane:
 
 
 class Uplink:
-    def __init__(self, host: Host, governor: Governor) -> None:
-        self.governor = governor
+    def __init__(self, host: Host, estimator: UplinkEstimator) -> None:
+        self.estimator = estimator
         self.sent_cells = 0
         self.queued = 0  # cells
         self.utilisation = 0.0  # of `rate`, lately
         self._host = host
-        self._most_queued: float = MOST_QUEUED_CELLS
-        self._heap: list[tuple[float, int, Lane]] = []
+        self._most_queued: float = MAX_QUEUED_CELLS
+        self._heap: list[tuple[float, int, FlowQueue]] = []
         self._order = itertools.count()
         self._virtual = 0.0
         self._handshakes: deque[tuple[bytes, Address]] = deque()
         self._idle = True  # nothing waits, so a cell may skip the queue
         self._free_at = -math.inf  # when the next cell may leave
         self._timer = host.timer(self._serve)
-        self._active: list[Lane] = []
-        self._lane_rates: list[float] = []  # cells/s, ascending
+        self._active: list[FlowQueue] = []
+        self._flow_queue_rates: list[float] = []  # cells/s, ascending
         # Rates near a cell a second are mostly noise. But while the uplink is never idle, virtual time
         # advances by exactly what a backlogged lane gets.
         self._backlog_marks: deque[float] = deque(maxlen=PACE_CENSUSES + 1)
@@ -142,15 +142,15 @@ class Uplink:
 
     @property
     def rate(self) -> float:
-        return self.governor.rate
+        return self.estimator.rate
 
     @property
     def ceiling(self) -> float | None:
-        return self.governor.ceiling
+        return self.estimator.ceiling
 
     @ceiling.setter
     def ceiling(self, ceiling: float | None) -> None:
-        self.governor.set_ceiling(ceiling)
+        self.estimator.set_ceiling(ceiling)
 
     @property
     def sent_bytes(self) -> int:
@@ -161,10 +161,10 @@ class Uplink:
         """How long all the cells that were pushed will take to leave."""
         return self.queued * WIRE_BYTES / self.rate
 
-    def share(self, now: float) -> float:
+    def fair_rate(self, now: float) -> float:
         """The cells a second that one more bulk circuit would get: its max-min fair part."""
-        left, claimants = self.rate / WIRE_BYTES, len(self._lane_rates) + 1
-        for rate in self._lane_rates:
+        left, claimants = self.rate / WIRE_BYTES, len(self._flow_queue_rates) + 1
+        for rate in self._flow_queue_rates:
             if rate * claimants >= left:
                 break
             left -= rate
@@ -172,11 +172,11 @@ class Uplink:
         return min(left / claimants, self._backlog_pace)
 
     def crowded(self, now: float) -> bool:
-        return self.share(now) < CROWDED_SHARE
+        return self.fair_rate(now) < CROWDED_FAIR_RATE
 
     def send_handshake(self, datagram: bytes, address: Address, now: float) -> None:
         """Goes ahead of every lane, so callers ration what strangers can cause."""
-        if len(self._handshakes) >= MOST_QUEUED_HANDSHAKES:
+        if len(self._handshakes) >= MAX_QUEUED_HANDSHAKES:
             self._host.drops["handshake queue full"] += 1
             return
         self._handshakes.append((datagram, address))
@@ -184,45 +184,45 @@ class Uplink:
 
     def fit(self) -> None:
         """Follows a change in the host's room."""
-        self._most_queued = MOST_QUEUED_CELLS * self._host.room
+        self._most_queued = MAX_QUEUED_CELLS * self._host.room
         while self.queued > self._most_queued:
             self._shed()
 
-    def _enqueue(self, lane: Lane, head: int, body: bytes, now: float) -> None:
-        cells = lane._cells
+    def _enqueue(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
+        cells = flow_queue._cells
         while len(cells) > SPARED_CELLS and cells[0][0] < now - STALE_AFTER:
             cells.pop(0)
             self.queued -= 1
             self._host.drops["stale in queue"] += 1
         cells.append((now, head, body))
         self.queued += 1
-        if not lane._scheduled:
-            self._schedule(lane, now)
+        if not flow_queue._scheduled:
+            self._schedule(flow_queue, now)
         if self.queued > self._most_queued:
             self._shed()
 
     def _shed(self) -> None:
         # A sixteenth at a time, or a flood would pay for a sort with every cell.
         excess = int(self._most_queued) // 16
-        for _, _, lane in sorted(self._heap, key=lambda entry: -len(entry[2]._cells)):
-            dropped = min(excess, (len(lane._cells) + 1) // 2)
-            del lane._cells[:dropped]
+        for _, _, flow_queue in sorted(self._heap, key=lambda entry: -len(entry[2]._cells)):
+            dropped = min(excess, (len(flow_queue._cells) + 1) // 2)
+            del flow_queue._cells[:dropped]
             self.queued -= dropped
             self._host.drops["queue full"] += dropped
             excess -= dropped
             if not excess:
                 break
-        for _, _, lane in self._heap:
-            lane._scheduled = bool(lane._cells or lane.source)
+        for _, _, flow_queue in self._heap:
+            flow_queue._scheduled = bool(flow_queue._cells or flow_queue.source)
         self._heap[:] = [entry for entry in self._heap if entry[2]._scheduled]
         heapq.heapify(self._heap)
 
-    def _schedule(self, lane: Lane, now: float) -> None:
-        lane._scheduled = True
-        lane._tag = max(lane._tag, self._virtual - lane._credit - lane.head_start)
-        heapq.heappush(self._heap, (lane._tag, next(self._order), lane))
+    def _schedule(self, flow_queue: FlowQueue, now: float) -> None:
+        flow_queue._scheduled = True
+        flow_queue._tag = max(flow_queue._tag, self._virtual - flow_queue._credit - flow_queue.head_start)
+        heapq.heappush(self._heap, (flow_queue._tag, next(self._order), flow_queue))
         self._start(now)
-        if lane._tag < self._virtual - QUIET_CREDIT:
+        if flow_queue._tag < self._virtual - QUIET_CREDIT:
             self._timer.set_by(max(now, self._free_at))
 
     def _start(self, now: float) -> None:
@@ -239,65 +239,67 @@ class Uplink:
                 return
             if self._free_at > now:
                 self._timer.set(max(self._free_at, now + WAKE_INTERVAL))
-                self.governor.held_back(self._timer.due - now + self._host.lag, now)
+                self.estimator.held_back(self._timer.due - now + self._host.lag, now)
                 return
             if self._handshakes:
                 self._host.outbox.append(self._handshakes.popleft())
-                self._free_at = max(self._free_at, now - self.governor.burst_s) + self.governor.spacing
+                self._free_at = max(self._free_at, now - self.estimator.burst_s) + self.estimator.spacing
                 self.sent_cells += 1
             else:
-                self._serve_lane(heapq.heappop(heap)[2], now)
+                self._serve_flow_queue(heapq.heappop(heap)[2], now)
         self._timer.set(now + 1e-6)
 
-    def _serve_lane(self, lane: Lane, now: float) -> None:
-        if not lane._link.is_open:
-            self.queued -= len(lane._cells)
-            lane._cells.clear()
-            lane._scheduled = False
+    def _serve_flow_queue(self, flow_queue: FlowQueue, now: float) -> None:
+        if not flow_queue._link.is_open:
+            self.queued -= len(flow_queue._cells)
+            flow_queue._cells.clear()
+            flow_queue._scheduled = False
             return
-        if lane._cells:
-            _, head, body = lane._cells.pop(0)
+        if flow_queue._cells:
+            _, head, body = flow_queue._cells.pop(0)
             self.queued -= 1
-            self._send(lane, head, body, now)
-        elif lane.source and (made := lane.source(now)) is not None:
-            self._send(lane, _DATA | lane._circuit, made, now)
-        elif not lane._cells:  # the source may have pushed something instead
-            lane._scheduled = False
+            self._send(flow_queue, head, body, now)
+        elif flow_queue.source and (made := flow_queue.source(now)) is not None:
+            self._send(flow_queue, _DATA | flow_queue._circuit, made, now)
+        elif not flow_queue._cells:  # the source may have pushed something instead
+            flow_queue._scheduled = False
             return
-        if lane._tag > self._virtual:
-            self._virtual = lane._tag
-        lane._tag += 1 / lane.weight
-        if lane._cells or lane.source:
-            heapq.heappush(self._heap, (lane._tag, next(self._order), lane))
+        if flow_queue._tag > self._virtual:
+            self._virtual = flow_queue._tag
+        flow_queue._tag += 1 / flow_queue.weight
+        if flow_queue._cells or flow_queue.source:
+            heapq.heappush(self._heap, (flow_queue._tag, next(self._order), flow_queue))
         else:
-            lane._scheduled = False
+            flow_queue._scheduled = False
 
-    def _send(self, lane: Lane, head: int, body: bytes, now: float) -> None:
-        governor = self.governor
-        start = now - governor.burst_s - self._host.lag
-        self._free_at = (self._free_at if self._free_at > start else start) + governor.spacing
+    def _send(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
+        estimator = self.estimator
+        start = now - estimator.burst_s - self._host.lag
+        self._free_at = (self._free_at if self._free_at > start else start) + estimator.spacing
         self.sent_cells += 1
-        if not lane._recent:
-            self._active.append(lane)
+        if not flow_queue._recent:
+            self._active.append(flow_queue)
             self._census.set_by(now + CENSUS_INTERVAL)
-        lane._recent += 1
-        lane._link.transmit(head, body, now)
+        flow_queue._recent += 1
+        flow_queue._link.transmit(head, body, now)
 
     def _take_census(self, now: float) -> None:
-        for lane in self._active:
-            lane._recent = lane._recent / 2 if lane._recent > LEAST_ACTIVE else 0
-        self._active = [lane for lane in self._active if lane._recent]
-        self._lane_rates = sorted(lane._recent / CENSUS_INTERVAL for lane in self._active)
-        self.utilisation = min(1.0, sum(self._lane_rates) * self.governor.spacing)
+        for flow_queue in self._active:
+            flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE else 0
+        self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
+        self._flow_queue_rates = sorted(flow_queue._recent / CENSUS_INTERVAL for flow_queue in self._active)
+        self.utilisation = min(1.0, sum(self._flow_queue_rates) * self.estimator.spacing)
         marks = self._backlog_marks
         if self._idle:
             marks.clear()
         marks.append(self._virtual)
         whole = len(marks) > PACE_CENSUSES
         self._backlog_pace = (marks[-1] - marks[0]) / (PACE_CENSUSES * CENSUS_INTERVAL) if whole else math.inf
-        share = self.share(now) or CROWDED_SHARE
-        for lane in self._active:
-            lane._habit += (lane._recent / CENSUS_INTERVAL - lane._habit) / HABIT_CENSUSES
-            lane._credit = CREDIT - (CREDIT - LEAST_CREDIT) * min(1, lane._habit / share / lane.weight)
+        fair_rate = self.fair_rate(now) or CROWDED_FAIR_RATE
+        for flow_queue in self._active:
+            flow_queue._habit += (flow_queue._recent / CENSUS_INTERVAL - flow_queue._habit) / HABIT_CENSUSES
+            flow_queue._credit = CREDIT - (CREDIT - MIN_CREDIT) * min(
+                1, flow_queue._habit / fair_rate / flow_queue.weight
+            )
         if self._active:
             self._census.set(now + CENSUS_INTERVAL)

@@ -15,12 +15,12 @@ from collections.abc import Callable, Container
 from statistics import median, median_high
 from typing import NamedTuple
 
-from lanternfish.host import Allowance
+from lanternfish.host import TokenBucket
 from lanternfish.link.cell import WIRE_BYTES
 
 CEILING_FRACTION = 0.98
 FIRST_RATE = 500_000.0  # without a ceiling
-LOWEST_RATE = 32_000.0
+MIN_RATE = 32_000.0
 
 # Delay on every link may also be a new route, or a starved machine. So the rate falls only this far below
 # the best known, and less far unless we are using all of it: sending little measures nothing.
@@ -29,23 +29,23 @@ UNPRESSED_FALL = 4
 
 # How much lateness of the loop the shaper makes up for. As much may then queue in the modem, at every hop.
 BURST_CELLS = 20
-SHORTEST_BURST, LONGEST_BURST = 0.005, 0.012
+MIN_BURST, MAX_BURST = 0.005, 0.012
 
-LEAST_QUEUE = 0.035  # less than this may be jitter
+MIN_QUEUE = 0.035  # less than this may be jitter
 DEEP_QUEUE = 0.08
 HEAVY_LOSS = 0.5  # no more than this share arrives
 CONFIRM_AFTER = 0.1  # a queue must last this long, or it may be a stalled process
-FEW_WITNESSES = 2  # so few may each have a queue of their own
+FEW_NEIGHBOURS = 2  # so few may each have a queue of their own
 FEW_CONFIRM_AFTER = 1.0  # time for other neighbours to contradict them
 EVIDENCE_SPAN = 0.8
 
 READINGS_PER_S = 200  # asked for. Twice as many are accepted
 READING_BURST = 32
-MOST_READINGS = 512  # beyond it the oldest is forgotten
+MAX_READINGS = 512  # beyond it the oldest is forgotten
 STEP_TIME = 0.05
 PRESSURE_SPAN = 0.3
 FIRST_LAG = 0.25
-SHORTEST_DOUBLING = 0.15  # while searching
+MIN_DOUBLING = 0.15  # while searching
 BEST_KEPT = 0.95  # of the best rate known, at each cut
 
 SETTLE_FRACTION = 0.975  # of the capacity, after a cut
@@ -55,7 +55,7 @@ SEARCH_ABOVE = 3  # times the capacity with no queue yet: the estimate is obsole
 # At 4% over the capacity the climb rests, for a queue takes most of a second to be reported and confirmed.
 PLATEAU_AT, PLATEAU_LENGTH = 3.6, 1.6
 HURRY_AFTER = 5.5  # of climbing: the usual cycle is shorter, so the line has got faster
-LONGEST_DRAIN = 1.0
+MAX_DRAIN = 1.0
 TELLING_DRAIN = 0.3  # long enough to measure the modem by
 
 
@@ -63,19 +63,19 @@ class Reading(NamedTuple):
     sent_at: float
     sent_cells: int  # on all links, up to this one
     queued_s: float
-    witness: str
+    neighbour: str
     arriving: float = 1.0  # the share of our cells that reach it, or a little more
 
 
-class Governor:
+class UplinkEstimator:
     def __init__(self, ceiling: float | None, ask_others: Callable[[Container[str], float], bool]) -> None:
         """`ask_others` has neighbours other than those named report soon, and says if there are any."""
         self.ceiling = ceiling
         self.cuts = 0
         self._ask_others = ask_others
-        self._readings: deque[Reading] = deque(maxlen=MOST_READINGS)  # of cells sent since the last drain
-        self._drain_readings: deque[Reading] = deque(maxlen=MOST_READINGS)  # and during it
-        self._intake = Allowance(READING_BURST)
+        self._readings: deque[Reading] = deque(maxlen=MAX_READINGS)  # of cells sent since the last drain
+        self._drain_readings: deque[Reading] = deque(maxlen=MAX_READINGS)  # and during it
+        self._intake = TokenBucket(READING_BURST)
         self._stamp_at = self._step_at = self._reported_at = -math.inf
         self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
         self._asking_since = -math.inf  # for others to confirm what few have seen
@@ -111,16 +111,16 @@ class Governor:
         self._lag += (min(now - reading.sent_at, 1.0) - self._lag) / 16
         if reading.sent_at >= self._drained_at:
             self._readings.append(reading)
-            if reading.queued_s > LEAST_QUEUE:
+            if reading.queued_s > MIN_QUEUE:
                 self._queue_seen_at = now
         elif reading.sent_at >= self._cut_at:
             self._drain_readings.append(reading)
         self._step(now)
 
     def _set(self, rate: float) -> None:
-        self.rate = min(max(rate, LOWEST_RATE / 2), CEILING_FRACTION * (self.ceiling or math.inf))
+        self.rate = min(max(rate, MIN_RATE / 2), CEILING_FRACTION * (self.ceiling or math.inf))
         self.spacing = WIRE_BYTES / self.rate  # seconds a cell
-        self.burst_s = min(max(BURST_CELLS * self.spacing, SHORTEST_BURST), LONGEST_BURST)
+        self.burst_s = min(max(BURST_CELLS * self.spacing, MIN_BURST), MAX_BURST)
 
     def _step(self, now: float) -> None:
         elapsed = now - self._step_at
@@ -139,7 +139,7 @@ class Governor:
         if self._capacity is None:
             # Never search blind, nor while the verdict on a deep queue is awaited.
             if now - self._reported_at < 2 * self._lag + STEP_TIME and self._queued_s < DEEP_QUEUE:
-                self._set(self.rate * 2 ** (seconds / max(SHORTEST_DOUBLING, 2 * self._lag)))
+                self._set(self.rate * 2 ** (seconds / max(MIN_DOUBLING, 2 * self._lag)))
             return
         if now - self._reported_at > BLIND_AFTER:
             return
@@ -156,20 +156,20 @@ class Governor:
         recent = sorted(reading for reading in self._readings if reading.sent_at > since)
         onsets: dict[str, float] = {}  # since when each witness has seen a queue
         calm: dict[str, float] = {}  # when each of the others last saw none
-        for sent_at, _, queued_s, witness, arriving in recent:
-            if queued_s > LEAST_QUEUE:
-                onsets.setdefault(witness, sent_at)
-                calm.pop(witness, None)
+        for sent_at, _, queued_s, neighbour, arriving in recent:
+            if queued_s > MIN_QUEUE:
+                onsets.setdefault(neighbour, sent_at)
+                calm.pop(neighbour, None)
             elif arriving > HEAVY_LOSS:  # or else it may never have known our modem other than full
-                onsets.pop(witness, None)
-                calm[witness] = sent_at
+                onsets.pop(neighbour, None)
+                calm[neighbour] = sent_at
         asking_since, self._asking_since = self._asking_since, -math.inf
         if not onsets:
             return []
         onset = median(onsets.values())
         if len(onsets) <= 3 * sum(at >= onset for at in calm.values()):
             return []
-        if len(onsets) <= FEW_WITNESSES and self._ask_others(onsets, now):
+        if len(onsets) <= FEW_NEIGHBOURS and self._ask_others(onsets, now):
             self._asking_since = asking_since if now - asking_since < 2 * FEW_CONFIRM_AFTER else now
             if now - self._asking_since < FEW_CONFIRM_AFTER:
                 return []
@@ -177,7 +177,7 @@ class Governor:
         if recent[-1].sent_at - onset < CONFIRM_AFTER and _arriving(recent) > HEAVY_LOSS:
             return []
         return _credible(
-            [each for each in recent if each.witness in onsets and each.queued_s > LEAST_QUEUE / 2]
+            [each for each in recent if each.neighbour in onsets and each.queued_s > MIN_QUEUE / 2]
         )
 
     def _cut(self, evidence: list[Reading], now: float) -> None:
@@ -186,21 +186,21 @@ class Governor:
         queued_s = median(reading.queued_s for reading in evidence[-3:])
         # If the queue outlived the last drain, the rate at which it was served then is nearer the truth.
         outlived = self._capacity and evidence[0].sent_at < self._drained_at + EVIDENCE_SPAN / 2
-        witnesses = {reading.witness for reading in evidence}
-        draining = sorted(reading for reading in self._drain_readings if reading.witness in witnesses)
-        queued = [reading for reading in draining if reading.queued_s > LEAST_QUEUE]
+        neighbours = {reading.neighbour for reading in evidence}
+        draining = sorted(reading for reading in self._drain_readings if reading.neighbour in neighbours)
+        queued = [reading for reading in draining if reading.queued_s > MIN_QUEUE]
         if outlived and queued and queued[-1].sent_at - queued[0].sent_at > TELLING_DRAIN / 2:
             capacity = min(capacity, _delivery_rate(queued))
         if self._pressure < 0.5:
             capacity = max(
                 capacity, self.rate / 2, min(self._capacity or math.inf, self._best / UNPRESSED_FALL)
             )
-        capacity = max(capacity, self._best / DEEPEST_FALL, LOWEST_RATE)
+        capacity = max(capacity, self._best / DEEPEST_FALL, MIN_RATE)
 
         # The queue has gone on growing since those cells left. At half rate it drains in twice its length.
         growth = min(2 * queued_s, (now - evidence[-1].sent_at) * (self.rate / capacity - 1))
-        drain_s = max(2 * (queued_s + growth - LEAST_QUEUE / 2), TELLING_DRAIN if outlived else 0)
-        self._cut_at, self._drained_at = now, now + min(drain_s, LONGEST_DRAIN)
+        drain_s = max(2 * (queued_s + growth - MIN_QUEUE / 2), TELLING_DRAIN if outlived else 0)
+        self._cut_at, self._drained_at = now, now + min(drain_s, MAX_DRAIN)
         self._step_at = self._queue_seen_at = self._drained_at - STEP_TIME
         self._capacity = capacity
         self._best = self.ceiling or max(BEST_KEPT * self._best, capacity)
@@ -213,14 +213,14 @@ class Governor:
 
 def _credible(readings: list[Reading]) -> list[Reading]:
     """A witness that sees a far deeper queue than the others has one of its own as well, or lies."""
-    deepest = {each.witness: each.queued_s for each in sorted(readings, key=lambda each: each.queued_s)}
+    deepest = {each.neighbour: each.queued_s for each in sorted(readings, key=lambda each: each.queued_s)}
     limit = 2 * median_high(deepest.values()) + DEEP_QUEUE
-    return [each for each in readings if deepest[each.witness] <= limit]
+    return [each for each in readings if deepest[each.neighbour] <= limit]
 
 
 def _arriving(readings: list[Reading]) -> float:
     """Each witness has one voice, however often it reports: its loss may be its own, or a lie."""
-    return median_high({reading.witness: reading.arriving for reading in readings}.values())
+    return median_high({reading.neighbour: reading.arriving for reading in readings}.values())
 
 
 def _delivery_rate(readings: list[Reading]) -> float:

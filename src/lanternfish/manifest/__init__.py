@@ -4,17 +4,17 @@ from lanternfish.manifest.encoding import BadManifest, File
 from lanternfish.manifest.manifest import Manifest, Span
 from lanternfish.manifest.merkle import BLOCK, HASH, PIECE, Tree
 from lanternfish.manifest.names import shown
-from lanternfish.manifest.share_uri import LARGEST_MANIFEST, ShareLink
+from lanternfish.manifest.share_uri import MAX_MANIFEST, ShareUri
 
 __all__ = [
     "BLOCK",
     "HASH",
-    "LARGEST_MANIFEST",
+    "MAX_MANIFEST",
     "PIECE",
     "BadManifest",
     "File",
     "Manifest",
-    "ShareLink",
+    "ShareUri",
     "Span",
     "Tree",
     "shown",

@@ -12,11 +12,11 @@ from lanternfish.manifest.merkle import PIECE
 from lanternfish.manifest.names import likeness, objection, shown
 
 # These bound the memory that a parsed manifest takes, and what it can make a reader's disk do.
-MOST_ENTRIES = 150_000  # files and folders
-MOST_PATH_WEIGHT = 24 << 20  # of all their paths, written out in full
+MAX_ENTRIES = 150_000  # files and folders
+MAX_PATH_WEIGHT = 24 << 20  # of all their paths, written out in full
 NAME_WEIGHT = 8  # beside its bytes: what a name costs in each path that it is part of
 DEEPEST_PATH = 32
-LONGEST_PATH = 2048  # bytes; leaves half of Linux's limit for the destination
+MAX_PATH = 2048  # bytes; leaves half of Linux's limit for the destination
 
 _HEAD = b"d9:file tree"
 _BEFORE_NAME = b"12:meta versioni2e4:name"
@@ -114,13 +114,13 @@ class _Parser:
                 raise _malformed()
             if (alike := likeness(name).encode()) in seen:
                 raise _refused(path, "is the same as another on disks that ignore case")
-            if len(path) > DEEPEST_PATH or length > LONGEST_PATH:
+            if len(path) > DEEPEST_PATH or length > MAX_PATH:
                 raise _refused(path, "is nested too deeply")
             self._entries += 1
-            if self._entries > MOST_ENTRIES:
-                raise BadManifest(f"it has more than {MOST_ENTRIES:,} files and folders")
+            if self._entries > MAX_ENTRIES:
+                raise BadManifest(f"it has more than {MAX_ENTRIES:,} files and folders")
             self._weight += length + (NAME_WEIGHT - 1) * len(path)
-            if self._weight > MOST_PATH_WEIGHT:
+            if self._weight > MAX_PATH_WEIGHT:
                 raise BadManifest("it has too many files for paths so long")
             seen.add(alike)
             previous = name

@@ -12,10 +12,10 @@ from typing import NamedTuple
 from lanternfish.manifest import merkle
 from lanternfish.manifest.encoding import BadManifest, File, decode, encode
 from lanternfish.manifest.merkle import BLOCK, HASH, PIECE, count
-from lanternfish.manifest.share_uri import LARGEST_MANIFEST, ShareLink
+from lanternfish.manifest.share_uri import MAX_MANIFEST, ShareUri
 
-MOST_PIECES = 1 << 20  # 256 GiB; a downloader keeps a few bytes for every piece, whether or not it exists
-MOST_FILES_IN_PIECE = 256  # bounds the files that one read opens
+MAX_PIECES = 1 << 20  # 256 GiB; a downloader keeps a few bytes for every piece, whether or not it exists
+MAX_FILES_IN_PIECE = 256  # bounds the files that one read opens
 
 
 class Span(NamedTuple):
@@ -30,10 +30,10 @@ class Manifest:
     """Immutable, so threads may share it. Making one takes most of a second for 100,000 files."""
 
     def __init__(self, encoded: bytes) -> None:
-        if len(encoded) > LARGEST_MANIFEST:
-            raise BadManifest(f"its list of files is longer than {LARGEST_MANIFEST >> 20} MiB")
+        if len(encoded) > MAX_MANIFEST:
+            raise BadManifest(f"its list of files is longer than {MAX_MANIFEST >> 20} MiB")
         self.encoded = encoded
-        self.link = ShareLink.of(encoded)
+        self.uri = ShareUri.of(encoded)
         self.files: Sequence[File]
         self.name, self.files, self.is_folder = decode(encoded)
         self.total_bytes = sum(file.size for file in self.files)
@@ -46,8 +46,8 @@ class Manifest:
         self._lay_out()
 
     @classmethod
-    def parse(cls, encoded: bytes, link: ShareLink) -> "Manifest":
-        if ShareLink.of(encoded) != link:
+    def parse(cls, encoded: bytes, uri: ShareUri) -> "Manifest":
+        if ShareUri.of(encoded) != uri:
             raise BadManifest("its list of files does not match the link")
         return cls(encoded)
 
@@ -63,15 +63,15 @@ class Manifest:
             if not (
                 self.piece_count
                 and self._content[-1] + size <= PIECE
-                and index - self._first_file[-1] < MOST_FILES_IN_PIECE
+                and index - self._first_file[-1] < MAX_FILES_IN_PIECE
             ):
                 self._first_piece.append(self.piece_count)
                 self._first_file.append(index)
                 self._content.append(0)
                 self._leaves.append(0)
                 self.piece_count += count(size, PIECE)
-                if self.piece_count > MOST_PIECES:
-                    raise BadManifest(f"it is larger than {MOST_PIECES * PIECE >> 30} GiB")
+                if self.piece_count > MAX_PIECES:
+                    raise BadManifest(f"it is larger than {MAX_PIECES * PIECE >> 30} GiB")
             self._content[-1] += size
             if size <= PIECE:
                 self._leaves[-1] += _leaves_size(size, size)

@@ -3,7 +3,7 @@
 import re
 import unicodedata
 
-LONGEST_NAME = 255  # bytes, the limit of common file systems
+MAX_NAME = 255  # bytes, the limit of common file systems
 
 # Control characters, line breaks, marks that reverse the direction of text, and bytes that are not UTF-8.
 _UNPRINTABLE = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\ud800-\udfff]")
@@ -21,7 +21,7 @@ def objection(name: str) -> str | None:
         return "could be taken for a path"
     if _DEVICE.match(name):
         return "is the name of a device on Windows"
-    if len(name.encode()) > LONGEST_NAME:
+    if len(name.encode()) > MAX_NAME:
         return "is too long"
     return None
 

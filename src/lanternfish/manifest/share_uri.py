@@ -11,43 +11,43 @@ SCHEME = "lanternfish:"
 CHECKSUM = 4
 
 # A downloader holds a manifest in memory before it can check it. 100,000 files take about 9 MB.
-LARGEST_MANIFEST = 16 << 20
+MAX_MANIFEST = 16 << 20
 
 
 @dataclass(frozen=True, slots=True)
-class ShareLink:
+class ShareUri:
     SIZE: ClassVar = HASH + 4
 
     info_hash: bytes = field(repr=False)
     manifest_size: int  # known in advance, so that no peer can lie about it
 
     @classmethod
-    def of(cls, manifest: bytes) -> "ShareLink":
+    def of(cls, manifest: bytes) -> "ShareUri":
         return cls(hashlib.sha256(manifest).digest(), len(manifest))
 
     @classmethod
-    def parse(cls, text: str) -> "ShareLink":
-        link = cls.decode(read_link(text, SCHEME, cls.SIZE))
-        if not 0 < link.manifest_size <= LARGEST_MANIFEST:
+    def parse(cls, text: str) -> "ShareUri":
+        uri = cls.decode(read_uri(text, SCHEME, cls.SIZE))
+        if not 0 < uri.manifest_size <= MAX_MANIFEST:
             raise ValueError("this link names a list of files of an impossible size; ask for another link")
-        return link
+        return uri
 
     @classmethod
-    def decode(cls, encoded: bytes) -> "ShareLink":
+    def decode(cls, encoded: bytes) -> "ShareUri":
         return cls(encoded[:HASH], int.from_bytes(encoded[HASH:]))
 
     def encode(self) -> bytes:
         return self.info_hash + self.manifest_size.to_bytes(self.SIZE - HASH)
 
     def __str__(self) -> str:
-        return write_link(SCHEME, self.encode())
+        return write_uri(SCHEME, self.encode())
 
 
-def write_link(scheme: str, body: bytes) -> str:
+def write_uri(scheme: str, body: bytes) -> str:
     return scheme + base64.b32encode(body + _checksum(scheme, body)).decode().rstrip("=").lower()
 
 
-def read_link(text: str, scheme: str, size: int) -> bytes:
+def read_uri(text: str, scheme: str, size: int) -> bytes:
     """The body of a link. Without the checksum, a mistyped link would be looked for for ever."""
     text = text.strip().lower()
     if not text.startswith(scheme):
@@ -57,7 +57,7 @@ def read_link(text: str, scheme: str, size: int) -> bytes:
         body = base64.b32decode(letters + "=" * (-len(letters) % 8), casefold=True)[:-CHECKSUM]
     except ValueError:
         body = b""
-    if len(body) != size or write_link(scheme, body) != text:
+    if len(body) != size or write_uri(scheme, body) != text:
         raise ValueError("this link is cut short or mistyped; copy the whole of it again")
     return body
 

@@ -4,15 +4,15 @@ from typing import Any
 
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side
-from lanternfish.directory.client import Follower
-from lanternfish.directory.relay import Mirror, Registrar
+from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.relay import DirectoryCache, RelayPublisher
 from lanternfish.host import Host, budget
 from lanternfish.link import WIRE_BYTES, Links
 from lanternfish.relay import Forwarder
 from lanternfish.rendezvous.relay import services
 from lanternfish.wire import Address
 
-MOST_OUTGOING = budget.OUTGOING_LINKS.entries  # links: strangers can make it open one to every listed relay
+MAX_OUTGOING = budget.OUTGOING_LINKS.entries  # links: strangers can make it open one to every listed relay
 
 
 class RelayNode:
@@ -31,24 +31,24 @@ class RelayNode:
         self.host = host
         self.upload = upload
         self.links = Links(
-            host, identity=identity, ceiling=upload, testing=network.testing, most_outgoing=MOST_OUTGOING
+            host, identity=identity, ceiling=upload, testing=network.testing, most_outgoing=MAX_OUTGOING
         )
         self.links.is_relay = self._is_listed
         self.receive = self.links.receive
-        self.follower = Follower(host, self.links, network, now, mirrors=None)
-        self.mirror = Mirror(host, self.links, self.follower)
-        self.registrar = Registrar(
-            host, self.links, self.follower, identity, address, side, upload, family, now, address6
+        self.directory_client = DirectoryClient(host, self.links, network, now, caches=None)
+        self.cache = DirectoryCache(host, self.links, self.directory_client)
+        self.publisher = RelayPublisher(
+            host, self.links, self.directory_client, identity, address, side, upload, family, now, address6
         )
-        self.forwarder = Forwarder(host, self.links, identity, self.follower, services(host))
+        self.forwarder = Forwarder(host, self.links, identity, self.directory_client, services(host))
 
     def leave(self, now: float) -> None:
         """Asks to be unlisted, refuses new circuits, and has the others move away."""
-        self.registrar.withdraw(now)
+        self.publisher.withdraw(now)
         self.forwarder.drain(now)
 
     def rejoin(self, now: float) -> None:
-        self.registrar.resume(now)
+        self.publisher.resume(now)
         self.forwarder.resume()
 
     def weighed(self, resident: int, now: float) -> None:
@@ -64,13 +64,13 @@ class RelayNode:
             **self.forwarder.status(),
             "memory_room": self.host.room,
             "upload": self.upload,
-            "share": round(self.links.uplink.share(now) * WIRE_BYTES),
+            "share": round(self.links.uplink.fair_rate(now) * WIRE_BYTES),
             "links": self.links.status(now),
-            "list": self.follower.status(now),
-            "registration": self.registrar.status(now),
+            "list": self.directory_client.status(now),
+            "registration": self.publisher.status(now),
             "drops": dict(self.host.drops),
         }
 
     def _is_listed(self, address: Address) -> bool:
-        listed = self.follower.current
+        listed = self.directory_client.current
         return listed is not None and listed.has_address(address)

@@ -5,16 +5,16 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 from lanternfish.directory import Network, Relay, Side
-from lanternfish.directory.client import Follower, Paths
+from lanternfish.directory.client import DirectoryClient, PathSelector
 from lanternfish.host import Host
 from lanternfish.link import Links
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuits
-from lanternfish.rendezvous.client import Reserve
+from lanternfish.rendezvous.client import PreemptiveCircuits
 from lanternfish.rendezvous.service import Listener
 from lanternfish.store import Destination, Source
 from lanternfish.swarm import bits
-from lanternfish.swarm.download import Customer, Download, Fleet, Pinger, Throttle
+from lanternfish.swarm.download import ConnectionPool, Download, Pinger, PoolOwner, Throttle
 from lanternfish.swarm.upload import Seeder, Seeding
 from lanternfish.transport import Downlink
 
@@ -27,20 +27,22 @@ class UserNode:
         self.links = Links(host, testing=network.testing)
         self.receive = self.links.receive
         self._circuits: dict[Side, Circuits] = {}
-        self.follower = Follower(host, self.links, network, now, mirrors=self._entries)
+        self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
         self._listeners: dict[bool, Listener] = {}  # by whether it is public
         self._seeder = Seeder(host, self.links.uplink)
         self._downlink = Downlink(host, self.links.downlink_delay)
         self._throttle = Throttle()
-        self._reserve: Reserve | None = None
+        self._preemptive_circuits: PreemptiveCircuits | None = None
         self._downloads: list[Download] = []
         self._shares: list[Seeding] = []
-        self._seedings: WeakValueDictionary[ShareLink, Seeding] = WeakValueDictionary()  # of downloads too
+        self._seedings: WeakValueDictionary[ShareUri, Seeding] = WeakValueDictionary()  # of downloads too
 
     def circuits(self, side: Side) -> Circuits:
         """Made on first use: someone who only downloads must never contact the other side's relays."""
         if side not in self._circuits:
-            self._circuits[side] = Circuits(self.host, self.links, Paths(self.host, self.follower, side))
+            self._circuits[side] = Circuits(
+                self.host, self.links, PathSelector(self.host, self.directory_client, side)
+            )
         return self._circuits[side]
 
     def share(self, source: Source, now: float, *, public: bool = False) -> Seeding:
@@ -50,7 +52,7 @@ class UserNode:
 
     def share_quietly(self, source: Source, now: float, *, public: bool) -> Seeding | None:
         """For a folder's earlier link. It gives way to any other seeding of that link, now or later."""
-        if (other := self._seedings.get(source.manifest.link)) and not other.closed:
+        if (other := self._seedings.get(source.manifest.uri)) and not other.closed:
             return None
         seeding = self.share(source, now, public=public)
         seeding.quiet = True
@@ -58,7 +60,7 @@ class UserNode:
 
     def get(
         self,
-        link: ShareLink,
+        uri: ShareUri,
         destination: Destination,
         now: float,
         *,
@@ -66,17 +68,21 @@ class UserNode:
         circuits: int | None = None,
         files: Collection[int] | None = None,
     ) -> Download:
-        def new_fleet(customer: Customer, now: float) -> Fleet:
-            spares = None if self._reserve is None else self._reserve.hand_over(now)
+        def new_pool(owner: PoolOwner, now: float) -> ConnectionPool:
+            circuit_pool = (
+                None if self._preemptive_circuits is None else self._preemptive_circuits.hand_over(now)
+            )
             circuits = self.circuits(Side.DOWNLOAD)
-            return Fleet(self.host, circuits, self.follower, link, customer, now, spares, self._downlink)
+            return ConnectionPool(
+                self.host, circuits, self.directory_client, uri, owner, now, circuit_pool, self._downlink
+            )
 
         download = Download(
             self.host,
-            link,
+            uri,
             destination,
             now,
-            new_fleet=new_fleet,
+            new_pool=new_pool,
             new_seeding=self._seed if seed else None,
             throttle=self._throttle,
             circuits=circuits,
@@ -85,16 +91,16 @@ class UserNode:
         self._downloads = [other for other in self._downloads if not other.closed] + [download]
         return download
 
-    def ping(self, link: ShareLink, interval: float, now: float) -> Pinger:
-        return Pinger(self.host, self.circuits(Side.DOWNLOAD), self.follower, link, interval, now)
+    def ping(self, uri: ShareUri, interval: float, now: float) -> Pinger:
+        return Pinger(self.host, self.circuits(Side.DOWNLOAD), self.directory_client, uri, interval, now)
 
     def stand_by(self, wanted: bool, now: float) -> None:
         """Keeps circuits ready for the next download, or stops doing so."""
-        if wanted and self._reserve is None:
-            self._reserve = Reserve(self.host, self.circuits(Side.DOWNLOAD), now)
-        elif not wanted and self._reserve is not None:
-            self._reserve.close(now)
-            self._reserve = None
+        if wanted and self._preemptive_circuits is None:
+            self._preemptive_circuits = PreemptiveCircuits(self.host, self.circuits(Side.DOWNLOAD), now)
+        elif not wanted and self._preemptive_circuits is not None:
+            self._preemptive_circuits.close(now)
+            self._preemptive_circuits = None
 
     def limit(self, upload: float | None, download: float | None) -> None:
         self.links.uplink.ceiling = upload
@@ -103,16 +109,16 @@ class UserNode:
     def status(self, now: float) -> dict[str, Any]:
         return {
             "role": "user",
-            "relay_list": self.follower.status(now),
+            "relay_list": self.directory_client.status(now),
             "links": self.links.status(now),
-            "circuits_ready": len(self._reserve or ()),
+            "circuits_ready": len(self._preemptive_circuits or ()),
             "downloads": [download.status(now) for download in self._downloads if not download.closed],
             "shares": [share.status(now) for share in self._shares if not share.closed],
             "drops": dict(self.host.drops),
         }
 
-    def _entries(self, now: float) -> list[Relay]:
-        return [relay for circuits in self._circuits.values() for relay in circuits.paths.entries(now)]
+    def _guards(self, now: float) -> list[Relay]:
+        return [relay for circuits in self._circuits.values() for relay in circuits.paths.guards(now)]
 
     def _seed(
         self,
@@ -125,10 +131,10 @@ class UserNode:
         if public not in self._listeners:
             secret = self.host.secret(SECRET)
             circuits = self.circuits(Side.SEED)
-            self._listeners[public] = Listener(self.host, circuits, self.follower, secret, public)
-        link = source.manifest.link
-        if (other := self._seedings.get(link)) and other.quiet and not other.closed:
+            self._listeners[public] = Listener(self.host, circuits, self.directory_client, secret, public)
+        uri = source.manifest.uri
+        if (other := self._seedings.get(uri)) and other.quiet and not other.closed:
             other.close(now)
         seeding = Seeding(self._seeder, self._listeners[public], source, pieces, now, on_damage)
-        self._seedings[link] = seeding
+        self._seedings[uri] = seeding
         return seeding

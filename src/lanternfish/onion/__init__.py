@@ -5,18 +5,18 @@ here repairs loss, except that the originator repeats its own CREATE and its own
 """
 
 from lanternfish.onion.circuit import Circuit, Closed
-from lanternfish.onion.circuit_end import Service, Terminus
+from lanternfish.onion.circuit_end import CircuitEnd, Service
 from lanternfish.onion.circuits import Circuits
-from lanternfish.onion.handshake import LARGEST_REPLY, LARGEST_REQUEST
+from lanternfish.onion.handshake import MAX_REPLY, MAX_REQUEST
 from lanternfish.onion.layers import CARRY
 
 __all__ = [
     "CARRY",
-    "LARGEST_REPLY",
-    "LARGEST_REQUEST",
+    "MAX_REPLY",
+    "MAX_REQUEST",
     "Circuit",
+    "CircuitEnd",
     "Circuits",
     "Closed",
     "Service",
-    "Terminus",
 ]

@@ -10,18 +10,18 @@ from lanternfish.host import Host, ignore
 from lanternfish.link import DATA, Kind, Link
 from lanternfish.onion.handshake import Progress, Proposal, Report, Verdict
 from lanternfish.onion.layers import CARRY, KEEPALIVE, PING, PONG, core, layer_size
-from lanternfish.onion.outbound import Inlet
+from lanternfish.onion.outbound import OutboundCircuit
 
 # A CREATE and its answer cross six lossy links. Waiting out a round trip to learn of a loss would double
 # the build, so copies are sent before any could be missed. journal/circuit-building.md has the figures.
 SECOND_COPY_AFTER = 0.03
 REPEAT_EVERY = 0.4
-ENTRY_PATIENCE = 3.0  # for any sign of life: a live entry answers every repeat
-BUILD_PATIENCE = 8.0  # hops give up on each other sooner, so only a faulty entry lets this run out
+GUARD_TIMEOUT = 3.0  # for any sign of life: a live entry answers every repeat
+BUILD_TIMEOUT = 8.0  # hops give up on each other sooner, so only a faulty entry lets this run out
 
 # A ping fails one time in four on the worst links, so this many in a row fail once in 50,000.
 PINGS = 8
-SHORTEST_PING_GAP = 0.4
+MIN_PING_GAP = 0.4
 
 VOUCHES_FOR = 0.6  # a good report from the first hop
 
@@ -35,7 +35,7 @@ class Closed(Enum):
     REFUSED = "the last relay refused the request"
     GARBLED = "a relay's answer was not authentic"
     TIMED_OUT = "building the circuit took too long"
-    ENTRY_LOST = "the first relay does not answer"
+    GUARD_LOST = "the first relay does not answer"
     DESTROYED = "a relay closed the circuit"
     SILENT = "the circuit went silent"
 
@@ -69,7 +69,7 @@ class Circuit:
         self.path = tuple(path)
         self.is_open = False
         self.closed = False
-        self.share = 0.0  # the lowest of the hops' hints, in cells/s
+        self.fair_rate = 0.0  # the lowest of the hops' hints, in cells/s
         self.rtt = 0.0  # to the last hop, without queues
         self.failed_at: int | None = None  # the position of the hop at which it failed, if that is known
         self.on_cell = on_cell
@@ -89,9 +89,9 @@ class Circuit:
         self._pinged_at = now
 
         self._link = link
-        self._id = Inlet(self._receive, self._lose_link).attach(link, host.random)
-        self._lane = link.lane(self._id)
-        self._lane.push(Kind.CREATE, self._proposal.create, now)
+        self._id = OutboundCircuit(self._receive, self._lose_link).attach(link, host.random)
+        self._flow_queue = link.flow_queue(self._id)
+        self._flow_queue.push(Kind.CREATE, self._proposal.create, now)
         self._timer = host.timer(self._expire, now + SECOND_COPY_AFTER)
 
     @property
@@ -101,11 +101,11 @@ class Circuit:
     @property
     def weight(self) -> float:
         """This circuit's claim on our own uplink, against the others'."""
-        return self._lane.weight
+        return self._flow_queue.weight
 
     @weight.setter
     def weight(self, weight: float) -> None:
-        self._lane.weight = weight
+        self._flow_queue.weight = weight
 
     def suspects(self, now: float) -> tuple[Relay, ...]:
         """The hops that may be spoiling it. Of the first, our own link can tell."""
@@ -114,12 +114,12 @@ class Circuit:
     def send(self, command: int, payload: bytes, now: float) -> None:
         """Unreliable, and does nothing unless the circuit is open."""
         if self.is_open:
-            self._lane.push(DATA, self._wrap(command, payload, now), now)
+            self._flow_queue.push(DATA, self._wrap(command, payload, now), now)
 
     def wake(self, now: float) -> None:
         """`source` has something. It is asked whenever the uplink has room, until it returns None."""
         if self.is_open:
-            self._lane.wake(now)
+            self._flow_queue.wake(now)
 
     def watch(self, interval: float, now: float) -> None:
         """Pings the last hop after this much silence, and closes the circuit if it stays silent."""
@@ -133,14 +133,14 @@ class Circuit:
     def _expire(self, now: float) -> None:
         if self._proposal is None:
             self._check_alive(now)
-        elif now - max(self._started_at, self._link.heard_at) > ENTRY_PATIENCE:
+        elif now - max(self._started_at, self._link.heard_at) > GUARD_TIMEOUT:
             self._lose_link(now)
-        elif now - self._started_at > BUILD_PATIENCE:
+        elif now - self._started_at > BUILD_TIMEOUT:
             self._end(Closed.TIMED_OUT, now)
         else:
             # Until the link opens, or the last copy has left, more would only pile up behind it.
-            if not self._lane.waiting and (self._link.is_open or now - self._started_at < REPEAT_EVERY):
-                self._lane.push(Kind.CREATE, self._proposal.create, now)
+            if not self._flow_queue.waiting and (self._link.is_open or now - self._started_at < REPEAT_EVERY):
+                self._flow_queue.push(Kind.CREATE, self._proposal.create, now)
             self._timer.set(now + REPEAT_EVERY)
 
     def _receive(self, kind: Kind, body: bytes, now: float) -> None:
@@ -167,12 +167,12 @@ class Circuit:
         self._proposal = None
         self._sealers = [Sealer(report.keys.send) for report in reversed(reports)]
         self._openers = [Opener(report.keys.receive) for report in reports]
-        self.share = min(report.share for report in reports)
+        self.fair_rate = min(report.fair_rate for report in reports)
         # The build's own time includes link handshakes and repeats, so it only caps what the hops claim.
         self.rtt = min(self._link.rtt + sum(report.rtt for report in reports), now - self._started_at)
         self.is_open = True
         self._heard_at = self._sent_at = now
-        self._lane.source = self._pull
+        self._flow_queue.source = self._pull
         self._timer.set(now + min(self._quiet_allowed, KEEPALIVE))
         self._owner.opened(self, reports, now)
         on_open, self._on_open = self._on_open, ignore
@@ -206,7 +206,7 @@ class Circuit:
 
     def _check_alive(self, now: float) -> None:
         due = min(self._heard_at + self._quiet_allowed, self._sent_at + KEEPALIVE)
-        gap = max(SHORTEST_PING_GAP, self.rtt / 2, self._quiet_allowed / (2 * PINGS))
+        gap = max(MIN_PING_GAP, self.rtt / 2, self._quiet_allowed / (2 * PINGS))
         if self._pings:
             due = self._pinged_at + gap + (self.rtt if self._pings == PINGS else 0)
         if now < due:
@@ -220,7 +220,7 @@ class Circuit:
             self.send(PING, b"", now)
 
     def _lose_link(self, now: float) -> None:
-        self._fail(Closed.ENTRY_LOST, 0, now)
+        self._fail(Closed.GUARD_LOST, 0, now)
 
     def _fail(self, why: Closed, position: int, now: float) -> None:
         self.failed_at = position
@@ -233,10 +233,10 @@ class Circuit:
         self._timer.cancel()
         self._link.circuits.pop(self._id, None)
         if why is not Closed.DESTROYED:
-            self._lane.push(Kind.DESTROY, b"", now)
-        self._lane.close()
+            self._flow_queue.push(Kind.DESTROY, b"", now)
+        self._flow_queue.close()
         on_close = self.on_close
-        self._proposal = self.source = self._lane.source = None
+        self._proposal = self.source = self._flow_queue.source = None
         self._on_open = self.on_cell = self.on_close = ignore
         self._owner.ended(self, why, now)
         if why is not None:

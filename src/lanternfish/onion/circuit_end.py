@@ -4,14 +4,14 @@ from collections.abc import Callable
 from typing import Protocol
 
 
-class Terminus(Protocol):
+class CircuitEnd(Protocol):
     on_cell: Callable[[int, bytes, float], object]  # (command, padded payload, now)
     on_close: Callable[[float], object]
 
     def send(self, command: int, payload: bytes, now: float) -> None:
         """Unreliable. Until the service has returned its reply there are no keys, and nothing is sent."""
 
-    def splice(self, other: "Terminus") -> None:
+    def splice(self, other: "CircuitEnd") -> None:
         """From now on the two pass each other every cell but pings, and close together."""
 
     def close(self, now: float) -> None:
@@ -19,4 +19,4 @@ class Terminus(Protocol):
 
 
 # Called once for a circuit, with the request. Returns the reply, or None to refuse.
-Service = Callable[[Terminus, bytes, float], bytes | None]
+Service = Callable[[CircuitEnd, bytes, float], bytes | None]

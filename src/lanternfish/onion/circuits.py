@@ -4,23 +4,23 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 
 from lanternfish.directory import Relay, Side
-from lanternfish.directory.client import Paths
+from lanternfish.directory.client import PathSelector
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.onion.circuit import Circuit, Closed
 from lanternfish.onion.handshake import Report
-from lanternfish.onion.unknown_circuits import Strays
+from lanternfish.onion.unknown_circuits import UnknownCircuits
 
 BACKLOGGED_ABOVE = 0.25
 
 
 class Circuits:
-    def __init__(self, host: Host, links: Links, paths: Paths) -> None:
+    def __init__(self, host: Host, links: Links, paths: PathSelector) -> None:
         self.paths = paths
         self.busy: Counter[bytes] = Counter()  # open or building circuits through each relay, by id
         self._host = host
         self.links = links
-        links.on_stray = Strays(links).disown
+        links.on_stray = UnknownCircuits(links).disown
 
     @property
     def backlogged(self) -> bool:
@@ -45,7 +45,7 @@ class Circuits:
 
     def opened(self, circuit: Circuit, reports: list[Report], now: float) -> None:
         for relay, report in zip(circuit.path, reports, strict=True):
-            self.paths.observed(relay, report.share, now)
+            self.paths.observed(relay, report.fair_rate, now)
 
     def ended(self, circuit: Circuit, why: Closed | None, now: float) -> None:
         for relay in self._counted(circuit.path):
@@ -70,9 +70,9 @@ class Circuits:
     def _blame(self, circuit: Circuit, relay: Relay, why: Closed | None, now: float) -> None:
         """An entry relay is judged on our own link to it alone, or others could herd us off it."""
         if circuit.failed_at == 0:
-            if why is Closed.ENTRY_LOST and len(circuit.path) > 1:
-                self.paths.entry_failed(relay, now)
+            if why is Closed.GUARD_LOST and len(circuit.path) > 1:
+                self.paths.guard_failed(relay, now)
             else:
                 self.paths.failed(relay, now)
-        elif all(relay.id != entry.id for entry in self.paths.entries(now)):
+        elif all(relay.id != guard.id for guard in self.paths.guards(now)):
             self.paths.failed(relay, now)

@@ -20,10 +20,10 @@ _REPORT = 1 + 4 + 2  # verdict, share, round trip
 _CREATE_STEP = HANDSHAKE_OVERHEAD + ID_SIZE
 _CREATED_STEP = HANDSHAKE_OVERHEAD + _REPORT
 
-LARGEST_REQUEST = sizes.BODY - 1 - DEEPEST * _CREATE_STEP - HANDSHAKE_OVERHEAD - 2
-LARGEST_REPLY = sizes.BODY - 1 - sizes.HOPS * _CREATED_STEP - 2
+MAX_REQUEST = sizes.BODY - 1 - DEEPEST * _CREATE_STEP - HANDSHAKE_OVERHEAD - 2
+MAX_REPLY = sizes.BODY - 1 - sizes.HOPS * _CREATED_STEP - 2
 
-_SHARE_UNITS = 256  # to a cell a second: a crowded relay's share is about two cells
+_FAIR_RATE_UNITS = 256  # to a cell a second: a crowded relay's share is about two cells
 
 
 class Progress(IntEnum):
@@ -49,7 +49,7 @@ class Report:
     """One hop's part of CREATED."""
 
     verdict: Verdict
-    share: float  # cells/s that one more bulk circuit would get there
+    fair_rate: float  # cells/s that one more bulk circuit would get there
     rtt: float  # to its next hop
     keys: Keys
     inner: bytes = field(repr=False)  # the next hop's part; at the last hop, the service's reply
@@ -60,11 +60,11 @@ def _prologue(depth: int) -> bytes:
 
 
 def _first_message_size(depth: int) -> int:
-    return HANDSHAKE_OVERHEAD + 2 + LARGEST_REQUEST + depth * _CREATE_STEP
+    return HANDSHAKE_OVERHEAD + 2 + MAX_REQUEST + depth * _CREATE_STEP
 
 
 def reply_size(depth: int) -> int:
-    return (depth + 1) * _CREATED_STEP + 2 + LARGEST_REPLY
+    return (depth + 1) * _CREATED_STEP + 2 + MAX_REPLY
 
 
 class Proposal:
@@ -73,10 +73,10 @@ class Proposal:
     __slots__ = ("_initiators", "create")
 
     def __init__(self, path: Sequence[Relay], request: bytes, random: Random) -> None:
-        if len(request) > LARGEST_REQUEST or not 1 <= len(path) <= sizes.HOPS:
+        if len(request) > MAX_REQUEST or not 1 <= len(path) <= sizes.HOPS:
             raise ValueError("the request or the path is too long for a CREATE")
         self._initiators: list[Initiator] = []  # by depth
-        payload = sized(request).ljust(2 + LARGEST_REQUEST, b"\0")
+        payload = sized(request).ljust(2 + MAX_REQUEST, b"\0")
         for depth, relay in enumerate(reversed(path)):
             initiator = Initiator(relay.key, _prologue(depth), payload, random)
             self._initiators.append(initiator)
@@ -104,8 +104,8 @@ class Proposal:
         # Only the last hop has a service to refuse, and only the others have a next hop to complain of.
         if verdict > max(Verdict) or (verdict and (verdict == Verdict.REFUSED) != (depth == 0)):
             raise Malformed("impossible verdict")
-        share, rtt = reader.uint(4) / _SHARE_UNITS, reader.uint(2) / 1000
-        return Report(Verdict(verdict), share, rtt, keys, reader.rest() if depth else reader.sized())
+        fair_rate, rtt = reader.uint(4) / _FAIR_RATE_UNITS, reader.uint(2) / 1000
+        return Report(Verdict(verdict), fair_rate, rtt, keys, reader.rest() if depth else reader.sized())
 
 
 class Proposed:
@@ -124,15 +124,15 @@ class Proposed:
         self.inner = (depth - 1).to_bytes() + reader.rest() if depth else reader.sized()
 
     def answer(
-        self, verdict: Verdict, share: float, rtt: float, inner: bytes, random: Random
+        self, verdict: Verdict, fair_rate: float, rtt: float, inner: bytes, random: Random
     ) -> tuple[Keys, bytes]:
         """The hop's keys, and the body of its CREATED. `inner` is as in `Report`."""
         room = reply_size(self.depth) - _CREATED_STEP
-        if self.depth == 0 and len(inner) > LARGEST_REPLY:
+        if self.depth == 0 and len(inner) > MAX_REPLY:
             raise ValueError("the reply is too long for a CREATED")
         payload = (
             verdict.to_bytes()
-            + int(min(share * _SHARE_UNITS, 2**32 - 1)).to_bytes(4)
+            + int(min(fair_rate * _FAIR_RATE_UNITS, 2**32 - 1)).to_bytes(4)
             + int(min(rtt * 1000, 2**16 - 1)).to_bytes(2)
             + (inner[:room] if self.depth else sized(inner)).ljust(room, b"\0")
         )

@@ -10,7 +10,7 @@ ID_BITS = 24
 
 
 @dataclass(frozen=True, slots=True)
-class Inlet:
+class OutboundCircuit:
     on_cell: Callable[[Kind, bytes, float], None]
     on_link_lost: Callable[[float], None]
 

@@ -9,10 +9,10 @@ from lanternfish.wire import sizes
 # A closed circuit may have hundreds of cells on their way, and junk has no end, so answers are rationed.
 PERIOD = 0.25
 UPLINK_FRACTION = 0.05
-FEWEST_ALLOWED, MOST_ALLOWED = 8, 256  # in a period; one link may have half. The rest go unanswered
+MIN_ALLOWED, MAX_ALLOWED = 8, 256  # in a period; one link may have half. The rest go unanswered
 
 
-class Strays:
+class UnknownCircuits:
     def __init__(self, links: Links) -> None:
         self._links = links
         self._period_ends = 0.0
@@ -26,7 +26,7 @@ class Strays:
     def answer(self, link: Link, circuit_id: int, kind: Kind, body: bytes, now: float) -> None:
         if now >= self._period_ends:
             cells = self._links.uplink.rate * UPLINK_FRACTION * PERIOD / sizes.CELL
-            self._allowed = self._left = int(min(max(cells, FEWEST_ALLOWED), MOST_ALLOWED))
+            self._allowed = self._left = int(min(max(cells, MIN_ALLOWED), MAX_ALLOWED))
             self._period_ends = now + PERIOD
             self._answered.clear()
         if not self._left:

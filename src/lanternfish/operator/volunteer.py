@@ -9,7 +9,7 @@ from lanternfish.operator.upnp import RENEW_EVERY, PortMapping
 from lanternfish.relay import DRAIN_TIME
 from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.home import Home
-from lanternfish.runtime.traffic_meter import Meter
+from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.runtime.units import show_duration
 from lanternfish.wire import Address
 
@@ -17,7 +17,7 @@ log = logging.getLogger(__name__)
 
 # A resting relay still follows the relay list, and cannot stop strangers from sending to it.
 RESTING_RESERVE = 0.02
-MOST_RESERVE = 0.5
+MAX_RESERVE = 0.5
 
 LEAVING_CHECK_INTERVAL = 0.2  # also time for the withdrawal to leave
 
@@ -31,7 +31,7 @@ class Volunteer:
         self._node = node
         self._quota = quota
         self._stopping = False
-        self._meter = Meter(driver, home, "relay", _threshold(quota, node.upload), self._follow_quota)
+        self._meter = TrafficMeter(driver, home, "relay", _threshold(quota, node.upload), self._follow_quota)
         if self._meter.spent:
             self._follow_quota(driver.now())
 
@@ -45,7 +45,7 @@ class Volunteer:
             self.host.run("upnp", mapping.renew, renewed, lambda error, _: log.warning("%s", error))
 
         def renewed(address: Address, now: float) -> None:
-            self._node.registrar.move(address, now)
+            self._node.publisher.move(address, now)
 
         timer = self.host.timer(renew, now + RENEW_EVERY)
 
@@ -84,4 +84,4 @@ def _threshold(quota: int | None, upload: float) -> int | None:
     if quota is None:
         return None
     reserve = 2 * upload * DRAIN_TIME + RESTING_RESERVE * quota
-    return int(quota - min(reserve, MOST_RESERVE * quota))
+    return int(quota - min(reserve, MAX_RESERVE * quota))

@@ -10,15 +10,15 @@ from enum import Enum
 
 from lanternfish.host import Host, budget
 from lanternfish.link import WIRE_BYTES, Link, Links
-from lanternfish.link.gate import party_of
+from lanternfish.link.gate import netblock_of
 from lanternfish.relay.hop import Hop
 from lanternfish.wire import Address
 
-MOST_HOPS = budget.HOPS.entries  # benchmarks/circuit_flood.py measures what they weigh
-MOST_LOAD = 0.9  # beyond this, cells would wait for the processor, where nothing is fair
+MAX_HOPS = budget.HOPS.entries  # benchmarks/circuit_flood.py measures what they weigh
+MAX_LOAD = 0.9  # beyond this, cells would wait for the processor, where nothing is fair
 
 # A source is forgotten once it holds nothing and its allowance is whole again. Beyond this, busy.
-MOST_SOURCES = 2 * MOST_HOPS
+MAX_SOURCES = 2 * MAX_HOPS
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,12 +30,12 @@ class Ration:
 
 # A download uses up to 64 circuits, and a public seeder has one for each circuit of each downloader.
 USER = Ration(hops=1024, handshakes_per_second=40, handshake_burst=256)
-RELAY = Ration(hops=MOST_HOPS, handshakes_per_second=250, handshake_burst=1000)
+RELAY = Ration(hops=MAX_HOPS, handshakes_per_second=250, handshake_burst=1000)
 
 # A handshake also costs the uplink three to six cells, which go ahead of bulk traffic. So the sources that
 # are drawing on their allowances share this many between them, for each cell that the uplink can send.
 HANDSHAKES_PER_CELL = 0.08
-FEWEST_HANDSHAKES = 40.0
+MIN_HANDSHAKES = 40.0
 FAR_FROM_RESTED = 0.5  # such a source counts at once, or a flood would have its way until the next sweep
 
 # Acting on a repeated CREATE costs the uplink as much. Repeats have one ration, for all sources.
@@ -72,13 +72,13 @@ class Admission:
 
     @property
     def _is_full(self) -> bool:
-        return len(self.hops) >= MOST_HOPS * self._host.room
+        return len(self.hops) >= MAX_HOPS * self._host.room
 
     def consider(self, link: Link, now: float) -> Source | Refusal:
         """Decides before any cryptography, and charges the source for the handshake that follows."""
         if self.leaving:
             return Refusal.LEAVING
-        if self._host.load > MOST_LOAD:
+        if self._host.load > MAX_LOAD:
             return Refusal.PROCESSOR
         if self._links.uplink.crowded(now):
             return Refusal.UPLINK
@@ -118,9 +118,9 @@ class Admission:
 
     def fit(self, now: float) -> None:
         """Follows a change in the host's room. Those who hold most give way, and their newest go first."""
-        ranked = [entry for source in self._sources.values() for entry in enumerate(source.hops)]
-        ranked.sort(key=lambda entry: entry[0])
-        while len(self.hops) > MOST_HOPS * self._host.room:
+        ranked = [guard for source in self._sources.values() for guard in enumerate(source.hops)]
+        ranked.sort(key=lambda guard: guard[0])
+        while len(self.hops) > MAX_HOPS * self._host.room:
             ranked.pop()[1].destroy(now)
             self._host.drops["circuit evicted"] += 1
 
@@ -132,7 +132,7 @@ class Admission:
         self._largest = max(self._sources.values(), key=lambda source: len(source.hops), default=None)
 
     def _shared_rate(self) -> float:
-        return max(FEWEST_HANDSHAKES, HANDSHAKES_PER_CELL * self._links.uplink.rate / WIRE_BYTES)
+        return max(MIN_HANDSHAKES, HANDSHAKES_PER_CELL * self._links.uplink.rate / WIRE_BYTES)
 
     def _who_yields_to(self, source: Source) -> Source | None:
         largest = self._largest
@@ -140,7 +140,7 @@ class Admission:
 
     def _source_of(self, link: Link, now: float) -> Source | None:
         listed = self._links.is_relay(link.address)
-        key = link.address if listed else party_of(link.address, self._links.testing)
-        if key not in self._sources and len(self._sources) < MOST_SOURCES:
+        key = link.address if listed else netblock_of(link.address, self._links.testing)
+        if key not in self._sources and len(self._sources) < MAX_SOURCES:
             self._sources[key] = Source(RELAY if listed else USER, now)
         return self._sources.get(key)

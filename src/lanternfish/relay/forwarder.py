@@ -6,12 +6,12 @@ from collections.abc import Mapping
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory.client import Follower
+from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.link import Kind, Link, Links
 from lanternfish.onion import Service
 from lanternfish.onion.handshake import Progress, Proposed
-from lanternfish.onion.unknown_circuits import Strays
+from lanternfish.onion.unknown_circuits import UnknownCircuits
 from lanternfish.relay.admission import Admission, Refusal
 from lanternfish.relay.hop import Hop
 from lanternfish.relay.last_hop import LastHop
@@ -32,17 +32,17 @@ class Forwarder:
         host: Host,
         links: Links,
         identity: PrivateKey,
-        follower: Follower,
+        directory_client: DirectoryClient,
         services: Mapping[int, Service],
     ) -> None:
         self.host = host
         self.links = links
         self._identity = identity
-        self._follower = follower
+        self._directory_client = directory_client
         self._services = services
         self._admission = Admission(host, links)
         self._replays = Replays()
-        self._strays = Strays(links)
+        self._unknown_circuits = UnknownCircuits(links)
         self._admitted = 0
         self._refused: Counter[str] = Counter()
         self._sweeper = host.timer(self._sweep)
@@ -87,20 +87,20 @@ class Forwarder:
             self._create(link, circuit_id, body, now)
         else:
             self.host.drops["no such circuit"] += 1
-            self._strays.disown(link, kind, circuit_id, body, now)
+            self._unknown_circuits.disown(link, kind, circuit_id, body, now)
 
     def _create(self, link: Link, circuit_id: int, create: bytes, now: float) -> None:
         self._sweeper.set_by(now + SWEEP_EVERY)
         source = self._admission.consider(link, now)
         if isinstance(source, Refusal):
             self._refused[source.value] += 1
-            self._strays.answer(link, circuit_id, Kind.CREATED, Progress.BUSY.to_bytes(), now)
+            self._unknown_circuits.answer(link, circuit_id, Kind.CREATED, Progress.BUSY.to_bytes(), now)
             return
         try:
             proposed = Proposed(self._identity, create)
         except Malformed:
             self.host.drops["bad CREATE"] += 1
-            self._strays.disown(link, Kind.CREATE, circuit_id, create, now)
+            self._unknown_circuits.disown(link, Kind.CREATE, circuit_id, create, now)
             return
         self._replays.add(create)
         self._admitted += 1
@@ -116,7 +116,7 @@ class Forwarder:
 
     def _link_to(self, relay_id: bytes, now: float) -> Link | None:
         """Only the signed list says where a relay is, so no user can aim us at an address."""
-        listed = self._follower.current
+        listed = self._directory_client.current
         relay = listed.get(relay_id) if listed is not None else None
         return self.links.connect(relay.address, relay.key, now) if relay else None
 

@@ -31,7 +31,7 @@ class Hop:
     __slots__ = (
         "_answer",
         "_circuit_id",
-        "_lane",
+        "_flow_queue",
         "_link",
         "_opener",
         "_proposed",
@@ -52,7 +52,7 @@ class Hop:
         self._table = table
         self._link = link
         self._circuit_id = circuit_id
-        self._lane = link.lane(circuit_id)
+        self._flow_queue = link.flow_queue(circuit_id)
         self._repeated = False
         self._size = layer_size(proposed.depth)
         self._proposed: Proposed | None = proposed  # until answered
@@ -99,24 +99,24 @@ class Hop:
         self._proposed = self._answer = self._opener = self._sealer = None
         self._link.circuits.pop(self._circuit_id, None)
         if tell_previous:
-            self._lane.push(Kind.DESTROY, b"", now)
-        self._lane.close()
+            self._flow_queue.push(Kind.DESTROY, b"", now)
+        self._flow_queue.close()
         self._table.forget(self)
         self._release(now)
 
     def _conclude(self, verdict: Verdict, rtt: float, inner: bytes, now: float) -> None:
         """After a refusal the hop lingers without keys, only to repeat it."""
         assert self._proposed is not None
-        share = self._table.links.uplink.share(now)
-        keys, self._answer = self._proposed.answer(verdict, share, rtt, inner, self._table.host.random)
+        fair_rate = self._table.links.uplink.fair_rate(now)
+        keys, self._answer = self._proposed.answer(verdict, fair_rate, rtt, inner, self._table.host.random)
         self._proposed = None
         if verdict is Verdict.ACCEPTED:
             self._opener, self._sealer = Opener(keys.receive), Sealer(keys.send)
-        self._lane.push(Kind.CREATED, self._answer, now)
+        self._flow_queue.push(Kind.CREATED, self._answer, now)
 
     def _repeat(self, now: float) -> None:
         if self._answer is not None:
-            self._lane.push(Kind.CREATED, self._answer, now)
+            self._flow_queue.push(Kind.CREATED, self._answer, now)
 
     def _forward(self, inner: bytes, now: float) -> None:
         raise NotImplementedError

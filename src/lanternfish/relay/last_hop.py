@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from lanternfish.host import ignore
 from lanternfish.link import DATA, Link
-from lanternfish.onion import Service, Terminus
+from lanternfish.onion import CircuitEnd, Service
 from lanternfish.onion.handshake import Proposed, Verdict
 from lanternfish.onion.layers import PING, PONG, core
 from lanternfish.relay.hop import Hop, Table
@@ -31,7 +31,7 @@ class LastHop(Hop):
 
     def send_back(self, inner: bytes, now: float) -> None:
         if self._sealer is not None:
-            self._lane.push(DATA, self._sealer.seal(inner), now)
+            self._flow_queue.push(DATA, self._sealer.seal(inner), now)
 
     def hang_up(self, now: float) -> None:
         self.end = None
@@ -73,7 +73,7 @@ class End:
     def send(self, command: int, payload: bytes, now: float) -> None:
         self._hop.send_back(core(command, payload), now)
 
-    def splice(self, other: Terminus) -> None:
+    def splice(self, other: CircuitEnd) -> None:
         assert isinstance(other, End)
         self._hop.partner, other._hop.partner = other._hop, self._hop
 

@@ -1,30 +1,30 @@
 """An entry or a middle: extends the circuit to the next relay, then passes cells both ways."""
 
-from lanternfish.link import DATA, Kind, Lane, Link
+from lanternfish.link import DATA, FlowQueue, Kind, Link
 from lanternfish.onion.handshake import Progress, Proposed, Verdict
-from lanternfish.onion.outbound import Inlet
+from lanternfish.onion.outbound import OutboundCircuit
 from lanternfish.relay.hop import Hop, Table
 from lanternfish.wire import sizes
 
 # The next hop is called unreachable once it has ignored this many copies for this long: enough for a link
 # handshake and a round trip, each with a loss.
 COPIES_BEFORE_GIVING_UP = 4
-SILENT_PATIENCE = 1.9
+SILENT_HOP_TIMEOUT = 1.9
 # If its link shows life it gets longer, by our depth: the hop nearest a failure must be the one to name it.
-LIVE_PATIENCE = {1: 3.5, 2: 6.0}
+LIVE_HOP_TIMEOUT = {1: 3.5, 2: 6.0}
 # Until this long after the first CREATE, a repeat is only the originator's second copy.
 WAITING_NOTICE_AFTER = 0.3
 
 
 class Transit(Hop):
-    __slots__ = ("_copies", "_next_id", "_next_lane", "_next_link")
+    __slots__ = ("_copies", "_next_flow_queue", "_next_id", "_next_link")
 
     _next_id: int
     _next_link: Link
 
     def __init__(self, table: Table, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
         super().__init__(table, link, circuit_id, proposed, now)
-        self._next_lane: Lane | None = None
+        self._next_flow_queue: FlowQueue | None = None
         self._copies = 0
 
     def extend(self, next_link: Link | None, now: float) -> None:
@@ -32,35 +32,37 @@ class Transit(Hop):
             self._conclude(Verdict.NEXT_NOT_LISTED, 0, b"", now)
             return
         self._next_link = next_link
-        self._next_id = Inlet(self._backward, self._lose_next).attach(next_link, self._table.host.random)
-        self._next_lane = next_link.lane(self._next_id)
+        self._next_id = OutboundCircuit(self._backward, self._lose_next).attach(
+            next_link, self._table.host.random
+        )
+        self._next_flow_queue = next_link.flow_queue(self._next_id)
         self._repeat(now)
 
     def _repeat(self, now: float) -> None:
-        if self._proposed is None or self._next_lane is None:
+        if self._proposed is None or self._next_flow_queue is None:
             super()._repeat(now)
             return
         waited = now - self.heard_at
         alive = self._next_link.is_open and self._next_link.heard_at > self.heard_at
-        patience = LIVE_PATIENCE[self._proposed.depth] if alive else SILENT_PATIENCE
-        if waited > patience and self._copies >= COPIES_BEFORE_GIVING_UP:
+        timeout = LIVE_HOP_TIMEOUT[self._proposed.depth] if alive else SILENT_HOP_TIMEOUT
+        if waited > timeout and self._copies >= COPIES_BEFORE_GIVING_UP:
             self._give_up(Verdict.NEXT_UNREACHABLE, now)
             return
         self._copies += 1
         # Until the link opens, copies only pile up behind the first two.
         if self._next_link.is_open or self._copies <= 2:
-            self._next_lane.push(Kind.CREATE, self._proposed.inner, now)
+            self._next_flow_queue.push(Kind.CREATE, self._proposed.inner, now)
         if waited > WAITING_NOTICE_AFTER:
-            self._lane.push(Kind.CREATED, Progress.WAITING.to_bytes(), now)
+            self._flow_queue.push(Kind.CREATED, Progress.WAITING.to_bytes(), now)
 
     def _forward(self, inner: bytes, now: float) -> None:
-        assert self._next_lane is not None
-        self._next_lane.push(DATA, inner, now)
+        assert self._next_flow_queue is not None
+        self._next_flow_queue.push(DATA, inner, now)
 
     def _backward(self, kind: Kind, body: bytes, now: float) -> None:
         if kind is DATA:
             if self._sealer is not None:
-                self._lane.push(kind, self._sealer.seal(body[: self._size - sizes.LAYER]), now)
+                self._flow_queue.push(kind, self._sealer.seal(body[: self._size - sizes.LAYER]), now)
         elif kind is Kind.CREATED:
             self._hear_progress(body, now)
         elif kind is Kind.DESTROY:
@@ -87,9 +89,9 @@ class Transit(Hop):
         self._conclude(verdict, 0, b"", now)
 
     def _release(self, now: float, tell_next: bool = True) -> None:
-        lane, self._next_lane = self._next_lane, None
-        if lane is not None:
+        flow_queue, self._next_flow_queue = self._next_flow_queue, None
+        if flow_queue is not None:
             self._next_link.circuits.pop(self._next_id, None)
             if tell_next:
-                lane.push(Kind.DESTROY, b"", now)
-            lane.close()
+                flow_queue.push(Kind.DESTROY, b"", now)
+            flow_queue.close()

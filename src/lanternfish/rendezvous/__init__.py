@@ -7,8 +7,8 @@ relay     relays store descriptors, pass introductions on, and join the two circ
 The modules here are the formats that all three share.
 """
 
-from lanternfish.rendezvous.connection import Channel
-from lanternfish.rendezvous.descriptors import RECORD_SIZE, Peer
-from lanternfish.rendezvous.introduction import LARGEST_GREETING, LARGEST_HELLO
+from lanternfish.rendezvous.connection import Connection
+from lanternfish.rendezvous.descriptors import DESCRIPTOR_SIZE, SeederDescriptor
+from lanternfish.rendezvous.introduction import MAX_GREETING, MAX_HELLO
 
-__all__ = ["LARGEST_GREETING", "LARGEST_HELLO", "RECORD_SIZE", "Channel", "Peer"]
+__all__ = ["DESCRIPTOR_SIZE", "MAX_GREETING", "MAX_HELLO", "Connection", "SeederDescriptor"]

@@ -8,7 +8,7 @@ from lanternfish.onion import CARRY, Circuit
 
 
 @dataclass(frozen=True, slots=True)
-class Channel:
+class Connection:
     """Its owner sends through `circuit.source` and `circuit.wake`, and ends it with `circuit.close`."""
 
     circuit: Circuit

@@ -10,28 +10,28 @@ from dataclasses import dataclass, field
 
 from lanternfish.crypto import HANDSHAKE_OVERHEAD, derive
 from lanternfish.directory import ID_SIZE
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.messages import COOKIE_SIZE
 from lanternfish.wire import Reader
 
 LABEL_SIZE = 8
-LARGEST_HELLO = 500
-LARGEST_GREETING = 600
-SMALLEST_INTRODUCTION = LABEL_SIZE + HANDSHAKE_OVERHEAD + 4 + ID_SIZE + COOKIE_SIZE
-LARGEST_INTRODUCTION = SMALLEST_INTRODUCTION + LARGEST_HELLO
+MAX_HELLO = 500
+MAX_GREETING = 600
+MIN_INTRODUCTION = LABEL_SIZE + HANDSHAKE_OVERHEAD + 4 + ID_SIZE + COOKIE_SIZE
+MAX_INTRODUCTION = MIN_INTRODUCTION + MAX_HELLO
 
 
-def label(link: ShareLink, peer_key: bytes) -> bytes:
-    return derive(link.info_hash, b"lanternfish label" + peer_key, LABEL_SIZE)
+def label(uri: ShareUri, peer_key: bytes) -> bytes:
+    return derive(uri.info_hash, b"lanternfish label" + peer_key, LABEL_SIZE)
 
 
-def prologue(link: ShareLink, peer_key: bytes) -> bytes:
-    return b"lanternfish channel" + link.info_hash + peer_key
+def prologue(uri: ShareUri, peer_key: bytes) -> bytes:
+    return b"lanternfish channel" + uri.info_hash + peer_key
 
 
 def weight(introduction: bytes) -> int:
     """A long introduction takes the room of several short ones, and must bid for all of it."""
-    return len(introduction) // SMALLEST_INTRODUCTION
+    return len(introduction) // MIN_INTRODUCTION
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,12 +39,12 @@ class Invitation:
     """What an introduction holds."""
 
     day: int  # limits how long it can be replayed, and says next to nothing about the sender's clock
-    meeting_id: bytes = field(repr=False)
+    rendezvous_point_id: bytes = field(repr=False)
     cookie: bytes = field(repr=False)
     hello: bytes = field(repr=False)
 
     def encode(self) -> bytes:
-        return self.day.to_bytes(4) + self.meeting_id + self.cookie + self.hello
+        return self.day.to_bytes(4) + self.rendezvous_point_id + self.cookie + self.hello
 
     @classmethod
     def read(cls, reader: Reader) -> "Invitation":

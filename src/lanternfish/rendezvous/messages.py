@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 
 from lanternfish.host import Host
-from lanternfish.onion import Circuit, Closed, Service, Terminus
+from lanternfish.onion import Circuit, CircuitEnd, Closed, Service
 from lanternfish.rendezvous.proof_of_work import Price, Proof
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
 from lanternfish.wire import Malformed, Reader, sizes
@@ -15,9 +15,9 @@ COOKIE_SIZE = 16  # a secret that the two circuits of a meeting share
 
 ADMISSION_SCORE = 16  # the least work behind any announcement
 ALARM_LASTS = 20.0  # longer than the origins of a full topic leave between their announcements
-RECORDS_PER_REPLY = 3
+DESCRIPTORS_PER_REPLY = 3
 PAGE_HEADER = 3 * 4 + 2  # three serial numbers, the heat and a count
-RECORDS_PER_CELL = (sizes.PAYLOAD - PAGE_HEADER) // SEALED_SIZE
+DESCRIPTORS_PER_CELL = (sizes.PAYLOAD - PAGE_HEADER) // SEALED_SIZE
 
 
 class Request(IntEnum):
@@ -44,14 +44,14 @@ class Delivery(IntEnum):
     """The reply to `Request.INTRODUCE`. A price follows, if there is a mailbox."""
 
     ACCEPTED = 0
-    NO_MAILBOX = 1
+    NO_INTRO_CIRCUIT = 1
     BUSY = 2
 
 
-def service(host: Host, handle: Callable[[Terminus, Reader, float], bytes | None]) -> Service:
-    def serve(terminus: Terminus, request: bytes, now: float) -> bytes | None:
+def service(host: Host, handle: Callable[[CircuitEnd, Reader, float], bytes | None]) -> Service:
+    def serve(circuit_end: CircuitEnd, request: bytes, now: float) -> bytes | None:
         try:
-            return handle(terminus, Reader(request), now)
+            return handle(circuit_end, Reader(request), now)
         except Malformed:
             host.drops["malformed rendezvous request"] += 1
             return None
@@ -106,11 +106,11 @@ class Page:
     through: int
     latest: int
     hot: bool
-    records: tuple[bytes, ...] = field(repr=False)
+    descriptors: tuple[bytes, ...] = field(repr=False)
 
     def encode(self) -> bytes:
         serials = self.after.to_bytes(4) + self.through.to_bytes(4) + self.latest.to_bytes(4)
-        return serials + bytes([self.hot, len(self.records)]) + b"".join(self.records)
+        return serials + bytes([self.hot, len(self.descriptors)]) + b"".join(self.descriptors)
 
     @classmethod
     def read(cls, reader: Reader) -> "Page":

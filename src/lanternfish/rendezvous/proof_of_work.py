@@ -18,7 +18,7 @@ from lanternfish.wire import Reader
 SALT_SIZE = 8
 NONCE_SIZE = 8
 NO_SALT = bytes(SALT_SIZE)
-HIGHEST_SCORE = 2**32 - 1
+MAX_SCORE = 2**32 - 1
 SALT_PERIOD = 60.0  # a salt is honoured in its own period and the next
 
 TRIES_PER_JOB = 256  # some 25 ms, so that a long search does not hold up a short one
@@ -26,7 +26,7 @@ TRIES_PER_JOB = 256  # some 25 ms, so that a long search does not hold up a shor
 
 def score(subject: bytes, salt: bytes, nonce: bytes) -> int:
     digest = hashlib.scrypt(subject + nonce, salt=salt, n=32, r=8, p=1, dklen=8)
-    return min(2**64 // (int.from_bytes(digest) + 1), HIGHEST_SCORE)
+    return min(2**64 // (int.from_bytes(digest) + 1), MAX_SCORE)
 
 
 @dataclass(frozen=True, slots=True)

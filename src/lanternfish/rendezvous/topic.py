@@ -7,24 +7,24 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from lanternfish.crypto import derive
-from lanternfish.manifest import ShareLink
-from lanternfish.rendezvous.descriptors import RECORD_SIZE
+from lanternfish.manifest import ShareUri
+from lanternfish.rendezvous.descriptors import DESCRIPTOR_SIZE
 from lanternfish.wire import Malformed, sizes
 
 DAY = 86_400
 CLOCK_SLACK = 2 * 3600 + 600  # a seeder an hour slow, a downloader an hour fast, and time to announce
 POSITION_SIZE = 32
 NONCE_SIZE = 12
-SEALED_SIZE = NONCE_SIZE + RECORD_SIZE + sizes.TAG
+SEALED_SIZE = NONCE_SIZE + DESCRIPTOR_SIZE + sizes.TAG
 
 REPLICAS = 4
 RESERVES = 4  # the next relays on the ring, which stand in for replicas that do not answer
 HOT_REPLICAS = 32
 
 
-def day_of(link: ShareLink, unix_time: float) -> int:
+def day_of(uri: ShareUri, unix_time: float) -> int:
     """Each collection has its own midnight, so that they do not all move at once."""
-    return int(unix_time + int.from_bytes(derive(link.info_hash, b"lanternfish midnight", 4)) % DAY) // DAY
+    return int(unix_time + int.from_bytes(derive(uri.info_hash, b"lanternfish midnight", 4)) % DAY) // DAY
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,13 +33,13 @@ class Topic:
     _key: bytes = field(repr=False)
 
     @classmethod
-    def of(cls, link: ShareLink, day: int) -> "Topic":
-        secrets = derive(link.info_hash, b"lanternfish topic" + day.to_bytes(4), POSITION_SIZE + 32)
+    def of(cls, uri: ShareUri, day: int) -> "Topic":
+        secrets = derive(uri.info_hash, b"lanternfish topic" + day.to_bytes(4), POSITION_SIZE + 32)
         return cls(secrets[:POSITION_SIZE], secrets[POSITION_SIZE:])
 
-    def seal(self, record: bytes, random: Random) -> bytes:
+    def seal(self, descriptor: bytes, random: Random) -> bytes:
         nonce = random.randbytes(NONCE_SIZE)
-        return nonce + AESGCM(self._key).encrypt(nonce, record, None)
+        return nonce + AESGCM(self._key).encrypt(nonce, descriptor, None)
 
     def open(self, sealed: bytes) -> bytes:
         if len(sealed) < NONCE_SIZE:

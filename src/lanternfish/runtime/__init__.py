@@ -8,7 +8,7 @@ from lanternfish.runtime.control_socket import ControlServer, ask, survey
 from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.errors import Refused, explain
 from lanternfish.runtime.home import Home
-from lanternfish.runtime.saved_state import Memory
+from lanternfish.runtime.saved_state import SavedState
 from lanternfish.runtime.udp import Udp
 
-__all__ = ["ControlServer", "Driver", "Home", "Memory", "Refused", "Udp", "ask", "explain", "survey"]
+__all__ = ["ControlServer", "Driver", "Home", "Refused", "SavedState", "Udp", "ask", "explain", "survey"]

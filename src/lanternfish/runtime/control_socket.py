@@ -19,10 +19,10 @@ from lanternfish.runtime.home import Home
 
 Answerer = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> result; raises Refused
 
-LONGEST_REQUEST = 16 << 20  # room to choose among 100,000 files
-LONGEST_SOCKET_PATH = 100  # `sun_path` holds 108 bytes on Linux, and 104 on the BSDs
-MOST_FIXED_CIRCUITS = 64  # that a download may be told to use
-MOST_CONVERSATIONS = 64  # any more wait in the socket's backlog
+MAX_REQUEST = 16 << 20  # room to choose among 100,000 files
+MAX_SOCKET_PATH = 100  # `sun_path` holds 108 bytes on Linux, and 104 on the BSDs
+MAX_FIXED_CIRCUITS = 64  # that a download may be told to use
+MAX_CONVERSATIONS = 64  # any more wait in the socket's backlog
 ACCEPT_RETRY_AFTER = 0.1
 TIMEOUT = 30
 SURVEY_TIMEOUT = 5
@@ -37,7 +37,7 @@ class ControlServer:
 
     def __init__(self, home: Home, name: str, answer: Answerer) -> None:
         self._answer = answer
-        self._room = threading.Semaphore(MOST_CONVERSATIONS)
+        self._room = threading.Semaphore(MAX_CONVERSATIONS)
         self._closed = False
         self._path = home.folder("run") / f"{name}.sock"
         self._socket = socket.socket(socket.AF_UNIX)
@@ -70,7 +70,7 @@ class ControlServer:
         try:
             with contextlib.suppress(OSError), connection, connection.makefile("rb") as lines:
                 connection.settimeout(TIMEOUT)
-                connection.sendall(_line(self._reply(lines.readline(LONGEST_REQUEST))))
+                connection.sendall(_line(self._reply(lines.readline(MAX_REQUEST))))
         finally:
             self._room.release()
 
@@ -130,7 +130,7 @@ def _line(message: dict[str, Any]) -> bytes:
 @contextlib.contextmanager
 def _short(path: Path) -> Iterator[str]:
     """A name for the socket that fits in an address, however deep the home lies."""
-    if len(os.fsencode(path)) <= LONGEST_SOCKET_PATH:
+    if len(os.fsencode(path)) <= MAX_SOCKET_PATH:
         yield str(path)
         return
     import tempfile

@@ -18,8 +18,8 @@ from time import monotonic, sleep, time
 from typing import TypeVar
 
 from lanternfish.host import Event, Host, Node
-from lanternfish.runtime.loop_pacer import Rhythm
-from lanternfish.runtime.saved_state import Memory
+from lanternfish.runtime.loop_pacer import LoopPacer
+from lanternfish.runtime.saved_state import SavedState
 from lanternfish.runtime.udp import BATCH, Udp
 from lanternfish.runtime.workers import Callback, Workers
 
@@ -37,7 +37,7 @@ GC_THRESHOLDS = (5000, 5, 5)
 
 
 class Driver:
-    def __init__(self, udp: Udp, memory: Memory) -> None:
+    def __init__(self, udp: Udp, memory: SavedState) -> None:
         self.udp = udp
         self.host = Host(SystemRandom(), time() - monotonic(), memory.load())
         self.listeners: list[Callable[[Event, float], object]] = []  # each hears all that the node reports
@@ -104,25 +104,25 @@ class Driver:
         for descriptor in bell, *udp.sockets:
             poller.register(descriptor, select.POLLIN)
         rest_until = began = monotonic()
-        rhythm = Rhythm(host, began)
+        pacer = LoopPacer(host, began)
         self._empty_host(began)
         while not self._halted:
             now = monotonic()
-            rhythm.busy += now - began
+            pacer.busy += now - began
             if now < rest_until:
                 sleep(rest_until - now)
                 now = monotonic()
-                rhythm.woke(now - rest_until)
+                pacer.woke(now - rest_until)
             wait = timers.deadline() - now
             wait_ms = math.ceil(1000 * min(wait, 1)) if wait > 0 else 0
             ready = poller.poll(wait_ms)
             began = monotonic()
             if wait_ms and not ready:
-                rhythm.woke(began - now - wait_ms / 1000)
-            rest_until = began + rhythm.turn
+                pacer.woke(began - now - wait_ms / 1000)
+            rest_until = began + pacer.turn
 
-            if began >= rhythm.review_at:
-                rhythm.review(udp.sent + udp.received, began)
+            if began >= pacer.review_at:
+                pacer.review(udp.sent + udp.received, began)
                 host.unix_offset = time() - monotonic()  # the clock may be set, or the machine may have slept
 
             for descriptor, _ in ready:

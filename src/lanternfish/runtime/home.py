@@ -24,7 +24,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from lanternfish.runtime.errors import Refused, explain
-from lanternfish.runtime.saved_state import Memory
+from lanternfish.runtime.saved_state import SavedState
 
 SECRET_BYTES = 32
 
@@ -55,8 +55,8 @@ class Home:
         if home.is_relative_to(path) or path.is_relative_to(home):
             raise Refused(f"{path} holds this node's keys and history. Share only folders that do not.")
 
-    def memory(self, role: str) -> Memory:
-        return Memory(self.folder() / f"{role}.db")
+    def memory(self, role: str) -> SavedState:
+        return SavedState(self.folder() / f"{role}.db")
 
     def secret(self, role: str) -> bytes:
         """The role's secret key, which is made on first use and never replaced."""

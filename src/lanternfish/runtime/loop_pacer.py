@@ -11,17 +11,17 @@ PERIOD = 0.25
 
 # Each as on an idle machine, and as on a starved one.
 CELLS_PER_TURN = (8, 48)
-LONGEST_TURN = (0.005, 0.02)
+MAX_TURN = (0.005, 0.02)
 LATENESS = (0.0004, 0.002)  # of the average wake-up
 
-SHORTEST_TURN = 0.002
+MIN_TURN = 0.002
 HEAVY_CELLS_PER_S = 15_000  # above it the processor is dearer than two more milliseconds
 
-MOST_LATENESS = 0.01  # one long pause says little about the next wake-up
+MAX_LATENESS = 0.01  # one long pause says little about the next wake-up
 LATENESS_MEMORY = 128  # wake-ups
 
 
-class Rhythm:
+class LoopPacer:
     """Also keeps up the host's `load` and `lag`."""
 
     def __init__(self, host: Host, now: float) -> None:
@@ -34,7 +34,7 @@ class Rhythm:
         self._lateness = 0.0
 
     def woke(self, late: float) -> None:
-        self._lateness += (min(late, MOST_LATENESS) - self._lateness) / LATENESS_MEMORY
+        self._lateness += (min(late, MAX_LATENESS) - self._lateness) / LATENESS_MEMORY
 
     def review(self, moved: int, now: float) -> None:
         """`moved` counts all the datagrams ever sent and received."""
@@ -48,8 +48,8 @@ class Rhythm:
 
 
 def _turn_length(cells_per_s: float, shortage: float) -> float:
-    cells, longest = (idle + (starved - idle) * shortage for idle, starved in (CELLS_PER_TURN, LONGEST_TURN))
+    cells, longest = (idle + (starved - idle) * shortage for idle, starved in (CELLS_PER_TURN, MAX_TURN))
     if cells_per_s * longest < 0.5:
         return 0  # waiting would gather nothing
-    shortest = SHORTEST_TURN * (2 if cells_per_s > HEAVY_CELLS_PER_S else 1)
+    shortest = MIN_TURN * (2 if cells_per_s > HEAVY_CELLS_PER_S else 1)
     return min(max(cells / cells_per_s, shortest), longest)

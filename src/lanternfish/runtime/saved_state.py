@@ -19,7 +19,7 @@ _FIRST_TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
 _TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INTEGER)"
 
 
-class Memory:
+class SavedState:
     """A failing disk must not stop a node, so trouble is logged, and the values wait for the next save."""
 
     def __init__(self, path: Path) -> None:

@@ -25,7 +25,7 @@ CHECK_INTERVAL = 0.5
 SAVE_INTERVAL = 10  # a crash forgets no more traffic than this
 
 
-class Meter:
+class TrafficMeter:
     def __init__(
         self, driver: Driver, home: Home, role: str, limit: int | None, on_change: Callable[[float], object]
     ) -> None:

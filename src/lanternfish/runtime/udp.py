@@ -33,7 +33,7 @@ _READ_BYTES = sizes.CELL + 1
 
 # Linux cuts a buffer of up to 64 KB into datagrams of one size (UDP_SEGMENT, which Python does not name).
 _SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if sys.platform == "linux" else []
-MOST_SEGMENTS = 44
+MAX_SEGMENTS = 44
 
 _ADVICE = {
     errno.EADDRINUSE: "Stop the program that uses it, or choose another port.",
@@ -106,7 +106,7 @@ class Udp:
         done = 0
         if _SEGMENTING and set(map(len, datagrams)) == {sizes.CELL}:
             with contextlib.suppress(OSError):  # an old kernel, or a device that cannot: one by one will do
-                while run := datagrams[done : done + MOST_SEGMENTS]:
+                while run := datagrams[done : done + MAX_SEGMENTS]:
                     sock.sendmsg(run, _SEGMENTING, 0, address)
                     done += len(run)
         self.sent += done

@@ -10,7 +10,7 @@ from lanternfish.store.mounts import mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.saved import Holding, saved_at, saved_in, staging_name
-from lanternfish.store.shared_path import Changes, Shelf
+from lanternfish.store.shared_path import Changes, SharedPath
 from lanternfish.store.source import REPLACED, STAGING, Damaged, Source, StoreError
 
 __all__ = [
@@ -26,7 +26,7 @@ __all__ = [
     "LocalDisk",
     "PieceSet",
     "PieceStore",
-    "Shelf",
+    "SharedPath",
     "Source",
     "StoreError",
     "mount_point",

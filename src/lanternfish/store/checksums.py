@@ -14,7 +14,7 @@ from lanternfish.manifest import PIECE, Manifest, Span
 from lanternfish.store.disk import Disk
 from lanternfish.store.source import read_or_nothing
 
-LONGEST_STRETCH = 16  # pieces, which are in memory together
+MAX_STRETCH = 16  # pieces, which are in memory together
 
 
 class Checksums:
@@ -32,7 +32,7 @@ class Checksums:
         stretch: list[memoryview] = []
         following = None
         for (file, offset, size), content in spans:
-            if (file, offset) != following or len(stretch) == LONGEST_STRETCH:
+            if (file, offset) != following or len(stretch) == MAX_STRETCH:
                 stretch = stretches[self._manifest.pieces_of(file)[offset // PIECE]] = []
             stretch.append(content)
             following = file, offset + size
@@ -45,7 +45,7 @@ class Checksums:
             return range(0)
         [(file, offset, _)] = self._manifest.spans(first)
         starts, end = [], first
-        while end - first < LONGEST_STRETCH and end in self._manifest.pieces_of(file) and self._lengths[end]:
+        while end - first < MAX_STRETCH and end in self._manifest.pieces_of(file) and self._lengths[end]:
             starts.append(end)
             end += self._lengths[end]
         size = sum(map(self._manifest.piece_bytes, range(first, end)))

@@ -18,7 +18,7 @@ import errno
 from collections.abc import Collection
 from pathlib import Path
 
-from lanternfish.manifest import Manifest, ShareLink, shown
+from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.store.disk import LOCAL, Disk, Kind, remove_tree
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.patience import Patience
@@ -34,7 +34,7 @@ _NOT_OURS_TO_SYNC = errno.EACCES, errno.EINVAL, errno.EROFS
 class Destination:
     def __init__(
         self,
-        link: ShareLink,
+        uri: ShareUri,
         directory: Path,
         *,
         disk: Disk = LOCAL,
@@ -45,11 +45,11 @@ class Destination:
 
         Without `begin`, the download must be there already, and nothing is made in its absence.
         """
-        self.link = link
+        self.uri = uri
         self.directory = disk.resolve(directory)
         self._disk = disk
         self._repair = repair
-        self._staging = self.directory / STAGING / staging_name(link)
+        self._staging = self.directory / STAGING / staging_name(uri)
         self._ledger = Ledger(disk, self._staging)
         self._rested_with: int | None = None  # while at rest, a hash of what the ledger lists
         self._patience = Patience(disk)
@@ -72,15 +72,15 @@ class Destination:
 
     def stored_manifest(self) -> Manifest | None:
         encoded = self._stored()
-        return Manifest(encoded) if ShareLink.of(encoded) == self.link else None
+        return Manifest(encoded) if ShareUri.of(encoded) == self.uri else None
 
     def _stored(self) -> bytes:
         require(self._disk, self._staging)
-        return read_or_nothing(self._patience, self._staging / "manifest", 0, self.link.manifest_size + 1)
+        return read_or_nothing(self._patience, self._staging / "manifest", 0, self.uri.manifest_size + 1)
 
     def open(self, manifest: Manifest, files: Collection[int] | None = None) -> PieceStore:
         """Raises StoreError, having changed nothing, if the collection's name is taken by other data."""
-        assert manifest.link == self.link
+        assert manifest.uri == self.uri
         disk, path = self._disk, self._staging / "manifest"
         require(disk, self._staging)
         if files is not None and not all(0 <= file < len(manifest.files) for file in files):

@@ -154,7 +154,7 @@ class PieceStore:
     def _refuse_if_superseded(self) -> None:
         """What looks like damage to our files may be another edition, saved under the same name since."""
         latest = saved_at(self.path, self._disk) if self._disk.stat(self.path) else None
-        if latest and latest.manifest.link != self.manifest.link:
+        if latest and latest.manifest.uri != self.manifest.uri:
             raise self._places.occupied(self.path)
 
     def _small_and_sound(self, index: int) -> bool:

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from lanternfish.manifest import LARGEST_MANIFEST, Manifest, ShareLink
+from lanternfish.manifest import MAX_MANIFEST, Manifest, ShareUri
 from lanternfish.store.disk import LOCAL, Disk, Kind
 from lanternfish.store.source import STAGING, read_or_nothing
 
@@ -25,9 +25,9 @@ class Holding:
         return self.path.joinpath(*self.manifest.files[file].path) if self.manifest.is_folder else self.path
 
 
-def staging_name(link: ShareLink) -> str:
+def staging_name(uri: ShareUri) -> str:
     # Paths turn up in error messages, so this must not give the link away.
-    return hashlib.sha256(b"lanternfish workshop" + link.info_hash).hexdigest()[:32]
+    return hashlib.sha256(b"lanternfish workshop" + uri.info_hash).hexdigest()[:32]
 
 
 def note_saved(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[int]) -> None:
@@ -64,8 +64,8 @@ class Record:
 
     def manifest(self) -> Manifest | None:
         """The folder is named after the link, so this is checked against the link."""
-        encoded = read_or_nothing(self.disk, self.path / "manifest", 0, LARGEST_MANIFEST)
-        return Manifest(encoded) if staging_name(ShareLink.of(encoded)) == self.path.name else None
+        encoded = read_or_nothing(self.disk, self.path / "manifest", 0, MAX_MANIFEST)
+        return Manifest(encoded) if staging_name(ShareUri.of(encoded)) == self.path.name else None
 
     def marks(self, manifest: Manifest) -> bytes:
         return read_or_nothing(self.disk, self.path / "saved", 0, len(manifest.files))

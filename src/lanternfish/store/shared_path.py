@@ -25,7 +25,7 @@ class Changes:
         return self.missing + self.edited + self.damaged
 
 
-class Shelf:
+class SharedPath:
     def __init__(self, disk: Disk, root: Path, name: str, hashes: Hashes) -> None:
         """Reads nothing."""
         self.path = root
@@ -44,7 +44,7 @@ class Shelf:
         self._failing: dict[int, list[int]] = {}  # the files to blame, by each piece whose last read failed
 
     @classmethod
-    def open(cls, path: Path, cache: Path | None = None, *, disk: Disk = LOCAL) -> "Shelf":
+    def open(cls, path: Path, cache: Path | None = None, *, disk: Disk = LOCAL) -> "SharedPath":
         """Hashes each file, unless the folder `cache` knows it.
 
         A file that was edited makes a new collection, while one that has rotted is found to be damaged.

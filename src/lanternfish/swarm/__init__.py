@@ -4,6 +4,6 @@
 verifies and commits each piece. The modules here are what both share.
 """
 
-from lanternfish.swarm.disk_queue import DiskErrand
+from lanternfish.swarm.disk_queue import DiskQueue
 
-__all__ = ["DiskErrand"]
+__all__ = ["DiskQueue"]

@@ -19,7 +19,7 @@ _ADVICE = {
 }
 
 
-class DiskErrand:
+class DiskQueue:
     """Runs one job after another on a store, repeating any that the disk refuses."""
 
     def __init__(self, host: Host, queue: str, on_refused: Callable[[str, float], None]) -> None:

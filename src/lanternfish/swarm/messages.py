@@ -8,18 +8,18 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.swarm import bits
 from lanternfish.wire import Malformed, Reader
-from lanternfish.wire.sizes import CHUNK, LARGEST_PARCEL
+from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
-CHUNKS_IN_PARCEL = LARGEST_PARCEL // CHUNK
+CHUNKS_IN_PARCEL = MAX_PARCEL // CHUNK
 SPANS_IN_MESSAGE = 160
 WORDS_IN_MESSAGE = 110
 WORDS_IN_GREETING = 50
 GREETING_SIZE = 2 + 10 * WORDS_IN_GREETING
 TOKEN = 8
-SHARE_STEPS = (2, 6, 20, 60, 200, 600, 2000)
+FAIR_RATE_STEPS = (2, 6, 20, 60, 200, 600, 2000)
 
 
 class Up(IntEnum):
@@ -28,7 +28,7 @@ class Up(IntEnum):
     WANT = 1
     CANCEL = 2
     WATCH = 3  # tell me, on this channel, whenever your holdings change
-    HURRY = 4  # the download is ending: spend idle time on copies of what is in flight
+    ENDGAME = 4  # the download is ending: spend idle time on copies of what is in flight
     INTRODUCE = 5
 
 
@@ -42,8 +42,8 @@ class Down(IntEnum):
     FULL = 5  # my uplink is the limit, so more channels would bring you nothing
 
 
-def manifest_parts(link: ShareLink) -> int:
-    return -(-link.manifest_size // LARGEST_PARCEL)
+def manifest_parts(uri: ShareUri) -> int:
+    return -(-uri.manifest_size // MAX_PARCEL)
 
 
 def chunk_count(size: int) -> int:
@@ -96,9 +96,9 @@ def read_set(reader: Reader) -> int:
     return int.from_bytes(packed, "little")
 
 
-def coarse(share: float) -> int:
+def coarse(fair_rate: float) -> int:
     """One of seven values. A seeder that also runs a relay would recognise an exact hint as its own."""
-    return max((step for step in SHARE_STEPS if step <= share), default=SHARE_STEPS[0])
+    return max((step for step in FAIR_RATE_STEPS if step <= fair_rate), default=FAIR_RATE_STEPS[0])
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,7 +106,7 @@ class Hello:
     """Rides in the introduction, so that the seeder can start without waiting a round trip."""
 
     token: bytes  # the same on one download's channels to one seeder, and unrelated to any other
-    share: int  # of the downloader's circuit, in cells a second
+    fair_rate: int  # of the downloader's circuit, in cells a second
     rtt: float  # of the downloader's circuit
     watch: bool
     wants_manifest: bool
@@ -114,14 +114,14 @@ class Hello:
 
     def encode(self) -> bytes:
         flags = self.watch | self.wants_manifest << 1 | self.seeds << 2
-        hints = (min(value, 0xFFFF).to_bytes(2) for value in (self.share, round(self.rtt * 10)))
+        hints = (min(value, 0xFFFF).to_bytes(2) for value in (self.fair_rate, round(self.rtt * 10)))
         return self.token + b"".join(hints) + flags.to_bytes()
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Hello":
         reader = Reader(encoded)
-        token, share, tenths, flags = reader.take(TOKEN), reader.uint(2), reader.uint(2), reader.uint(1)
-        return cls(token, share, tenths / 10, bool(flags & 1), bool(flags & 2), bool(flags & 4))
+        token, fair_rate, tenths, flags = reader.take(TOKEN), reader.uint(2), reader.uint(2), reader.uint(1)
+        return cls(token, fair_rate, tenths / 10, bool(flags & 1), bool(flags & 2), bool(flags & 4))
 
 
 EVERYTHING = -1  # the set of all numbers
@@ -134,9 +134,9 @@ def write_greeting(held: int, manifest: bytes = b"") -> bytes:
     return greeting.ljust(GREETING_SIZE, b"\0")
 
 
-def read_enclosure(greeting: bytes, link: ShareLink) -> bytes:
+def read_enclosure(greeting: bytes, uri: ShareUri) -> bytes:
     """Only the link's hash can tell whether this is the manifest."""
-    return greeting[1 : 1 + link.manifest_size]
+    return greeting[1 : 1 + uri.manifest_size]
 
 
 def read_greeting(greeting: bytes) -> int:

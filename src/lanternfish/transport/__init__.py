@@ -6,8 +6,8 @@ small ordered messages ride in the acknowledgements. Nothing here knows of circu
 
 from lanternfish.transport.congestion import Controller, Sample
 from lanternfish.transport.downlink import Downlink
-from lanternfish.transport.frames import LARGEST_UPSTREAM
+from lanternfish.transport.frames import MAX_UPSTREAM
 from lanternfish.transport.receiver import Receiver
 from lanternfish.transport.sender import Sender
 
-__all__ = ["LARGEST_UPSTREAM", "Controller", "Downlink", "Receiver", "Sample", "Sender"]
+__all__ = ["MAX_UPSTREAM", "Controller", "Downlink", "Receiver", "Sample", "Sender"]

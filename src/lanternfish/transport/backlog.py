@@ -32,7 +32,7 @@ SLOW = 0.5
 # Spurts that leave no trace grow longer and faster, which frees a channel that a crowd had made very slow.
 BOLD_AFTER = 2
 BOLD = 3.0
-MOST_DOUBLINGS = 3  # of TARGET_CELLS
+MAX_DOUBLINGS = 3  # of TARGET_CELLS
 
 # Eight channels that start together at this rate just fill a downlink of 9 Mbit/s.
 FASTEST_START = 100.0
@@ -48,10 +48,10 @@ QUEUE_SPAN_CELLS = 16
 QUEUE_SPAN_RTTS = 0.5
 
 # Relays drop what has waited longer, so a longer predicted backlog does not exist.
-LONGEST_BACKLOG = 1.5
+MAX_BACKLOG = 1.5
 SPARE_CELLS = 16
 
-LONGEST_RTT = 4.0  # a receiver that answers later than this gets no wider a window for it
+MAX_RTT = 4.0  # a receiver that answers later than this gets no wider a window for it
 
 DRAIN_MARGIN = 0.08  # for the error in the rate
 
@@ -60,11 +60,11 @@ SAMPLE_INTERVAL = 0.005  # closer ones are passed over, so the history spans a s
 
 
 class BacklogController:
-    def __init__(self, share: float, rtt: float) -> None:
-        self.rate = self._first_rate = min(FASTEST_START, max(1.0, share / 2))
-        self._hint = share  # zero once the path has shown its limit
+    def __init__(self, fair_rate: float, rtt: float) -> None:
+        self.rate = self._first_rate = min(FASTEST_START, max(1.0, fair_rate / 2))
+        self._hint = fair_rate  # zero once the path has shown its limit
         self._rtt = rtt
-        self._allowance = math.inf
+        self._max_rate = math.inf
         self._baseline = Baseline()
         self._losses = LossWatch()
 
@@ -93,9 +93,9 @@ class BacklogController:
         self._pauses.append(self._sent)
 
     def allow(self, rate: float) -> None:
-        if rate == math.inf and self.rate >= 0.9 * self._allowance:
+        if rate == math.inf and self.rate >= 0.9 * self._max_rate:
             self.rate = max(self.rate, self._first_rate)  # set free, it does as well as a new channel
-        self._allowance = max(SLOWEST, rate)
+        self._max_rate = max(SLOWEST, rate)
         self._plan()
 
     def acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
@@ -109,7 +109,7 @@ class BacklogController:
         if queue > OVERFULL:
             self._losses.excuse(self._sent)  # the delay already answers for it
         self._losses.observe(sample, self.rate, rtt, self._sent)
-        self.rate = max(SLOWEST, min(self.rate, self._allowance, self._losses.ceiling))
+        self.rate = max(SLOWEST, min(self.rate, self._max_rate, self._losses.ceiling))
         self._predict(sample, queue, now)
 
         if self._queued_run:
@@ -168,16 +168,16 @@ class BacklogController:
         sent, empty_at = self._last_empty
         if sent >= last.ordinal:
             clear_at = max(clear_at, empty_at + (self._sent - sent) / self.rate)
-        self._clear_at = min(clear_at, now + LONGEST_BACKLOG + SPARE_CELLS / self.rate)
+        self._clear_at = min(clear_at, now + MAX_BACKLOG + SPARE_CELLS / self.rate)
 
     def _plan(self) -> None:
-        ceiling = min(self._allowance, self._losses.ceiling)
+        ceiling = min(self._max_rate, self._losses.ceiling)
         self.rate = rate = max(SLOWEST, min(self.rate, ceiling))
         gain = max(BOLD if self._clean_spurts >= BOLD_AFTER else FAST, min(FAST_AT_START, self._hint / rate))
-        cells = TARGET_CELLS << min(self._clean_spurts, MOST_DOUBLINGS)
+        cells = TARGET_CELLS << min(self._clean_spurts, MAX_DOUBLINGS)
         # A faster spurt is over sooner, and must still be long enough to measure.
         self._target = (TARGET if gain == FAST else 2 * TARGET) + cells / rate
         self._service = 1 / rate
         self._fast = 1 / max(rate, min(gain * rate, ceiling))
         self._slow = self._service / SLOW
-        self.window = 2 * rate * (min(self._rtt, LONGEST_RTT) + TARGET) + SPARE_CELLS
+        self.window = 2 * rate * (min(self._rtt, MAX_RTT) + TARGET) + SPARE_CELLS

@@ -22,7 +22,7 @@ RATE_TICKS = 8
 
 # Times below are in loops: how long an allowance takes to show in the arrivals.
 LOOP_RTTS = 1.3
-SHORTEST_LOOP = 0.5
+MIN_LOOP = 0.5
 DRAIN_LOOPS = 2.5
 
 # A queue that outlasts our draining is someone else's download, to which we give way by this much a loop.
@@ -46,8 +46,8 @@ NEARLY_FULL = 0.6  # of the budget
 
 # This part of the budget is shared equally, so that new channels grow. The rest goes by what each delivers.
 EQUAL_PART = 0.25
-LEAST_ALLOWANCE = 4.0
-LEAST_BUDGET = 16.0  # those floors together, or many channels would overfill a thin line
+MIN_GRANTED_RATE = 4.0
+MIN_BUDGET = 16.0  # those floors together, or many channels would overfill a thin line
 ACTIVE_FOR = 3.0
 
 
@@ -90,11 +90,11 @@ class Downlink:
     def leave(self, member: Member) -> None:
         self._members.pop(member, None)
 
-    def allowance(self, member: Member, now: float) -> float:
+    def max_rate(self, member: Member, now: float) -> float:
         """The cells a second that may arrive on that channel."""
         self._timer.set_by(now + TICK)
         earned = min(1.0, member.rate / self._active_rate) if self._active_rate else 1 / self._active
-        least = min(LEAST_ALLOWANCE, LEAST_BUDGET / self._active)
+        least = min(MIN_GRANTED_RATE, MIN_BUDGET / self._active)
         return max(least, self.budget * (EQUAL_PART / self._active + (1 - EQUAL_PART) * earned))
 
     def _tick(self, now: float) -> None:
@@ -117,7 +117,7 @@ class Downlink:
         if not standing and self.budget == math.inf:
             return
         self._active, self._active_rate = len(active), sum(member.rate for member in active)
-        loop = max(SHORTEST_LOOP, LOOP_RTTS * statistics.median(member.rtt for member in active))
+        loop = max(MIN_LOOP, LOOP_RTTS * statistics.median(member.rtt for member in active))
         if standing:
             self._drain(now, loop)
         else:

@@ -25,17 +25,17 @@ PING: Final = 2
 # Each acknowledgement repeats what the last several said, so that losing a few costs nothing.
 # The bitmap gives way to messages, down to the shorter length.
 BITMAP_BITS = 4096
-_SHORTEST_BITMAP = 192  # bytes
+_MIN_BITMAP = 192  # bytes
 MARKS = 16
 
-LARGEST_UPSTREAM = 900
+MAX_UPSTREAM = 900
 
 _ACK = struct.Struct(">BQIeBIB")
 _MARK = struct.Struct(">II")
-MESSAGE_ROOM = PLAINTEXT - _ACK.size - MARKS * _MARK.size - 2 - _SHORTEST_BITMAP
+MESSAGE_ROOM = PLAINTEXT - _ACK.size - MARKS * _MARK.size - 2 - _MIN_BITMAP
 
-_LONGEST_AGE = 2**32 - 1
-_LARGEST_ALLOWANCE = 65504  # it is a half-precision float, for it may be well under a cell a second
+_MAX_AGE = 2**32 - 1
+_MAX_ENCODED_RATE = 65504  # it is a half-precision float, for it may be well under a cell a second
 
 # A duration in one byte: from a millisecond to a minute, in steps of 4%.
 DURATIONS = tuple(0.001 * 2 ** (code / 16) for code in range(256))
@@ -65,7 +65,7 @@ class Ack:
     end: int  # one above the highest data cell that has arrived
     bitmap: bytes  # bit i, from the right: data cell `end - 1 - i` has arrived
     marks: tuple[tuple[int, float], ...]  # (number, arrival) of some recent cells, oldest first
-    allowance: float  # the most cells a second that the receiver wants sent; may be infinite
+    max_rate: float  # the most cells a second that the receiver wants sent; may be infinite
     first_message: int
     messages: tuple[bytes, ...]
 
@@ -74,20 +74,20 @@ class Ack:
             KEEPALIVE if self.wants_answer else ACK,
             round(self.time * 1e6),
             self.end,
-            self.allowance if self.allowance <= _LARGEST_ALLOWANCE else math.inf,
+            self.max_rate if self.max_rate <= _MAX_ENCODED_RATE else math.inf,
             len(self.marks),
             self.first_message,
             len(self.messages),
         )
-        marks = [_MARK.pack(n, min(_LONGEST_AGE, round((self.time - at) * 1e6))) for n, at in self.marks]
+        marks = [_MARK.pack(n, min(_MAX_AGE, round((self.time - at) * 1e6))) for n, at in self.marks]
         front = b"".join([fixed, *marks, *map(sized, self.messages)])
         return (front + sized(self.bitmap[len(front) + 2 - PLAINTEXT :])).ljust(PLAINTEXT, b"\0")
 
     @classmethod
     def parse(cls, plaintext: bytes) -> "Ack":
         reader = Reader(plaintext)
-        kind, micros, end, allowance, mark_count, first, count = _ACK.unpack(reader.take(_ACK.size))
-        if kind not in (ACK, KEEPALIVE) or mark_count > MARKS or not allowance >= 0:
+        kind, micros, end, max_rate, mark_count, first, count = _ACK.unpack(reader.take(_ACK.size))
+        if kind not in (ACK, KEEPALIVE) or mark_count > MARKS or not max_rate >= 0:
             raise Malformed("not an acknowledgement")
         marks = _MARK.iter_unpack(reader.take(mark_count * _MARK.size))
         messages = tuple([reader.sized() for _ in range(count)])
@@ -97,7 +97,7 @@ class Ack:
             end,
             reader.sized(),
             tuple([(number, (micros - age) / 1e6) for number, age in marks]),
-            allowance,
+            max_rate,
             first,
             messages,
         )

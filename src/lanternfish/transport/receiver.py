@@ -41,7 +41,7 @@ BACKOFF = 1.5
 # A clock's error in speed is a fingerprint of its machine, so each channel adds a larger one of its own.
 CLOCK_DISGUISE = 100e-6
 
-MOST_PINGS_WAITING = 8  # the oldest is dropped
+MAX_PINGS_WAITING = 8  # the oldest is dropped
 _BITMAP_MASK = (1 << BITMAP_BITS) - 1
 
 
@@ -86,7 +86,7 @@ class Receiver:
 
         self._outbox = Outbox()
         self._runs: deque[Run] = deque()  # one for each acknowledgement about to leave
-        self._pings: deque[int] = deque(maxlen=MOST_PINGS_WAITING)
+        self._pings: deque[int] = deque(maxlen=MAX_PINGS_WAITING)
         self._due = False
         self._copies = 1
         self._retries = 0
@@ -208,7 +208,7 @@ class Receiver:
             self._end,
             self._bitmap.to_bytes(BITMAP_BITS // 8),
             tuple(self._marks),
-            self._downlink.allowance(self, now) / (1 - min(self.loss, WORST_LOSS)),
+            self._downlink.max_rate(self, now) / (1 - min(self.loss, WORST_LOSS)),
             *self._runs.popleft(),
         )
         return self._sealer.seal(ack.encode())

@@ -16,7 +16,7 @@ REORDERING = 0.03
 
 # A longer flight loses both copies of something anyway, so duplicating it would save no round trip.
 SHORT_FLIGHT = 64
-MOST_LOSSES = 3  # that earn a message another copy
+MAX_LOSSES = 3  # that earn a message another copy
 
 
 class Message:
@@ -72,10 +72,10 @@ class Flight:
         """
         if self._spares is None:
             worthy = [cell[3] for cell in self._cells if self._short or cell[3].losses]
-            self._spares = worthy * (copies + MOST_LOSSES - 1)
+            self._spares = worthy * (copies + MAX_LOSSES - 1)
         while self._spares:
             message = self._spares.pop()
-            if message.body is not None and message.copies < copies + min(message.losses, MOST_LOSSES):
+            if message.body is not None and message.copies < copies + min(message.losses, MAX_LOSSES):
                 return message
         return None
 

@@ -20,8 +20,8 @@ from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import MESSAGE, PAYLOAD
 
 # No new message is taken beyond this many in flight: 20 MB, or 90 Mbit/s over a round trip of two seconds.
-MOST_IN_FLIGHT = 16384
-MOST_PONGS_WAITING = 8  # the oldest is dropped
+MAX_IN_FLIGHT = 16384
+MAX_PONGS_WAITING = 8  # the oldest is dropped
 
 DEAD_AFTER = 60.0  # of silence; a live receiver speaks every ten seconds, and repeats itself if unanswered
 
@@ -31,11 +31,11 @@ TICK = 0.004
 
 # When nothing more is coming, the receiver is asked to answer within this time.
 PROMPT_HOLD = 0.025
-LONGEST_HOLD = 10.0
+MAX_HOLD = 10.0
 
 # In each round trip of a stall, since half may go unanswered. After some round trips they grow rarer.
 PROBES = 8
-PATIENCE = 4
+ROUND_TRIPS_BEFORE_BACKOFF = 4
 
 # An acknowledgement costs relays as much as a data cell. So one comes for every 32 cells, or more if that
 # still leaves several a round trip, or fewer if the channel is so slow that 32 would take too long.
@@ -80,7 +80,7 @@ class Sender:
         supply: Callable[[float], bytes | None],
         on_message: Callable[[bytes, float], object],
         on_dead: Callable[[float], object],
-        share: float,
+        fair_rate: float,
         rtt: float,
         controller: Callable[[float, float], Controller] = BacklogController,
     ) -> None:
@@ -95,11 +95,11 @@ class Sender:
         self._on_dead = on_dead
         self._closed = False
 
-        self._controller = controller(share, rtt)
+        self._controller = controller(fair_rate, rtt)
         self._flight = Flight()
         self._settled = self._arrived = 0.0
         self._inbox = Inbox()
-        self._pongs: deque[bytes] = deque(maxlen=MOST_PONGS_WAITING)
+        self._pongs: deque[bytes] = deque(maxlen=MAX_PONGS_WAITING)
         self._owes_answer = False
         self._newest_ack = -1
         self._next_skip = host.random.randrange(1, SKIP_ONE_IN // 4)
@@ -161,7 +161,7 @@ class Sender:
             return self._stalled(now)
         message = flight.next_lost() if flight.lost else None
         if message is None:
-            body = self._supply(now) if flight.unacknowledged < MOST_IN_FLIGHT else None
+            body = self._supply(now) if flight.unacknowledged < MAX_IN_FLIGHT else None
             if self._closed:
                 return None
             if body is None and not self._dry:
@@ -207,7 +207,9 @@ class Sender:
                 self._probe_at = now + max(pause, self.rtt / PROBES / 2)
             elif now >= self._probe_at and (message := self._flight.next_probe()) is not None:
                 silence = now - self._progress_at
-                self._probe_at = now + max(pause, max(self.rtt, silence / PATIENCE) / PROBES)
+                self._probe_at = now + max(
+                    pause, max(self.rtt, silence / ROUND_TRIPS_BEFORE_BACKOFF) / PROBES
+                )
                 head = header(DATA, self._spacing, PROMPT_HOLD, self.rtt, self._inbox.delivered)
                 return self._transmit(message, head, now)
             self._timer.set(max(self._probe_at, now + TICK))
@@ -236,7 +238,7 @@ class Sender:
             self._die(now)
             return
         # Probes and withdrawals let a few cells past the window, which a receiver could milk for ever.
-        if self._sealer.exhausted or self._flight.sent - self._flight.reported > 2 * MOST_IN_FLIGHT:
+        if self._sealer.exhausted or self._flight.sent - self._flight.reported > 2 * MAX_IN_FLIGHT:
             self._die(now)
             return
         messages = self._inbox.accept(ack.first_message, ack.messages)
@@ -251,7 +253,7 @@ class Sender:
     def _learn(self, ack: Ack, now: float) -> None:
         if ack.end > self._sealer.count:
             raise Malformed("acknowledged a cell that was never sent")
-        self._controller.allow(ack.allowance)
+        self._controller.allow(ack.max_rate)
         flight = self._flight
         reported, arrived = flight.reported, flight.arrived
         samples = flight.settle(ack, self.rtt)
@@ -273,9 +275,9 @@ class Sender:
         if self.copies > 1 and self._dry:
             wanted = max(FIRST_SPACING, wanted / HURRIED_ACKS)
         self._spacing = every = SPACINGS[bisect(SPACINGS, wanted) - 1]
-        self._hold = min(LONGEST_HOLD, max(PROMPT_HOLD, 2 * every / rate))
+        self._hold = min(MAX_HOLD, max(PROMPT_HOLD, 2 * every / rate))
         self._header = header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)
-        self._window = min(MOST_IN_FLIGHT, self._controller.window + 4 * every)
+        self._window = min(MAX_IN_FLIGHT, self._controller.window + 4 * every)
 
     def _die(self, now: float) -> None:
         self.close()

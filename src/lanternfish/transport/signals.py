@@ -12,7 +12,7 @@ NEAR_BASELINE = 0.03
 
 # Loss is judged over at least this many cells, and a round trip.
 ROUND_CELLS = 200
-SHORTEST_ROUND = 0.1
+MIN_ROUND = 0.1
 USUAL_LOSS = 0.25  # assumed until measured
 USUAL_LOSS_CELLS = 100.0  # that assumption weighs as much as this many
 WORST_LOSS = 0.4  # more than this is congestion, whatever the path seems to say
@@ -102,7 +102,7 @@ class LossWatch:
             self._start = sample
             return
         cells, seconds = sample.ordinal - start.ordinal, sample.sent - start.sent
-        if cells < ROUND_CELLS or seconds < max(rtt, SHORTEST_ROUND):
+        if cells < ROUND_CELLS or seconds < max(rtt, MIN_ROUND):
             return
         self._start = sample
         received = sample.received - start.received

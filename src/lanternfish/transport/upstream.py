@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Sequence
 from itertools import islice
 
-from lanternfish.transport.frames import LARGEST_UPSTREAM, MESSAGE_ROOM
+from lanternfish.transport.frames import MAX_UPSTREAM, MESSAGE_ROOM
 
 # How far the downloader may run ahead of what is confirmed. A confirmation is one byte, hence the first;
 # the second bounds what a seeder holds out of order. Messages beyond either wait, and are ignored if sent.
@@ -32,7 +32,7 @@ class Outbox:
         return self._offered < len(self._messages)
 
     def add(self, message: bytes) -> None:
-        if len(message) > LARGEST_UPSTREAM:
+        if len(message) > MAX_UPSTREAM:
             raise ValueError(f"a message of {len(message)} bytes does not fit an acknowledgement")
         self._messages.append(message)
         self.backlog += 2 + len(message)

@@ -23,4 +23,4 @@ MESSAGE = PAYLOAD - (COUNTER + TAG) - 4
 CHUNK = MESSAGE - 5
 
 # A chunk's position has one byte for its place in the parcel.
-LARGEST_PARCEL = 256 * CHUNK
+MAX_PARCEL = 256 * CHUNK

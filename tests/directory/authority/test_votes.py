@@ -6,10 +6,10 @@ from dataclasses import replace
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lab.rigs.directory import edition_of, made_up, network_of, records_of, secret
+from lab.rigs.directory import consensus_of, made_up, network_of, records_of, secret
 from lanternfish.directory import Side
-from lanternfish.directory.authority.gossip import FRAGMENT_SIZE, MOST_FRAGMENTS
-from lanternfish.directory.authority.votes import MOST_CHANGES, Vote, commit, limit_changes, merge
+from lanternfish.directory.authority.gossip import FRAGMENT_SIZE, MAX_FRAGMENTS
+from lanternfish.directory.authority.votes import MAX_CHANGES, Vote, commit, limit_changes, merge
 from lanternfish.directory.consensus import Signed
 from lanternfish.directory.records import decode_relay
 
@@ -17,9 +17,9 @@ REVEALS = [secret(f"reveal {seat}")[:16] for seat in range(3)]
 
 
 def base_of(relays):
-    edition = edition_of(relays, 1)
+    consensus = consensus_of(relays, 1)
     return replace(
-        edition, signed=Signed(replace(edition.header, commitments=tuple(map(commit, REVEALS))), {})
+        consensus, signed=Signed(replace(consensus.header, commitments=tuple(map(commit, REVEALS))), {})
     )
 
 
@@ -64,7 +64,7 @@ def test_the_outcome_lies_between_the_honest_opinions(listed, one, other, lie):
         assert key not in before or relay.place == before[key].place
 
 
-def test_with_an_honest_directory_away_a_cheat_can_only_keep_things_as_they_are():
+def test_with_an_honest_authority_away_a_cheat_can_only_keep_things_as_they_are():
     listed = [made_up(0), made_up(1)]
     outcome = merged(listed, listed, None, [replace(listed[0], capacity=1), made_up(2)])
     assert outcome == {relay.key: relay for relay in listed}
@@ -104,16 +104,16 @@ def test_newcomers_wait_when_only_a_cheat_knows_the_draw():
 
 def test_the_largest_vote_fits_its_messages():
     base = base_of([])
-    relays = [made_up(n, family=bytes(8), address6=("2600::1", 7)) for n in range(MOST_CHANGES + 100)]
+    relays = [made_up(n, family=bytes(8), address6=("2600::1", 7)) for n in range(MAX_CHANGES + 100)]
     records = limit_changes(base.records, records_of(relays))
-    assert len(records) == MOST_CHANGES
+    assert len(records) == MAX_CHANGES
     vote = Vote(records, bytes(16), bytes(16), network_of("abcdefghi"))
     assert Vote.decode(vote.encode(base), base) == vote
-    assert len(vote.encode(base)) <= MOST_FRAGMENTS * FRAGMENT_SIZE
+    assert len(vote.encode(base)) <= MAX_FRAGMENTS * FRAGMENT_SIZE
 
 
 def test_changes_that_are_outvoted_keep_neither_newcomers_nor_other_changes_waiting():
-    numbers = range(2 * MOST_CHANGES)
+    numbers = range(2 * MAX_CHANGES)
     base, newcomers = records_of(map(made_up, numbers)), records_of(made_up(-n) for n in range(1, 20))
     rerated = records_of(made_up(n, capacity=1000) for n in numbers)
     votes = [limit_changes(base, tuple(sorted(rerated + newcomers)), serial) for serial in range(30)]

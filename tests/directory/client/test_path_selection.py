@@ -10,7 +10,7 @@ import pytest
 from lab import MBIT
 from lab.rigs.directory import Reader, made_up
 from lanternfish.directory import Side
-from lanternfish.directory.client import Paths
+from lanternfish.directory.client import PathSelector
 from lanternfish.directory.client.guards import ALONE_AFTER, FIRST_REST
 from lanternfish.directory.periods import DAY, HOUR
 from lanternfish.wire import sizes
@@ -21,14 +21,14 @@ RELAYS = [made_up(number) for number in range(60)]
 
 def paths_over(relays, side=Side.DOWNLOAD, **options):
     reader = Reader(relays, **options)
-    return reader, Paths(reader.host, reader.follower, side)
+    return reader, PathSelector(reader.host, reader.directory_client, side)
 
 
 def test_three_relays_are_enough_for_a_public_seeder():
     seed, download, other = relays = [made_up(1), made_up(2), made_up(3)]
     _, paths = paths_over(relays)
     paths.failed(seed, 0)
-    paths.entry_failed(download, 0)
+    paths.guard_failed(download, 0)
     assert paths.choose(0, last_side=Side.SEED) in [(download, seed, other), (download, other, seed)]
     assert paths.choose(0, last=download) is None
     assert paths_over(relays, Side.SEED)[1].choose(0, last=seed) == (other, download, seed)
@@ -57,88 +57,88 @@ def test_no_path_repeats_a_relay_family_or_subnet(side):
                 assert not (one.address6 and other.address6) or one.address6[0][:7] != other.address6[0][:7]
 
 
-def test_entries_are_fast_and_stable_and_survive_a_restart():
+def test_guards_are_fast_and_stable_and_survive_a_restart():
     relays = [made_up(n, capacity=(50 if n < 24 else 1) * MBIT, stable=n >= 8) for n in range(60)]
     for seed in range(20):
         reader, paths = paths_over(relays, seed=seed)
-        entries = paths.entries(0)
-        assert len(entries) == 3 and all(entry in relays[8:24] for entry in entries)
-        assert paths_over(relays, seed=seed + 1, memory=reader.host.unsaved)[1].entries(DAY) == entries
+        guards = paths.guards(0)
+        assert len(guards) == 3 and all(guard in relays[8:24] for guard in guards)
+        assert paths_over(relays, seed=seed + 1, memory=reader.host.unsaved)[1].guards(DAY) == guards
 
 
-def test_circuits_are_spread_over_the_entries_by_capacity():
-    entries = [made_up(n, Side.DOWNLOAD, n * 10 * MBIT) for n in (1, 2, 3)]
-    _, paths = paths_over(entries + [made_up(n, Side.SEED) for n in range(10, 30)])
+def test_circuits_are_spread_over_the_guards_by_capacity():
+    guards = [made_up(n, Side.DOWNLOAD, n * 10 * MBIT) for n in (1, 2, 3)]
+    _, paths = paths_over(guards + [made_up(n, Side.SEED) for n in range(10, 30)])
     busy = Counter()
     for _ in range(60):
         busy.update(relay.id for relay in paths.choose(0, last_side=Side.SEED, busy=busy))
-    assert [busy[entry.id] for entry in entries] == pytest.approx([10, 20, 30], abs=2)
+    assert [busy[guard.id] for guard in guards] == pytest.approx([10, 20, 30], abs=2)
 
 
-def test_a_dead_entry_is_stood_in_for_as_soon_as_anybody_else_answers_and_later_returns():
+def test_a_dead_guard_is_stood_in_for_as_soon_as_anybody_else_answers_and_later_returns():
     _, paths = paths_over(RELAYS)
-    dead, *others = entries = paths.entries(0)
-    paths.entry_failed(dead, 1)
-    assert paths.entries(1) == others
+    dead, *others = guards = paths.guards(0)
+    paths.guard_failed(dead, 1)
+    assert paths.guards(1) == others
     paths.observed(others[0], 100, 1.3)
-    assert len(paths.entries(1.3)) == 3 and dead not in paths.entries(1.3)
-    assert paths.entries(2 + FIRST_REST) == entries
+    assert len(paths.guards(1.3)) == 3 and dead not in paths.guards(1.3)
+    assert paths.guards(2 + FIRST_REST) == guards
 
 
 def test_a_short_outage_of_our_own_brings_in_no_stand_in():
     _, paths = paths_over(RELAYS)
-    entries = paths.entries(0)
-    for entry in entries:
-        paths.entry_failed(entry, 1)
-    assert paths.entries(ALONE_AFTER) == entries
-    paths.observed(entries[1], 100, ALONE_AFTER)
-    assert paths.entries(2 * ALONE_AFTER) == entries
+    guards = paths.guards(0)
+    for guard in guards:
+        paths.guard_failed(guard, 1)
+    assert paths.guards(ALONE_AFTER) == guards
+    paths.observed(guards[1], 100, ALONE_AFTER)
+    assert paths.guards(2 * ALONE_AFTER) == guards
 
 
 def test_when_all_three_die_at_once_the_stand_ins_get_their_turn():
     _, paths = paths_over(RELAYS)
-    entries = paths.entries(0)
-    for entry in entries:
-        paths.entry_failed(entry, 1)
-    assert len(set(paths.entries(1 + ALONE_AFTER)) - set(entries)) == 3
+    guards = paths.guards(0)
+    for guard in guards:
+        paths.guard_failed(guard, 1)
+    assert len(set(paths.guards(1 + ALONE_AFTER)) - set(guards)) == 3
 
 
 def test_a_month_of_broken_links_herds_a_seeder_nowhere():
     _, paths = paths_over(RELAYS, Side.SEED)
-    random, entries, middles = Random(1), set(), set()
+    random, guards, middles = Random(1), set(), set()
     for now in range(0, 30 * DAY, HOUR):
         for second in range(now, now + 40, 10):
-            entry, middle, meeting = paths.towards(random.choice(RELAYS), second)
-            entries.add(entry)
+            guard, middle, rendezvous_point = paths.towards(random.choice(RELAYS), second)
+            guards.add(guard)
             if now < 3 * DAY:
                 middles.add(middle)
-            paths.entry_failed(entry, second)
+            paths.guard_failed(guard, second)
             paths.failed(middle, second)
-            paths.observed(meeting, 100, second)
-    assert len(entries) == 6 and len(middles) == 8
+            paths.observed(rendezvous_point, 100, second)
+    assert len(guards) == 6 and len(middles) == 8
 
 
-def test_even_delisting_draws_new_entries_only_slowly():
+def test_even_delisting_draws_new_guards_only_slowly():
     relays = [made_up(number) for number in range(400)]
     reader, paths = paths_over(relays)
     seen = set()
     for now in range(0, DAY, 600):
-        seen.update(paths.entries(now))
+        seen.update(paths.guards(now))
         reader.publish(relay for relay in relays if relay not in seen)
     assert 20 <= len(seen) <= 24  # two samples saved up, and one draw every two hours
 
 
-def test_an_entry_that_turns_up_on_the_other_side_is_never_used():
+def test_a_guard_that_turns_up_on_the_other_side_is_never_used():
     reader, paths = paths_over(RELAYS)
-    turncoat = paths.entries(0)[0]
+    turncoat = paths.guards(0)[0]
     reader.publish(replace(relay, side=Side.SEED) if relay == turncoat else relay for relay in RELAYS)
-    assert turncoat.id not in [entry.id for entry in paths.entries(1)]
+    assert turncoat.id not in [guard.id for guard in paths.guards(1)]
 
 
-def test_a_seeder_chooses_the_same_hops_whichever_meeting_is_named():
+def test_a_seeder_chooses_the_same_hops_whichever_rendezvous_point_is_named():
     own = paths_over(RELAYS, Side.SEED)[1].towards(RELAYS[0], 0)[:2]
-    for meeting in own:
-        assert paths_over(RELAYS, Side.SEED)[1].towards(meeting, 0) == (*own, meeting)
+    for rendezvous_point in own:
+        assert paths_over(RELAYS, Side.SEED)[1].towards(rendezvous_point, 0) == (*own, rendezvous_point)
 
 
 def test_a_hint_can_lower_a_relays_chance_but_not_raise_it_above_an_idle_ones():

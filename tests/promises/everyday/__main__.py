@@ -28,7 +28,7 @@ from tests.promises.everyday import archives, daemons
 from tests.promises.everyday.rig import Command, Rig, Stuck, make
 
 STORM_TIME = 90  # the scenes then have calm in which to finish
-LONGEST_OUTAGE = 6
+MAX_OUTAGE = 6
 UNSHARE = "unshare", "--mount"
 
 # Each reader suffers one of these as well as kills and a pause, so that a hang cannot hide another defect.
@@ -40,10 +40,13 @@ Scene = Callable[[Rig, str, Random], None]
 
 def cast(rig: Rig, random: Random) -> tuple[dict[str, Scene], list[Command]]:
     """The scenes by their homes' names, and the seeders that they have in common."""
-    shelf = rig.root / "shelf"
-    tapes, scans = make(shelf / "tapes", daemons.TAPES, random), make(shelf / "scans", archives.SCANS, random)
-    tapes_seeder, tapes_link = rig.share("tapes-seeder", shelf / "tapes")
-    scans_seeder, scans_link = rig.share("scans-seeder", shelf / "scans")
+    shared_path = rig.root / "shelf"
+    tapes, scans = (
+        make(shared_path / "tapes", daemons.TAPES, random),
+        make(shared_path / "scans", archives.SCANS, random),
+    )
+    tapes_seeder, tapes_link = rig.share("tapes-seeder", shared_path / "tapes")
+    scans_seeder, scans_link = rig.share("scans-seeder", shared_path / "scans")
 
     def reader(rig: Rig, home: str, random: Random, harm: str) -> None:
         # The last harm has no restart after it, which would read everything again and so cover for it.
@@ -54,9 +57,9 @@ def cast(rig: Rig, random: Random) -> tuple[dict[str, Scene], list[Command]]:
         **{f"reader-{harm}": partial(reader, harm=harm) for harm in READERS_HARMS},
         **{f"owner-{harm}": partial(daemons.owner_is_harmed, harm=harm) for harm in OWNERS_HARMS},
         "player": daemons.owner_changes_what_is_playing,
-        "keeper": daemons.keeper_edits_what_it_seeds,
-        "curator": partial(archives.curator_repairs, link=scans_link, scans=scans),
-        "records": partial(archives.curator_loses_records, link=scans_link, scans=scans),
+        "keeper": daemons.piece_writer_edits_what_it_seeds,
+        "curator": partial(archives.curator_repairs, uri=scans_link, scans=scans),
+        "records": partial(archives.curator_loses_records, uri=scans_link, scans=scans),
         "author": archives.author_accepts_edits,
         "mirror": archives.mirror_follows_a_catalogue,
     }
@@ -83,7 +86,7 @@ def blow(rig: Rig, random: Random) -> None:
     calm_at = time.monotonic() + STORM_TIME
     while time.monotonic() < calm_at:
         time.sleep(random.uniform(0, 2))
-        victim, outage = random.choice(servers + seeders), LONGEST_OUTAGE * random.random() ** 2
+        victim, outage = random.choice(servers + seeders), MAX_OUTAGE * random.random() ** 2
         if random.random() < 0.5:
             victim.pause(outage)
         else:

@@ -44,9 +44,9 @@ def bag(rig: Rig, home: str, folder: Path, original: Files, after: str) -> None:
         rig.claim(home, "bagged", target / "data", original, after)
 
 
-def curator_repairs(rig: Rig, home: str, random: Random, link: str, scans: Files) -> None:
+def curator_repairs(rig: Rig, home: str, random: Random, uri: str, scans: Files) -> None:
     folder = rig.root / home / "out" / "scans"
-    fetch(rig, home, link).expect("saved")
+    fetch(rig, home, uri).expect("saved")
     verify(rig, home, folder, folder, scans, "nothing")
     bag(rig, home, folder, scans, "nothing")
     for how in random.sample(DAMAGES, len(DAMAGES)):
@@ -67,10 +67,10 @@ def curator_repairs(rig: Rig, home: str, random: Random, link: str, scans: Files
             rig.record.add(home, "sought", edit=f"{path} as it was after {how}", found=found)
 
 
-def curator_loses_records(rig: Rig, home: str, random: Random, link: str, scans: Files) -> None:
+def curator_loses_records(rig: Rig, home: str, random: Random, uri: str, scans: Files) -> None:
     """Each record beside a damaged download is itself harmed in turn, whatever it is called."""
     out = rig.root / home / "out"
-    fetch(rig, home, link).expect("saved")
+    fetch(rig, home, uri).expect("saved")
     damage(out / "scans", "rot", random)
     for path, content in sorted(read(out / ".lanternfish").items()):
         record = out / ".lanternfish" / path
@@ -95,9 +95,9 @@ def author_accepts_edits(rig: Rig, home: str, random: Random) -> None:
     shutil.copytree(folder, friends)
 
     def share(who: str, path: Path) -> Command:
-        seeder, link = rig.share(who, path)
+        seeder, uri = rig.share(who, path)
         digest = hashlib.sha256(repr(sorted(read(path).items())).encode()).hexdigest()
-        rig.record.add(who, "linked", name=path.name, link=link, digest=digest)
+        rig.record.add(who, "linked", name=path.name, link=uri, digest=digest)
         return seeder
 
     share(f"{home}-friend", friends)
@@ -115,7 +115,7 @@ def author_accepts_edits(rig: Rig, home: str, random: Random) -> None:
 
 def mirror_follows_a_catalogue(rig: Rig, home: str, random: Random) -> None:
     """It is killed as it fetches, takes a second edition, and then serves alone. A stale mirror stays up."""
-    author, follower, stale = (f"{home}-{who}" for who in ("publisher", "follower", "stale"))
+    author, directory_client, stale = (f"{home}-{who}" for who in ("publisher", "follower", "stale"))
     holdings, to = rig.root / author / "holdings", rig.root / home / "mirror"
     listed = {"maps": make(holdings / "maps", SCANS | {"atlas.tif": 2_500_000}, random)}
 
@@ -133,9 +133,13 @@ def mirror_follows_a_catalogue(rig: Rig, home: str, random: Random) -> None:
             rig.claim(home, "mirrored", next(to.glob(f"*/{name}"), to / name), files)
 
     def follow(*argv: str, older_on_offer: bool = False) -> list[dict]:
-        rig.run(follower, "catalogue", *argv)
-        events = [*map(json.loads, rig.run(follower, "catalogue", "browse", "--json").stdout.splitlines())]
-        rig.record.add(follower, "edition", edition=events[0]["edition"], older_on_offer=older_on_offer)
+        rig.run(directory_client, "catalogue", *argv)
+        events = [
+            *map(json.loads, rig.run(directory_client, "catalogue", "browse", "--json").stdout.splitlines())
+        ]
+        rig.record.add(
+            directory_client, "edition", edition=events[0]["edition"], older_on_offer=older_on_offer
+        )
         return events[1:]
 
     publisher, first = publish()
@@ -158,11 +162,16 @@ def mirror_follows_a_catalogue(rig: Rig, home: str, random: Random) -> None:
         with mirror.killed():
             pass
         mirrored(second["edition"])
-        rig.expect(follower, "the second edition arrives", lambda: len(follow("update")) == 2, mirror)
+        rig.expect(directory_client, "the second edition arrives", lambda: len(follow("update")) == 2, mirror)
         publisher.kill()
         for item in follow("list"):
-            fetch(rig, follower, item["link"]).expect("saved", "from a mirror")
-            rig.claim(follower, "saved", rig.root / follower / "out" / item["name"], listed[item["name"]])
+            fetch(rig, directory_client, item["link"]).expect("saved", "from a mirror")
+            rig.claim(
+                directory_client,
+                "saved",
+                rig.root / directory_client / "out" / item["name"],
+                listed[item["name"]],
+            )
         mirror.kill()
     behind.expect("mirrored")
     follow("update", "--patience=20s", older_on_offer=True)

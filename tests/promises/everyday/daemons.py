@@ -52,8 +52,8 @@ def stream(
 class Reader:
     """Fetches one file with `--only`, and then the rest, to a removable disk. It listens all the while."""
 
-    def __init__(self, rig: Rig, home: str, random: Random, link: str, tapes: Files) -> None:
-        self._rig, self._home, self._random, self._link, self._tapes = rig, home, random, link, tapes
+    def __init__(self, rig: Rig, home: str, random: Random, uri: str, tapes: Files) -> None:
+        self._rig, self._home, self._random, self._uri, self._tapes = rig, home, random, uri, tapes
         self._disk = Disk(rig, home)
         self._folder = self._disk.point / "tapes"
         self._daemon = rig.daemon(home, "--download-limit=3Mbit")
@@ -137,12 +137,12 @@ class Reader:
 
     def _get(self, *options: str) -> Command:
         return Command(
-            self._rig, self._home, "get", self._link, "--to", self._disk.point, *options, lasting=False
+            self._rig, self._home, "get", self._uri, "--to", self._disk.point, *options, lasting=False
         )
 
     def _ask(self) -> None:
         def accepted() -> object:
-            return self._rig.api(self._home, "get", link=self._link, to=str(self._disk.point))
+            return self._rig.api(self._home, "get", uri=self._uri, to=str(self._disk.point))
 
         self._rig.expect(self._home, "the API accepts `get`", accepted, self._daemon)
 
@@ -152,7 +152,7 @@ class Reader:
             self._rig.record.add(self._home, "recalled", known=bool(self._summary()))
 
     def _summary(self) -> dict | None:
-        summary = self._rig.api(self._home, "summary", id=self._link)
+        summary = self._rig.api(self._home, "summary", id=self._uri)
         if summary and self._owed:
             self._rig.record.add(self._home, "progress", verified_bytes=summary["verified_bytes"])
         self._rig.look(self._home, self._folder, self._tapes, self._spoilt)
@@ -173,11 +173,11 @@ class Reader:
             path = random.choice([path for path, size in TAPES.items() if size])
             start = random.randrange(TAPES[path])
             content = self._tapes[path][: start + random.randint(1, 400_000)]
-            stream(self._rig, self._daemon, self._link, path, content, start, lambda: None)
+            stream(self._rig, self._daemon, self._uri, path, content, start, lambda: None)
 
 
-def fetch(rig: Rig, home: str, link: str, *options: str) -> Command:
-    return Command(rig, home, "get", link, "--to", rig.root / home / "out", *options, lasting=False)
+def fetch(rig: Rig, home: str, uri: str, *options: str) -> Command:
+    return Command(rig, home, "get", uri, "--to", rig.root / home / "out", *options, lasting=False)
 
 
 def owner_changes_what_is_playing(rig: Rig, home: str, random: Random) -> None:
@@ -200,12 +200,12 @@ def owner_changes_what_is_playing(rig: Rig, home: str, random: Random) -> None:
 
 def owner_is_harmed(rig: Rig, home: str, random: Random, harm: str) -> None:
     """A published link is served for as long as its bytes exist."""
-    disk, daemon, customer = Disk(rig, home), rig.daemon(home), f"{home}-customer"
+    disk, daemon, owner = Disk(rig, home), rig.daemon(home), f"{home}-customer"
     folder = disk.point if harm == "unmount-all" else disk.point / "tapes"  # a bare mount point still exists
     files = make(folder, {"one.wav": 2_000_000, "two.wav": 1_500_000}, random)
-    link = rig.share(home, folder)[1]
-    get = fetch(rig, customer, link, "--download-limit=2Mbit")
-    rig.expect(customer, "progress", get.verified, get)
+    uri = rig.share(home, folder)[1]
+    get = fetch(rig, owner, uri, "--download-limit=2Mbit")
+    rig.expect(owner, "progress", get.verified, get)
     if harm.startswith("unmount"):
         with disk.away():
             time.sleep(random.uniform(5, 10))
@@ -225,18 +225,18 @@ def owner_is_harmed(rig: Rig, home: str, random: Random, harm: str) -> None:
             rig.api(home, "list")
     if not harm.startswith("unmount"):
         rig.record.add(home, "harmed", harm=harm)
-    rig.expect(customer, f"saved after its seeder's {harm}", lambda: get.said("saved"), daemon)
-    rig.claim(customer, "saved", rig.root / customer / "out" / folder.name, files, harm)
+    rig.expect(owner, f"saved after its seeder's {harm}", lambda: get.said("saved"), daemon)
+    rig.claim(owner, "saved", rig.root / owner / "out" / folder.name, files, harm)
     rig.expect(home, f"the API answers after {harm}", lambda: rig.api(home, "list"), daemon)
 
 
-def keeper_edits_what_it_seeds(rig: Rig, home: str, random: Random) -> None:
+def piece_writer_edits_what_it_seeds(rig: Rig, home: str, random: Random) -> None:
     """Through a hard link, before and after a stranger's request makes the daemon notice."""
     source, stranger, out = rig.root / f"{home}-source" / "diary", f"{home}-stranger", rig.root / home / "out"
     files = make(source, {"transcript.txt": 400_000, "tape.wav": 600_000}, random)
-    seeder, link = rig.share(f"{home}-source", source)
+    seeder, uri = rig.share(f"{home}-source", source)
     daemon, mine, edits = rig.daemon(home), rig.root / home / "mine.txt", []
-    fetch(rig, home, link, "--seed").expect("saved")
+    fetch(rig, home, uri, "--seed").expect("saved")
     daemon.expect("sharing")
     os.link(out / "diary" / "transcript.txt", mine)
 
@@ -248,7 +248,7 @@ def keeper_edits_what_it_seeds(rig: Rig, home: str, random: Random) -> None:
 
     with seeder.killed():
         edit()
-        get = fetch(rig, stranger, link)
+        get = fetch(rig, stranger, uri)
         daemon.expect("set_aside")
         edit()
     get.expect("saved")

@@ -21,7 +21,7 @@ from typing import Any
 from tests.promises.everyday.checks import CHECKS
 from tests.promises.record import Record
 
-PATIENCE = 300  # a failed transfer is tried again every two minutes, so only a hang takes this long
+TIMEOUT = 300  # a failed transfer is tried again every two minutes, so only a hang takes this long
 RELAYS = 8  # the fewest that hide a seeder
 DESCRIPTORS = 256  # for each daemon, as on macOS
 
@@ -170,7 +170,7 @@ class Rig:
         argv, environment = [*map(str, words)], self.environment(home)
         try:
             done = subprocess.run(
-                [self.command, *argv], env=environment, capture_output=True, text=True, timeout=PATIENCE
+                [self.command, *argv], env=environment, capture_output=True, text=True, timeout=TIMEOUT
             )
         except subprocess.TimeoutExpired:
             self.record.add(home, "awaited", what=f"{argv} ends", came=False, said=[])
@@ -203,7 +203,7 @@ class Rig:
 
     def expect(self, home: str, what: str, test: Callable[[], Any], doer: Command) -> Any:
         """Waits for something that was promised, for as long as the command that should do it lives."""
-        found = until(lambda: test() or doer.ended, PATIENCE)
+        found = until(lambda: test() or doer.ended, TIMEOUT)
         if doer.ended:
             found = test()
         self.record.add(home, "awaited", what=what, came=bool(found), said=doer.said("waiting")[-1:])

@@ -4,11 +4,11 @@ from random import Random
 
 import pytest
 
-from lab.rigs.rendezvous import LINK, Downloader, Seeder, link_for, machine_of, ring_of, topic_of
+from lab.rigs.rendezvous import URI, Downloader, Seeder, machine_of, ring_of, topic_of, uri_for
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.crypto import Initiator
-from lanternfish.rendezvous import Peer
+from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import introducer
 from lanternfish.rendezvous.introduction import Invitation, label, prologue
 from lanternfish.rendezvous.messages import Page, Request
@@ -28,22 +28,22 @@ def seeded(seed, relays=12, public=False):
 
 @pytest.mark.parametrize(("relays", "public"), [(3, True), (8, False), (12, True), (12, False)])
 @pytest.mark.parametrize("seed", [1, 2])
-def test_a_channel_opens_and_carries_cells_both_ways(seed, relays, public):
+def test_a_connection_opens_and_carries_cells_both_ways(seed, relays, public):
     world, seeder, offer = seeded(seed, relays, public)
     downloader = Downloader(world).search()
     downloader.reach(offer.key, 15)
-    world.sim.run_until(lambda: seeder.channels, 5)
-    near, far = downloader.channels[0], seeder.channels[0]
+    world.sim.run_until(lambda: seeder.connections, 5)
+    near, far = downloader.connections[0], seeder.connections[0]
     assert (near.greeting, far.hello) == (b"welcome, hello", b"hello")
     assert (near.keys.send, near.keys.receive) == (far.keys.receive, far.keys.send)
     assert (len(near.circuit.path), len(far.circuit.path)) == (3, 1 if public else 3)
 
     heard = set()
-    for channel, word in (near, b"up"), (far, b"down"):
-        channel.attach(lambda payload, now: heard.add(payload.rstrip(b"\0")), lambda now: None)
+    for connection, word in (near, b"up"), (far, b"down"):
+        connection.attach(lambda payload, now: heard.add(payload.rstrip(b"\0")), lambda now: None)
         cells = iter([word] * 10)
-        channel.circuit.source = lambda now, cells=cells: next(cells, None)
-        channel.circuit.wake(world.sim.now)
+        connection.circuit.source = lambda now, cells=cells: next(cells, None)
+        connection.circuit.wake(world.sim.now)
     world.sim.run_until(lambda: heard == {b"up", b"down"}, 5)
 
 
@@ -63,7 +63,9 @@ def test_dead_introduction_points_are_replaced():
     world, _, offer = seeded(4, relays=20)
     downloader = Downloader(world).search()
     world.sim.run_until(lambda: downloader.peers, 10)
-    for machine in [machine_of(world, mailbox.relay_id) for mailbox in offer.peer.mailboxes]:
+    for machine in [
+        machine_of(world, intro_circuit.relay_id) for intro_circuit in offer.descriptor.intro_circuits
+    ]:
         machine.kill()
     downloader.reach(offer.key, 35)
 
@@ -82,7 +84,7 @@ def test_restarted_ring_relays_fill_up_again():
     Downloader(world).search().reach(offer.key, 60)
 
 
-def test_a_restarted_seeder_replaces_its_record():
+def test_a_restarted_seeder_replaces_its_descriptor():
     world, seeder, offer = seeded(7)
     downloader = Downloader(world).search()
     downloader.reach(offer.key)
@@ -92,18 +94,18 @@ def test_a_restarted_seeder_replaces_its_record():
     assert len(downloader.peers) == 1
 
 
-def test_an_invitation_follows_a_seeder_to_its_new_mailboxes():
+def test_an_invitation_follows_a_seeder_to_its_new_intro_circuits():
     world, seeder, offer = seeded(7)
     downloader = Downloader(world).search()
     world.sim.run_until(lambda: downloader.peers)
     seeder.restart()
-    meeting = downloader.meet(offer.peer)
+    rendezvous = downloader.meet(offer.descriptor)
     world.sim.run_until(lambda: downloader.invited)
     renewed = seeder.offer()
-    world.sim.run_until(lambda: renewed.peer)
+    world.sim.run_until(lambda: renewed.descriptor)
     world.sim.run(1)
-    meeting.follow(renewed.peer, world.sim.now)
-    world.sim.run_until(lambda: downloader.channels, 5)
+    rendezvous.follow(renewed.descriptor, world.sim.now)
+    world.sim.run_until(lambda: downloader.connections, 5)
 
 
 def test_a_hot_topic_sends_readers_on_and_its_origin_follows(monkeypatch):
@@ -117,21 +119,24 @@ def test_a_hot_topic_sends_readers_on_and_its_origin_follows(monkeypatch):
     further = ring_of(world, 16)[4:]
     stores = [machine.node.forwarder._services[Request.LOOK_UP] for machine in further]
     pages = [Page.read(Reader(look_up(End(), topic_of(world).position, world.sim.now))) for look_up in stores]
-    assert all(Peer.decode(topic_of(world).open(page.records[0])) == offer.peer for page in pages)
+    assert all(
+        SeederDescriptor.decode(topic_of(world).open(page.descriptors[0])) == offer.descriptor
+        for page in pages
+    )
 
 
 def test_relays_that_answer_with_noise_harm_nobody(monkeypatch):
-    monkeypatch.setattr(introducer, "HIGHEST_BID", 16)  # noise quotes enormous prices
+    monkeypatch.setattr(introducer, "MAX_BID", 16)  # noise quotes enormous prices
     world = World(15, ROUGH_WITHOUT_JITTER, relays=8)
     random = world.sim.random
 
     def noise():
         return bytes(random.choice([0, 1, 2, random.randrange(256)]) for _ in range(random.randrange(600)))
 
-    def rave(terminus, request, now):
+    def rave(circuit_end, request, now):
         for delay in range(1, 4):
             world.sim.after(
-                delay / 2, lambda: terminus.send(random.randrange(16, 20), noise(), world.sim.now)
+                delay / 2, lambda: circuit_end.send(random.randrange(16, 20), noise(), world.sim.now)
             )
         return noise()
 
@@ -141,9 +146,9 @@ def test_relays_that_answer_with_noise_harm_nobody(monkeypatch):
     offer = seeder.offer(complete=False)
     world.sim.run(3)
     for _ in range(20):
-        downloader.meet(offer.peer)
+        downloader.meet(offer.descriptor)
         world.sim.run(0.5)
-    assert not downloader.peers and not downloader.channels and not seeder.hellos
+    assert not downloader.peers and not downloader.connections and not seeder.hellos
     for relay in world.relays:
         relay.restart()
     downloader.reach(offer.key, 90)
@@ -162,23 +167,23 @@ def test_a_seeder_that_left_is_forgotten():
 @pytest.mark.parametrize("sign", [1, -1])
 def test_clocks_an_hour_off_in_opposite_directions_across_midnight(sign):
     world = World(9, ROUGH_WITHOUT_JITTER, relays=8)
-    time = world.directories[0].host.unix_time(world.sim.now)
-    links = (link_for(n) for n in range(DAY))
-    link = next(each for each in links if day_of(each, time - 600) != day_of(each, time + 600))
+    time = world.authorities[0].host.unix_time(world.sim.now)
+    links = (uri_for(n) for n in range(DAY))
+    uri = next(each for each in links if day_of(each, time - 600) != day_of(each, time + 600))
     seeder = Seeder(world, clock_error=sign * 3600)
-    offer = seeder.offer(link)
-    Downloader(world, link, clock_error=-sign * 3600).search().reach(offer.key)
+    offer = seeder.offer(uri)
+    Downloader(world, uri, clock_error=-sign * 3600).search().reach(offer.key)
 
 
-def test_an_introduction_can_go_over_a_channel_and_works_once():
+def test_an_introduction_can_go_over_a_connection_and_works_once():
     world, seeder, offer = seeded(10)
     downloader = Downloader(world)
-    world.sim.run_until(lambda: downloader.node.follower.current)
+    world.sim.run_until(lambda: downloader.node.directory_client.current)
     passed = []
-    downloader.meet(offer.peer, via=lambda introduction, now: passed.append(introduction))
+    downloader.meet(offer.descriptor, via=lambda introduction, now: passed.append(introduction))
     world.sim.run_until(lambda: passed, 5)
     offer.introduce(passed[0], world.sim.now)
-    world.sim.run_until(lambda: downloader.channels, 5)
+    world.sim.run_until(lambda: downloader.connections, 5)
     offer.introduce(passed[0], world.sim.now)
     assert seeder.hellos == [b"hello"]
     assert seeder.host.drops["introduction repeated"] == 1
@@ -186,22 +191,24 @@ def test_an_introduction_can_go_over_a_channel_and_works_once():
 
 def test_one_ephemeral_key_does_not_show_that_two_collections_have_one_seeder():
     world, seeder, offer = seeded(10)
-    offers = {LINK: offer, link_for(2): seeder.offer(link_for(2))}
+    offers = {URI: offer, uri_for(2): seeder.offer(uri_for(2))}
     world.sim.run_until(lambda: len(seeder.findable) == 2, 20)
-    meeting = seeder.node.follower.current.relays[0]
-    for link, offer in offers.items():
-        day = day_of(link, seeder.host.unix_time(world.sim.now))
-        invitation = Invitation(day, meeting.id, bytes(16), b"hello").encode()
-        message = Initiator(offer.peer.channel_key, prologue(link, offer.key), invitation, Random(1)).message
-        offer.introduce(label(link, offer.key) + message, world.sim.now)
+    rendezvous = seeder.node.directory_client.current.relays[0]
+    for uri, offer in offers.items():
+        day = day_of(uri, seeder.host.unix_time(world.sim.now))
+        invitation = Invitation(day, rendezvous.id, bytes(16), b"hello").encode()
+        message = Initiator(
+            offer.descriptor.connection_key, prologue(uri, offer.key), invitation, Random(1)
+        ).message
+        offer.introduce(label(uri, offer.key) + message, world.sim.now)
     assert len(seeder.hellos) == 2
 
 
 def test_an_introduction_needs_the_link():
     world, seeder, offer = seeded(11)
-    stranger = Downloader(world, link_for("something else"))
-    world.sim.run_until(lambda: stranger.node.follower.current)
-    stranger.meet(offer.peer, via=offer.introduce)
+    stranger = Downloader(world, uri_for("something else"))
+    world.sim.run_until(lambda: stranger.node.directory_client.current)
+    stranger.meet(offer.descriptor, via=offer.introduce)
     world.sim.run_until(lambda: stranger.failures, 20)
     assert not seeder.hellos
 
@@ -209,16 +216,19 @@ def test_an_introduction_needs_the_link():
 def test_a_few_collections_have_nothing_in_common_and_many_are_all_found():
     world = World(12, ROUGH_WITHOUT_JITTER, relays=12)
     seeder = Seeder(world)
-    offers = [seeder.offer(link_for(n)) for n in range(30)]
+    offers = [seeder.offer(uri_for(n)) for n in range(30)]
     world.sim.run_until(lambda: len(seeder.findable) == 30, 30)
     assert len({offer.key for offer in offers}) == 30
-    assert len({mailbox.id for offer in offers[:4] for mailbox in offer.peer.mailboxes}) == 12
-    Downloader(world, link_for(29)).search().reach(offers[29].key)
+    assert (
+        len({intro_circuit.id for offer in offers[:4] for intro_circuit in offer.descriptor.intro_circuits})
+        == 12
+    )
+    Downloader(world, uri_for(29)).search().reach(offers[29].key)
 
 
 def test_closing_leaves_no_circuit_behind():
     world, seeder, offer = seeded(13)
-    downloader = Downloader(world, LINK).search()
+    downloader = Downloader(world, URI).search()
     world.sim.run_until(lambda: downloader.peers)
     offer.close(world.sim.now)
     downloader.finder.close(world.sim.now)

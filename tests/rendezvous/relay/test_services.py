@@ -38,7 +38,7 @@ def test_a_slot_is_replaced_by_its_owner_and_lapses(relay):
 
 
 def test_a_full_topic_keeps_its_seniors_and_bidders_and_the_rest_take_turns(relay):
-    limit, seniors = descriptor_store.MOST_SLOTS_PER_TOPIC, descriptor_store.SENIOR_SLOTS
+    limit, seniors = descriptor_store.MAX_SLOTS_PER_TOPIC, descriptor_store.SENIOR_SLOTS
     salt = [relay.announce(n) for n in range(limit)][-1].price.salt
     relay.announce(20, salt=salt)
     relay.announce(21, score=10**6)  # unsalted, so it could have been saved up
@@ -48,7 +48,7 @@ def test_a_full_topic_keeps_its_seniors_and_bidders_and_the_rest_take_turns(rela
 
 def test_bids_lapse_with_their_salt(relay):
     salt = relay.announce(0).price.salt
-    for n in range(descriptor_store.MOST_SLOTS_PER_TOPIC):
+    for n in range(descriptor_store.MAX_SLOTS_PER_TOPIC):
         relay.announce(n, 5000, salt)
     refusal = relay.announce(1000, 4000, salt)
     assert (refusal.stored, refusal.price.score) == (False, 5000)
@@ -58,7 +58,7 @@ def test_bids_lapse_with_their_salt(relay):
 
 
 def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
-    monkeypatch.setattr(descriptor_store, "MOST_SLOTS", 50)
+    monkeypatch.setattr(descriptor_store, "MAX_SLOTS", 50)
     receipts = [relay.announce(n, position=n.to_bytes(32)) for n in range(200)]
     assert sum(receipt.stored for receipt in receipts) == 50
     assert relay.announce(1, salt=receipts[-1].price.salt).stored
@@ -66,7 +66,7 @@ def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
 
 
 def test_a_full_store_takes_a_small_topics_newcomer_when_it_is_that_topics_turn(relay, monkeypatch):
-    monkeypatch.setattr(descriptor_store, "MOST_SLOTS", 2)
+    monkeypatch.setattr(descriptor_store, "MAX_SLOTS", 2)
     relay.announce(1)
     salt = relay.announce(2, position=THERE).price.salt
     assert relay.announce(3, salt=salt).stored
@@ -103,7 +103,7 @@ def test_many_lookups_make_a_topic_hot_for_a_while(relay):
 
 
 def test_introductions_share_cells_and_follow_the_newest_circuit(relay):
-    assert relay.introduce(1) == bytes([Delivery.NO_MAILBOX])
+    assert relay.introduce(1) == bytes([Delivery.NO_INTRO_CIRCUIT])
     old, new = End(), End()
     relay.ask(Request.LISTEN, CLAIM, old)
     relay.ask(Request.LISTEN, CLAIM, new)
@@ -112,16 +112,16 @@ def test_introductions_share_cells_and_follow_the_newest_circuit(relay):
     relay.wait(2)
     assert (delivered(new), len(new.sent), old.sent) == (list(range(40)), 4, [])
     new.on_close(relay.now)
-    assert relay.introduce(1) == bytes([Delivery.NO_MAILBOX])
+    assert relay.introduce(1) == bytes([Delivery.NO_INTRO_CIRCUIT])
 
 
-def test_a_bid_jumps_a_full_mailbox_once(relay):
+def test_a_bid_jumps_a_full_intro_circuit_once(relay):
     end = End()
     relay.ask(Request.LISTEN, CLAIM, end)
     replies = [relay.introduce(n) for n in range(500)]
     assert [reply[0] for reply in replies].count(
         Delivery.ACCEPTED
-    ) == introduction_point.MOST_WAITING_PER_MAILBOX
+    ) == introduction_point.MAX_WAITING_PER_INTRO_CIRCUIT
     salt = proof_of_work.Price.read(Reader(replies[-1][1:])).salt
     assert relay.introduce(999, 100, salt)[0] == Delivery.ACCEPTED
     assert relay.introduce(999, 100, salt)[0] == Delivery.BUSY

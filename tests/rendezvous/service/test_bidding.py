@@ -13,7 +13,7 @@ IDLE = TRIES_PER_SECOND / 500  # of one core
 
 @pytest.fixture(autouse=True)
 def small_topics(monkeypatch):
-    monkeypatch.setattr(descriptor_store, "MOST_SLOTS_PER_TOPIC", 12)
+    monkeypatch.setattr(descriptor_store, "MAX_SLOTS_PER_TOPIC", 12)
     monkeypatch.setattr(rig, "GUESTS", 4)
 
 

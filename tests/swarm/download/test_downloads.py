@@ -122,10 +122,10 @@ def test_a_link_that_vanishes_for_minutes(who):
     world.sim.run_until(lambda: reader.saved_at)
 
 
-def test_with_every_directory_down_a_restarted_client_still_downloads():
+def test_with_every_authority_down_a_restarted_client_still_downloads():
     world, _, reader = halfway(5)
-    for directory in world.directories:
-        directory.kill()
+    for authority in world.authorities:
+        authority.kill()
     reader.machine.kill()
     reader.machine.restart()
     world.sim.run_until(lambda: reader.saved_at)
@@ -133,7 +133,7 @@ def test_with_every_directory_down_a_restarted_client_still_downloads():
 
 def test_a_fixed_number_of_circuits():
     _, _, reader = halfway(6, circuits=2)
-    assert len(reader.download.fetch.fleet.feeds) == 2
+    assert len(reader.download.fetch.pool.connections) == 2
 
 
 @pytest.mark.slow
@@ -147,7 +147,7 @@ def test_a_crowd_costs_the_origin_little_more_than_one_copy():
     assert origin.seedings[0].status(world.sim.now)["sent_bytes"] < 1.5 * 25_000_000
 
 
-def test_a_feed_that_finishes_its_work_at_once_is_given_more():
+def test_a_connection_that_finishes_its_work_at_once_is_given_more():
     world, line = World(1, Weather(rtt=0.001), relays=0), {"up": 1000 * MBIT, "down": 1000 * MBIT}
     for _ in range(3):
         world.relay(**line)
@@ -159,10 +159,10 @@ def test_a_feed_that_finishes_its_work_at_once_is_given_more():
     assert world.sim.run_until(lambda: reader.saved_at) < 3.5  # a piece for each assignment would take 6 s
 
 
-def test_a_tiny_manifest_is_known_as_soon_as_a_channel_opens():
+def test_a_tiny_manifest_is_known_as_soon_as_a_connection_opens():
     world = World(1, LOSSY)
     world.seeder(ATLAS)
     world.settle()
     reader = world.downloader(ATLAS)
-    world.sim.run_until(lambda: reader.download.fetch.fleet.feeds)
+    world.sim.run_until(lambda: reader.download.fetch.pool.connections)
     assert world.sim.run_until(lambda: reader.download.manifest) < 0.05

@@ -7,33 +7,33 @@ import pytest
 
 from lab import MBIT, Weather
 from lab.memory_disk import MemoryDisk
-from lab.world import SHELF, Original, User, World
+from lab.world import SHARED, Original, User, World
 from lanternfish.manifest import Manifest
 from lanternfish.node.user import UserNode
-from lanternfish.store import Shelf
+from lanternfish.store import SharedPath
 from lanternfish.swarm.messages import Down
-from lanternfish.swarm.upload.connection import Outlet
+from lanternfish.swarm.upload.connection import UploadConnection
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 ATLAS = Original.make("atlas", [3_000_000, 70_000, 0, 900])
 OTHER = Original.make("other", [3_000_000, 70_000, 0, 900])
 
 
-def shelf_of(original: Original) -> Shelf:
+def shared_path_of(original: Original) -> SharedPath:
     disk = MemoryDisk()
-    disk.put(SHELF / original.name, original.files)
-    return Shelf.open(SHELF / original.name, None, disk=disk)
+    disk.put(SHARED / original.name, original.files)
+    return SharedPath.open(SHARED / original.name, None, disk=disk)
 
 
 class Forgery:
     def __init__(self, forge: Callable[[int, bytes], bytes]) -> None:
-        self._shelf = shelf_of(ATLAS)
+        self._shared_path = shared_path_of(ATLAS)
         self._forge = forge
-        self.manifest: Manifest = self._shelf.manifest
-        self.pieces = self._shelf.pieces
+        self.manifest: Manifest = self._shared_path.manifest
+        self.pieces = self._shared_path.pieces
 
     def read(self, piece: int) -> bytes:
-        return self._forge(piece, self._shelf.read(piece))
+        return self._forge(piece, self._shared_path.read(piece))
 
 
 def flip(parcel: bytes, at: int) -> bytes:
@@ -50,7 +50,7 @@ def wrong_manifest() -> Forgery:
 FORGERIES = {
     "wrong blocks": lambda: Forgery(lambda piece, parcel: flip(parcel, len(parcel) // 2)),
     "wrong proofs": lambda: Forgery(lambda piece, parcel: flip(parcel, 0)),
-    "another collection": lambda: Forgery(lambda piece, parcel: shelf_of(OTHER).read(piece)),
+    "another collection": lambda: Forgery(lambda piece, parcel: shared_path_of(OTHER).read(piece)),
     "wrong manifest": wrong_manifest,
 }
 
@@ -70,7 +70,7 @@ def test_a_liar_is_dropped_and_an_honest_seeder_is_found(lie):
     reader = world.downloader(ATLAS)
     world.sim.run_until(lambda: reader.machine.host.drops["lying seeder"], 30)
     world.sim.run(5)
-    assert not reader.download.fetch.fleet.feeds
+    assert not reader.download.fetch.pool.connections
     world.seeder(ATLAS)
     world.sim.run_until(lambda: reader.saved_at, 40)
     assert reader.machine.host.drops["lying seeder"] == 1
@@ -109,15 +109,15 @@ def test_a_slow_trickle_does_not_hold_up_the_end(monkeypatch):
 
 
 def withhold(liar: User, monkeypatch: pytest.MonkeyPatch, kept_back: Callable[[bytes], bool]) -> None:
-    honest = Outlet._supply
+    honest = UploadConnection._supply
 
-    def supply(outlet: Outlet, now: float) -> bytes | None:
-        while (message := honest(outlet, now)) is not None:
-            if outlet._host is not liar.machine.host or message[0] != Down.CHUNK or not kept_back(message):
+    def supply(upload: UploadConnection, now: float) -> bytes | None:
+        while (message := honest(upload, now)) is not None:
+            if upload._host is not liar.machine.host or message[0] != Down.CHUNK or not kept_back(message):
                 break
         return message
 
-    monkeypatch.setattr(Outlet, "_supply", supply)
+    monkeypatch.setattr(UploadConnection, "_supply", supply)
 
 
 def test_a_rotten_seeder_says_so_and_serves_the_rest():
@@ -125,7 +125,7 @@ def test_a_rotten_seeder_says_so_and_serves_the_rest():
     rotten = world.seeder(ATLAS)
     world.settle()
     for offset in 10, 1_000_000:
-        rotten.disk.rot(SHELF / "atlas" / next(iter(ATLAS.files)), offset)
+        rotten.disk.rot(SHARED / "atlas" / next(iter(ATLAS.files)), offset)
     reader = world.downloader(ATLAS)
     world.sim.run(25)
     assert rotten.machine.reported("damaged")[-1]["pieces"] == 2
@@ -140,7 +140,7 @@ def test_pieces_that_were_damaged_are_offered_again_once_they_are_sound():
     world = World(4, LOSSY)
     seeder = world.seeder(ATLAS)
     world.settle()
-    path = SHELF / "atlas" / next(iter(ATLAS.files))
+    path = SHARED / "atlas" / next(iter(ATLAS.files))
     seeder.disk.rot(path, 10)
     reader = world.downloader(ATLAS)
     world.sim.run(100)

@@ -33,9 +33,9 @@ def speed(world: World, reader: User, seconds: float) -> float:
     return (table.received_chunks - before) / seconds / FULL_SPEED
 
 
-def entries(world: World, reader: User) -> list:
+def guards(world: World, reader: User) -> list:
     """The reader's, the one with the most channels first."""
-    addresses = [feed.circuit.path[0].address for feed in reader.download.fetch.fleet.feeds]
+    addresses = [connection.circuit.path[0].address for connection in reader.download.fetch.pool.connections]
     relays = [relay for relay in world.relays if relay.address in addresses]
     return sorted(relays, key=lambda relay: -addresses.count(relay.address))
 
@@ -48,26 +48,26 @@ def test_a_seeder_that_was_away_is_soon_used_in_full(harm, undo, seed):
     world.sim.run(20)
     getattr(seeder.machine, undo)()
     world.sim.run(5)
-    assert len(reader.download.fetch.fleet.feeds) >= 4
+    assert len(reader.download.fetch.pool.connections) >= 4
     assert speed(world, reader, 2) > 0.7
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_entries_that_let_only_a_trickle_through_are_gone_round(seed):
+def test_guards_that_let_only_a_trickle_through_are_gone_round(seed):
     world, _, reader = flowing(seed)
-    for relay in entries(world, reader)[:2]:
+    for relay in guards(world, reader)[:2]:
         relay.up.rate = relay.down.rate = 0.2 * MBIT
     world.sim.run(8)
-    feeds = reader.download.fetch.fleet.feeds
-    assert sum(feed.receiver.loss < 0.3 for feed in feeds) >= 5
+    connections = reader.download.fetch.pool.connections
+    assert sum(connection.receiver.loss < 0.3 for connection in connections) >= 5
     assert speed(world, reader, 4) > 0.7
     assert reader.machine.node._downlink.budget == math.inf
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_the_death_of_the_busiest_entry_costs_less_than_three_seconds(seed):
+def test_the_death_of_the_busiest_guard_costs_less_than_three_seconds(seed):
     world, _, reader = flowing(seed)
-    entries(world, reader)[0].kill()
+    guards(world, reader)[0].kill()
     assert 6 * (1 - speed(world, reader, 6)) < 3
     assert speed(world, reader, 1) > 0.8
 
@@ -76,7 +76,7 @@ def test_the_death_of_the_busiest_entry_costs_less_than_three_seconds(seed):
 def test_most_downloads_are_back_at_speed_soon_after_that_death():
     def recovered(seed: int) -> float:
         world, _, reader = flowing(seed)
-        entries(world, reader)[0].kill()
+        guards(world, reader)[0].kill()
         world.sim.run(2.5)
         return speed(world, reader, 1)
 
@@ -84,17 +84,17 @@ def test_most_downloads_are_back_at_speed_soon_after_that_death():
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_seeders_uplink_goes_to_the_channels_that_deliver(seed):
+def test_a_seeders_uplink_goes_to_the_connections_that_deliver(seed):
     world, seeder, reader = flowing(seed)
-    outlets = list(seeder.machine.node._seeder._outlets)
-    feed = min(reader.download.fetch.fleet.feeds, key=lambda feed: feed.opened_at)
-    feed.circuit.source = None  # no acknowledgement leaves, though cells still arrive
+    connections = list(seeder.machine.node._seeder._connections)
+    connection = min(reader.download.fetch.pool.connections, key=lambda connection: connection.opened_at)
+    connection.circuit.source = None  # no acknowledgement leaves, though cells still arrive
     world.sim.run(2.5)
-    least, *others = sorted(outlet.circuit.weight for outlet in outlets)
+    least, *others = sorted(upload.circuit.weight for upload in connections)
     assert least < 0.1 * others[-1]
 
 
 def test_a_download_that_seeds_does_not_invite_itself():
     _, seeder, reader = flowing(1, seeds=True)
     assert reader.download.seeding.findable
-    assert list(reader.download.fetch.fleet._roster.suppliers) == [seeder.seedings[0].key]
+    assert list(reader.download.fetch.pool._peer_list.peers) == [seeder.seedings[0].key]

@@ -16,7 +16,7 @@ def seeded(up: float) -> tuple[World, User]:
     return world, seeder
 
 
-def test_more_channels_buy_no_more_of_the_uplink():
+def test_more_connections_buy_no_more_of_the_uplink():
     world, _ = seeded(3 * MBIT)
     modest, greedy = world.downloader(FILM, circuits=2), world.downloader(FILM, circuits=12)
     world.sim.run(25)
@@ -25,25 +25,25 @@ def test_more_channels_buy_no_more_of_the_uplink():
 
 
 def test_a_full_seeder_stays_within_its_limit_and_still_lets_a_newcomer_in(monkeypatch):
-    monkeypatch.setattr(seeding, "MOST_OUTLETS", 8)
+    monkeypatch.setattr(seeding, "MAX_CONNECTIONS", 8)
     world, seeder = seeded(3 * MBIT)
     world.downloader(FILM, circuits=16)
     world.sim.run(10)
-    assert seeder.machine.host.drops["no room for a downloader"] or channels(world, seeder) == 8
+    assert seeder.machine.host.drops["no room for a downloader"] or connections(world, seeder) == 8
     newcomer = world.downloader(FILM, circuits=2)
-    world.sim.run_until(lambda: newcomer.verified or channels(world, seeder) > 8, 30)
-    assert channels(world, seeder) <= 8
+    world.sim.run_until(lambda: newcomer.verified or connections(world, seeder) > 8, 30)
+    assert connections(world, seeder) <= 8
 
 
-def channels(world: World, seeder: User) -> int:
+def connections(world: World, seeder: User) -> int:
     return seeder.seedings[0].status(world.sim.now)["channels"]
 
 
-def test_a_lone_download_takes_few_channels_to_a_seeder_whose_uplink_is_full():
+def test_a_lone_download_takes_few_connections_to_a_seeder_whose_uplink_is_full():
     world, seeder = seeded(5 * MBIT)
     world.downloader(FILM)
     world.sim.run(18)
-    assert channels(world, seeder) <= 8
+    assert connections(world, seeder) <= 8
 
 
 def test_a_seeder_that_appears_later_is_used_within_seconds():
@@ -51,16 +51,16 @@ def test_a_seeder_that_appears_later_is_used_within_seconds():
     reader = world.downloader(FILM)
     world.sim.run(15)
     world.seeder(FILM)
-    world.sim.run_until(lambda: len(reader.download.fetch.fleet.suppliers) == 2, 8)
+    world.sim.run_until(lambda: len(reader.download.fetch.pool.peers) == 2, 8)
 
 
 def test_ping_finds_a_new_circuit_when_its_relay_dies():
     world, _ = seeded(3 * MBIT)
     machine = world.seeder().machine
     assert isinstance(machine.node, UserNode)
-    pinger = machine.node.ping(FILM.link, 0.5, world.sim.now)
+    pinger = machine.node.ping(FILM.uri, 0.5, world.sim.now)
     world.sim.run_until(lambda: machine.reported("pong"), 10)
-    middle = pinger._fleet.feeds[0].circuit.path[1]
+    middle = pinger._pool.connections[0].circuit.path[1]
     next(relay for relay in world.relays if relay.address == middle.address).kill()
     world.sim.run(2)
     before = len(machine.reported("pong"))

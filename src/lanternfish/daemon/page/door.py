@@ -7,7 +7,7 @@ from typing import NoReturn
 
 from lanternfish.runtime.control_socket import ACCEPT_RETRY_AFTER
 
-MOST_CONNECTIONS = 32  # a browser opens six
+MAX_CONNECTIONS = 32  # a browser opens six
 
 
 class Door:
@@ -33,7 +33,7 @@ class Door:
             # One that is closing still holds its descriptor, for as long as its peer does not read.
             self._trusted = {one: trusted for one, trusted in self._trusted.items() if _is_open(one)}
             self._trusted[transport] = False
-            if len(self._trusted) > MOST_CONNECTIONS:
+            if len(self._trusted) > MAX_CONNECTIONS:
                 stranger = next(one for one, trusted in self._trusted.items() if not trusted)
                 del self._trusted[stranger]
                 assert isinstance(stranger, asyncio.Transport)

@@ -42,7 +42,7 @@ class Playback:
     async def respond(
         self, request: web.Request, id: str, manifest: Manifest, file: int
     ) -> web.StreamResponse:
-        chosen = await off_loop(partial(self._driver.call, lambda now: self._find(id).intent.files))
+        chosen = await off_loop(partial(self._driver.call, lambda now: self._find(id).resume_data.files))
         if file >= len(manifest.files) or (chosen is not None and file not in chosen):
             raise Refused("That file is not being downloaded. Choose it first.")
         path, size, _ = manifest.files[file]
@@ -93,7 +93,7 @@ class Playback:
         """On the node's loop. The future gets the first piece's parcel, or None if it is not there yet."""
         try:
             transfer = self._find(id)
-            if transfer.intent.link != str(manifest.link):
+            if transfer.resume_data.link != str(manifest.uri):
                 raise Refused("The collection has changed.")
         except Refused as gone:
             future.set_exception(gone)

@@ -23,7 +23,7 @@ from lanternfish.client.transfers import Transfer
 from lanternfish.daemon.page.door import Door
 from lanternfish.daemon.page.playback import Playback
 from lanternfish.daemon.page.threads import off_loop
-from lanternfish.runtime.control_socket import LONGEST_REQUEST
+from lanternfish.runtime.control_socket import MAX_REQUEST
 from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.errors import Refused, explain
 
@@ -85,7 +85,7 @@ class Site:
         async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
             return self._refusal(request) or await handler(request)
 
-        app = web.Application(middlewares=[guard], client_max_size=LONGEST_REQUEST)
+        app = web.Application(middlewares=[guard], client_max_size=MAX_REQUEST)
         app.on_response_prepare.append(_add_headers)
         app.router.add_post("/api/{method}", self._api)
         app.router.add_get(r"/content/{id}/{ticket}/{file:\d{1,9}}", self._content, allow_head=False)
@@ -134,7 +134,7 @@ class Site:
             self._door.trust(request.transport)
             try:
                 manifest = await self._playback.manifest(id)
-                if _same(ticket, self._ticket(id, str(manifest.link))):
+                if _same(ticket, self._ticket(id, str(manifest.uri))):
                     return await self._playback.respond(request, id, manifest, int(file))
             except Refused as refusal:
                 return _error(404, str(refusal))

@@ -1,5 +1,5 @@
 """A directory authority: it tests that relays are reachable, measures their bandwidth, and votes."""
 
-from lanternfish.directory.authority.authority import Office
+from lanternfish.directory.authority.authority import Authority
 
-__all__ = ["Office"]
+__all__ = ["Authority"]

@@ -7,12 +7,12 @@ that it began with, so it can still check its old lists, and votes for the new o
 from typing import Any
 
 from lanternfish.directory.authority.gossip import Gossip
-from lanternfish.directory.authority.reachability import Census
-from lanternfish.directory.authority.voting import Council
-from lanternfish.directory.client.client import Follower, Whereabouts
-from lanternfish.directory.keys import DirectorySecret
-from lanternfish.directory.network import Directory, Network
-from lanternfish.directory.relay.cache import Mirror
+from lanternfish.directory.authority.reachability import ReachabilityTester
+from lanternfish.directory.authority.voting import Voting
+from lanternfish.directory.client.client import DirectoryClient, Whereabouts
+from lanternfish.directory.keys import AuthoritySecret
+from lanternfish.directory.network import AuthorityInfo, Network
+from lanternfish.directory.relay.cache import DirectoryCache
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.wire import Address, Malformed, Reader
@@ -20,34 +20,36 @@ from lanternfish.wire import Address, Malformed, Reader
 MEMORY = "first-network"
 
 
-class Office:
+class Authority:
     def __init__(
         self,
         host: Host,
         links: Links,
         network: Network,
-        secret: DirectorySecret,
+        secret: AuthoritySecret,
         bandwidth: float,
         now: float,
     ) -> None:
         self._wanted, self._key = network, secret.public
-        self.follower = Follower(host, links, self._first(host), now, mirrors=None, directories=self._others)
-        self.mirror = Mirror(host, links, self.follower, rationed=True)
-        self.census = Census(host, links, self.follower, secret, bandwidth, now)
-        self.gossip = Gossip(host, links, self.follower, secret, self._locate)
-        self.council = Council(
+        self.directory_client = DirectoryClient(
+            host, links, self._first(host), now, caches=None, authorities=self._others
+        )
+        self.cache = DirectoryCache(host, links, self.directory_client, rationed=True)
+        self.reachability = ReachabilityTester(host, links, self.directory_client, secret, bandwidth, now)
+        self.gossip = Gossip(host, links, self.directory_client, secret, self._locate)
+        self.voting = Voting(
             host,
             self.gossip,
-            self.follower,
+            self.directory_client,
             secret,
             now,
-            opinion=self.census.opinion,
+            opinion=self.reachability.opinion,
             successor=self._successor,
         )
-        self.gossip.on_heard = self.census.hear
+        self.gossip.on_heard = self.reachability.hear
 
     def status(self, now: float) -> dict[str, Any]:
-        return self.follower.status(now) | self.census.status(now) | self.council.status(now)
+        return self.directory_client.status(now) | self.reachability.status(now) | self.voting.status(now)
 
     def _first(self, host: Host) -> Network:
         reader = Reader(host.recall(MEMORY) or b"")
@@ -61,24 +63,24 @@ class Office:
         return first
 
     def _successor(self) -> Network | None:
-        edition = self.follower.edition
+        consensus = self.directory_client.consensus
         # A file that is merely out of date must not vote the old directories back in.
-        past = [signed.header.network for signed in edition.handovers]
-        if self._wanted == edition.trusted or self._wanted in past:
+        past = [signed.header.network for signed in consensus.handovers]
+        if self._wanted == consensus.trusted or self._wanted in past:
             return None
-        return self._wanted if _can_succeed(self._wanted, edition.trusted) else None
+        return self._wanted if _can_succeed(self._wanted, consensus.trusted) else None
 
     def _others(self) -> list[Whereabouts]:
-        members = self.follower.network.directories
+        members = self.directory_client.network.authorities
         return [(self._locate(member), member.key.link) for member in members if member.key != self._key]
 
-    def _locate(self, member: Directory) -> Address:
+    def _locate(self, member: AuthorityInfo) -> Address:
         """A directory that has moved is sought at its new address, even to agree on that address."""
         seat = self._wanted.seat(member.key) if self._successor() else None
-        return member.address if seat is None else self._wanted.directories[seat].address
+        return member.address if seat is None else self._wanted.authorities[seat].address
 
 
 def _can_succeed(new: Network, old: Network) -> bool:
     """Newcomers know nothing of the old lists, so those who stay must be able to sign on both sides."""
-    staying = sum(old.seat(member.key) is not None for member in new.directories)
+    staying = sum(old.seat(member.key) is not None for member in new.authorities)
     return new.testing == old.testing and staying >= max(new.majority, old.majority)

@@ -16,8 +16,8 @@ from lanternfish.host import Host, Timer
 from lanternfish.link import WIRE_BYTES, Kind, Links
 from lanternfish.wire import Address
 
-TRAIN_PATIENCE = 0.4  # beyond the link's round trip, and again while the train is late
-LONGEST_WAIT = 2.0
+TRAIN_TIMEOUT = 0.4  # beyond the link's round trip, and again while the train is late
+MAX_WAIT = 2.0
 SLACK = 1.5  # a claim is believed up to this many times what was seen
 
 # A train that nearly fills our own downlink shows only that the relay is at least that fast.
@@ -67,14 +67,14 @@ class Rating:
         self.attempts = 0
 
 
-class SpeedGauge:
+class BandwidthScanner:
     def __init__(
         self, host: Host, links: Links, periods: Periods, bandwidth: float, badge: Callable[[bytes], bytes]
     ) -> None:
         """`bandwidth` is that of our own downlink, and `badge` shows the relay with a key who we are."""
         self._links, self._badge = links, badge
         self._host, self._periods, self._bandwidth = host, periods, bandwidth
-        self._budget = min(periods.gauge_budget, bandwidth / 3)
+        self._budget = min(periods.measure_budget, bandwidth / 3)
         self._newcomers: deque[Rating] = deque()  # both hold each rating once at most
         self._others: deque[Rating] = deque()
         self._rated: dict[Rating, None] = {}
@@ -92,7 +92,7 @@ class SpeedGauge:
         self._rated[rating] = None
         rating.timer = self._host.timer(lambda now: self._enqueue(rating, now))
         # The other directories have just met the same relay, and three trains at once would all be slow.
-        wait = self._periods.regauge if rating.proven else self._periods.retry
+        wait = self._periods.remeasure if rating.proven else self._periods.retry
         rating.timer.set(now + self._host.random.uniform(0, wait))
 
     def remove(self, rating: Rating) -> None:
@@ -104,7 +104,7 @@ class SpeedGauge:
 
     def claim(self, rating: Rating, claim: int, now: float) -> None:
         if claim > rating.claim and rating.timer.armed:
-            rating.timer.set_by(now + self._periods.regauge)
+            rating.timer.set_by(now + self._periods.remeasure)
         rating.claim = claim
 
     def _enqueue(self, rating: Rating, now: float) -> None:
@@ -124,17 +124,17 @@ class SpeedGauge:
         for _ in range(2):
             link.send_message(Heading.GAUGE, request, now)
 
-        give_up_at = now + LONGEST_WAIT
+        give_up_at = now + MAX_WAIT
 
         def finish(now: float) -> None:
             if now < give_up_at and not link.closed and not train.has_passed(now):
-                self._host.timer(finish, now + TRAIN_PATIENCE)
+                self._host.timer(finish, now + TRAIN_TIMEOUT)
                 return
             link.circuits.pop(circuit_id, None)
             if rating in self._rated:
                 self._judge(rating, train.rate, now)
 
-        self._host.timer(finish, now + link.rtt + TRAIN_PATIENCE)
+        self._host.timer(finish, now + link.rtt + TRAIN_TIMEOUT)
         self._free_at = now + cells * WIRE_BYTES / self._budget * self._periods.stretch(len(self._rated))
         self._timer.set(self._free_at)
 
@@ -153,5 +153,5 @@ class SpeedGauge:
         if proven == rating.claim or not before / STEADY < proven < before * STEADY:
             rating.proven = proven
         rating.best, rating.attempts = 0, 0
-        pause = self._periods.gauge if passed else self._periods.regauge
+        pause = self._periods.measure if passed else self._periods.remeasure
         rating.timer.set(now + pause * self._host.random.uniform(0.5, 1.5))

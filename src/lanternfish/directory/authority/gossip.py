@@ -10,12 +10,12 @@ from dataclasses import dataclass, field
 from statistics import median
 
 from lanternfish.crypto import SIGNATURE_SIZE
-from lanternfish.directory.client.client import Follower
+from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.consensus import DIGEST_SIZE, Subject, statement
 from lanternfish.directory.forgeries import Forgeries
-from lanternfish.directory.keys import DirectorySecret
+from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.messages import Heading, listen, split
-from lanternfish.directory.network import Directory, Network
+from lanternfish.directory.network import AuthorityInfo, Network
 from lanternfish.host import Host, ignore, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
@@ -24,13 +24,13 @@ COPIES = 4
 COPIES_WITHIN = 0.65  # of a step
 WEIGHT = 1000  # in the uplink, against each node that is being served: a late vote is of no use to anybody
 FRAGMENT_SIZE = 1100
-MOST_FRAGMENTS = 40  # room for a vote with the most changes
-MOST_UNFINISHED = 32  # testimonies from one sender; then its oldest is forgotten
+MAX_FRAGMENTS = 40  # room for a vote with the most changes
+MAX_UNFINISHED = 32  # testimonies from one sender; then its oldest is forgotten
 CLOCK_REPORT_EVERY = 600.0
 
 
 @dataclass(frozen=True, slots=True)
-class Testimony:
+class SignedMessage:
     """A directory's vote, or its signature of a list, whose body each directory works out for itself."""
 
     subject: Subject
@@ -49,13 +49,13 @@ class Gossip:
         self,
         host: Host,
         links: Links,
-        follower: Follower,
-        secret: DirectorySecret,
-        locate: Callable[[Directory], Address],
+        directory_client: DirectoryClient,
+        secret: AuthoritySecret,
+        locate: Callable[[AuthorityInfo], Address],
     ) -> None:
-        self.on_testimony: Callable[[Testimony, int, float], None] = ignore
+        self.on_signed_message: Callable[[SignedMessage, int, float], None] = ignore
         self.on_heard: Callable[[float], None] = ignore
-        self._host, self._links, self._follower, self._secret = host, links, follower, secret
+        self._host, self._links, self._directory_client, self._secret = host, links, directory_client, secret
         self._locate = locate
         self._forgeries = Forgeries()
         self._fragments: dict[int, dict[bytes, dict[int, bytes]]] = {}  # by sender, label and number
@@ -63,19 +63,23 @@ class Gossip:
         self._clock_reported_at = -CLOCK_REPORT_EVERY
         listen(host, links, Heading.GOSSIP, self._on_message)
 
-    def spread(self, testimony: Testimony, now: float) -> None:
+    def spread(self, signed_message: SignedMessage, now: float) -> None:
         """Sends it to every directory but its author."""
-        network = self._follower.network
+        network = self._directory_client.network
         sender = network.seat(self._secret.public)
         if sender is None:
             return
-        fragments = split(testimony.body, FRAGMENT_SIZE) or [b""]
-        label = bytes([testimony.subject, testimony.author, len(fragments)]) + testimony.serial.to_bytes(8)
-        label += testimony.digest + testimony.signature
+        fragments = split(signed_message.body, FRAGMENT_SIZE) or [b""]
+        label = bytes(
+            [signed_message.subject, signed_message.author, len(fragments)]
+        ) + signed_message.serial.to_bytes(8)
+        label += signed_message.digest + signed_message.signature
         clock = int(self._host.unix_time(now)).to_bytes(8)
         messages = []
-        for seat, member in enumerate(network.directories):
-            for number, fragment in enumerate(fragments if seat not in (sender, testimony.author) else ()):
+        for seat, member in enumerate(network.authorities):
+            for number, fragment in enumerate(
+                fragments if seat not in (sender, signed_message.author) else ()
+            ):
                 content = bytes([sender]) + clock + label + bytes([number]) + fragment
                 messages.append((member, self._secret.sign(_addressed(member, content)) + content))
 
@@ -86,13 +90,15 @@ class Gossip:
                 link.send_message(Heading.GOSSIP, message, now)
 
         for copy in range(COPIES):
-            self._host.timer(send, now + self._follower.periods.step * COPIES_WITHIN * copy / (COPIES - 1))
+            self._host.timer(
+                send, now + self._directory_client.periods.step * COPIES_WITHIN * copy / (COPIES - 1)
+            )
 
     def clock_trouble(self, now: float) -> str | None:
         """Advice for the operator, now and then, if most of the directories disagree with our clock."""
-        periods = self._follower.periods
-        leads = [lead for lead, then in self._ahead.values() if now - then < 2 * periods.edition]
-        lead = median([0, *leads]) if len(leads) >= self._follower.network.majority else 0
+        periods = self._directory_client.periods
+        leads = [lead for lead, then in self._ahead.values() if now - then < 2 * periods.consensus]
+        lead = median([0, *leads]) if len(leads) >= self._directory_client.network.majority else 0
         if abs(lead) < periods.step + 2 or now < self._clock_reported_at + CLOCK_REPORT_EVERY:
             return None
         self._clock_reported_at = now
@@ -100,46 +106,46 @@ class Gossip:
         return f"this clock is {abs(lead):.0f} s {how} the other directories': set it, to take part again"
 
     def _on_message(self, link: Link, reader: Reader, now: float) -> None:
-        network = self._follower.network
+        network = self._directory_client.network
         signature, content = reader.take(SIGNATURE_SIZE), reader.rest()
         reader = Reader(content)
         sender, clock, label = reader.uint(1), reader.uint(8), reader.take(11 + DIGEST_SIZE + SIGNATURE_SIZE)
         number, fragment = reader.uint(1), reader.rest()
         subject, author, count = label[:3]
-        seats, our_seat = len(network.directories), network.seat(self._secret.public)
+        seats, our_seat = len(network.authorities), network.seat(self._secret.public)
         if (
             max(sender, author) >= seats
             or subject not in tuple(Subject)
-            or not number < count <= MOST_FRAGMENTS
+            or not number < count <= MAX_FRAGMENTS
         ):
             raise Malformed("no such seat, subject or fragment")
         unfinished = self._fragments.setdefault(sender, {})
         if our_seat is None or number in unfinished.get(label, ()):
             return  # one of the copies
-        key, addressed = network.directories[sender].key, _addressed(network.directories[our_seat], content)
+        key, addressed = network.authorities[sender].key, _addressed(network.authorities[our_seat], content)
         if not self._forgeries.is_genuine(key, addressed, signature, link.address, now):
             raise Malformed("not from that directory")
         self._ahead[sender] = self._host.unix_time(now) - clock, now
         self.on_heard(now)
         fragments = unfinished.setdefault(label, {})
         fragments[number] = fragment
-        trim(unfinished, MOST_UNFINISHED)
+        trim(unfinished, MAX_UNFINISHED)
         if len(fragments) == count:
             body = b"".join(fragments[number] for number in range(count))
-            self.on_testimony(_checked(label, body, network), sender, now)
+            self.on_signed_message(_checked(label, body, network), sender, now)
 
 
-def _addressed(receiver: Directory, content: bytes) -> bytes:
+def _addressed(receiver: AuthorityInfo, content: bytes) -> bytes:
     return b"lanternfish gossip" + receiver.key.signing + content
 
 
-def _checked(label: bytes, body: bytes, network: Network) -> Testimony:
+def _checked(label: bytes, body: bytes, network: Network) -> SignedMessage:
     reader = Reader(label)
     subject, author, _, serial = Subject(reader.uint(1)), reader.uint(1), reader.uint(1), reader.uint(8)
-    testimony = Testimony(subject, serial, author, reader.take(DIGEST_SIZE), reader.rest(), body)
-    whole = hashlib.sha256(body).digest() == testimony.digest if subject is Subject.VOTE else not body
-    if not whole or not network.directories[author].key.signed(
-        testimony.statement(network), testimony.signature
+    signed_message = SignedMessage(subject, serial, author, reader.take(DIGEST_SIZE), reader.rest(), body)
+    whole = hashlib.sha256(body).digest() == signed_message.digest if subject is Subject.VOTE else not body
+    if not whole or not network.authorities[author].key.signed(
+        signed_message.statement(network), signed_message.signature
     ):
         raise Malformed("not what its author signed")
-    return testimony
+    return signed_message

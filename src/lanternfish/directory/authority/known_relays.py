@@ -6,17 +6,17 @@ from lanternfish.directory.addresses import is_public, machine
 from lanternfish.directory.authority.votes import owners
 from lanternfish.directory.enrolment import Ruling
 from lanternfish.directory.periods import DAY
-from lanternfish.directory.records import MOST_RELAYS
+from lanternfish.directory.records import MAX_RELAYS
 from lanternfish.directory.relays import Relay, Side
 from lanternfish.host import trim
 
-MOST_PER_MACHINE = 2
+MAX_PER_MACHINE = 2
 # Each admission draws a new place on the ring, so this is how often an address can try its luck.
-MOST_ADMISSIONS_PER_DAY = 8
-MOST_REMEMBERED = 100_000  # sides of keys, and admissions of machines; then the oldest is forgotten
+MAX_ADMISSIONS_PER_DAY = 8
+MAX_REMEMBERED = 100_000  # sides of keys, and admissions of machines; then the oldest is forgotten
 
 
-class Roll:
+class KnownRelays:
     def __init__(self, testing: bool) -> None:
         self.relays: dict[bytes, Relay] = {}  # by key
         self._testing = testing
@@ -49,7 +49,7 @@ class Roll:
             self._by_owner.setdefault(owner, {})[relay.key] = relay
         self._sides.pop(relay.key, None)
         self._sides[relay.key] = relay.side
-        trim(self._sides, MOST_REMEMBERED)
+        trim(self._sides, MAX_REMEMBERED)
 
     def remove(self, key: bytes) -> None:
         relay = self.relays.pop(key, None)
@@ -77,18 +77,18 @@ class Roll:
         sides = [self._sides.get(relay.key, relay.side), *(other.side for group in kin for other in group)]
         if any(side is not relay.side for side in sides):
             return Ruling.OTHER_SIDE
-        if any(len(group) >= MOST_PER_MACHINE for group in kin[: len(relay.addresses)]):
+        if any(len(group) >= MAX_PER_MACHINE for group in kin[: len(relay.addresses)]):
             return Ruling.CROWDED
         if not self._arrives(relay):
             return None
         admissions = self._admissions.get(machine(relay.address, self._testing), ())
-        if sum(now - then < DAY for then in admissions) >= MOST_ADMISSIONS_PER_DAY:
+        if sum(now - then < DAY for then in admissions) >= MAX_ADMISSIONS_PER_DAY:
             return Ruling.CROWDED
-        return Ruling.FULL if len(self.relays) >= MOST_RELAYS else None
+        return Ruling.FULL if len(self.relays) >= MAX_RELAYS else None
 
     def _count_admission(self, relay: Relay, now: float) -> None:
         if self._testing:
             return  # this is a minimum uptime in disguise
         where = machine(relay.address, self._testing)
-        self._admissions.setdefault(where, deque(maxlen=MOST_ADMISSIONS_PER_DAY)).append(now)
-        trim(self._admissions, MOST_REMEMBERED)
+        self._admissions.setdefault(where, deque(maxlen=MAX_ADMISSIONS_PER_DAY)).append(now)
+        trim(self._admissions, MAX_REMEMBERED)

@@ -12,9 +12,9 @@ from typing import Any
 
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import is_public, machine
-from lanternfish.directory.authority.bandwidth import Rating, SpeedGauge
-from lanternfish.directory.authority.known_relays import Roll
-from lanternfish.directory.client.client import Follower
+from lanternfish.directory.authority.bandwidth import BandwidthScanner, Rating
+from lanternfish.directory.authority.known_relays import KnownRelays
+from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import (
     RULINGS,
     Ruling,
@@ -22,7 +22,7 @@ from lanternfish.directory.enrolment import (
     read_any_address,
     read_description,
 )
-from lanternfish.directory.keys import DirectorySecret
+from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.messages import Heading, listen
 from lanternfish.directory.records import Records, encode_relay
 from lanternfish.directory.relays import Relay, relay_id
@@ -31,10 +31,10 @@ from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
 # Addresses that knocked and are not on the roll. Beyond either limit, knocks are turned away.
-MOST_CANDIDATES = 4096
-MOST_CANDIDATES_PER_MACHINE = 4
+MAX_CANDIDATES = 4096
+MAX_CANDIDATES_PER_MACHINE = 4
 CANDIDATE_MISSES = 6
-MOST_RULINGS = 4096  # then the oldest is forgotten
+MAX_RULINGS = 4096  # then the oldest is forgotten
 RECENT_PROBES = 32
 BUSY_LOAD = 0.9
 SLOWER_WHEN_BEHIND = 2.5  # not so much that relays take themselves for forgotten, and knock
@@ -59,41 +59,41 @@ class Watch:
         self.candidate = False
 
 
-class Census:
+class ReachabilityTester:
     def __init__(
         self,
         host: Host,
         links: Links,
-        follower: Follower,
-        secret: DirectorySecret,
+        directory_client: DirectoryClient,
+        secret: AuthoritySecret,
         bandwidth: float,
         now: float,
     ) -> None:
         self._heard_at = -math.inf
         self._answer_rate = 1.0
-        self._host, self._links, self._follower, self._secret = host, links, follower, secret
-        self._periods, self._testing = follower.periods, follower.network.testing
-        self._roll = Roll(self._testing)
-        self._gauge = SpeedGauge(host, links, self._periods, bandwidth, self._badge)
+        self._host, self._links, self._directory_client, self._secret = host, links, directory_client, secret
+        self._periods, self._testing = directory_client.periods, directory_client.network.testing
+        self._known_relays = KnownRelays(self._testing)
+        self._scanner = BandwidthScanner(host, links, self._periods, bandwidth, self._badge)
         self._watches: dict[tuple[bytes, Address], Watch] = {}
         self._candidates: Counter[bytes] = Counter()  # by machine
         self._rulings: dict[tuple[bytes, Address], Ruling] = {}
         self._adopt(now)
-        follower.listeners.append(self._adopt)
+        directory_client.listeners.append(self._adopt)
         listen(host, links, Heading.KNOCK, self._on_knock)
         listen(host, links, Heading.DESCRIPTION, self._on_description)
 
     def opinion(self, now: float) -> Records:
         records = []
-        for key, relay in self._roll.relays.items():
+        for key, relay in self._known_relays.relays.items():
             watch, listed = self._watches[key, relay.address], self._listed(key)
             rating, uptime = watch.rating, now - watch.since
             assert rating
-            awaited = not rating.proven and not self._gauge.swamped
-            if listed or uptime >= (self._periods.gauge_wait if awaited else self._periods.probation):
+            awaited = not rating.proven and not self._scanner.swamped
+            if listed or uptime >= (self._periods.measure_wait if awaited else self._periods.probation):
                 stable = uptime >= self._periods.stable_after or bool(listed and listed.stable)
                 place = listed.place if listed else b""
-                capacity = self._gauge.capacity(rating)
+                capacity = self._scanner.capacity(rating)
                 records.append(encode_relay(replace(relay, capacity=capacity, place=place, stable=stable)))
         return tuple(sorted(records))
 
@@ -102,19 +102,19 @@ class Census:
         self._heard_at = now
 
     def status(self, now: float) -> dict[str, Any]:
-        return {"vouched_for": len(self._roll.relays), "candidates": self._candidates.total()}
+        return {"vouched_for": len(self._known_relays.relays), "candidates": self._candidates.total()}
 
     def _listed(self, key: bytes) -> Relay | None:
-        return self._follower.current.get(relay_id(key)) if self._follower.current else None
+        return self._directory_client.current.get(relay_id(key)) if self._directory_client.current else None
 
     def _adopt(self, now: float) -> None:
         """Listed relays that we do not know, as after a restart, count as alive until our probes say no."""
-        for relay in self._follower.current.relays if self._follower.current else ():
-            if (relay.key, relay.address) not in self._watches and relay.key not in self._roll.relays:
+        for relay in self._directory_client.current.relays if self._directory_client.current else ():
+            if (relay.key, relay.address) not in self._watches and relay.key not in self._known_relays.relays:
                 watch = self._watch(relay.key, relay.address, now)
                 watch.timer.set(now + self._host.random.uniform(0, self._interval()))
                 watch.address6, watch.misses6 = relay.address6, 0 if relay.address6 else IPV6_MISSES
-                self._roll.enter(relay)
+                self._known_relays.enter(relay)
                 self._rate(watch, relay, now)
 
     def _watch(self, key: bytes, address: Address, now: float) -> Watch:
@@ -137,9 +137,9 @@ class Census:
             return Ruling.WRONG_ADDRESS
         watch = self._watches.get((key, address))
         if watch is None:
-            if self._candidates[where] >= MOST_CANDIDATES_PER_MACHINE:
+            if self._candidates[where] >= MAX_CANDIDATES_PER_MACHINE:
                 return Ruling.CROWDED
-            if len(self._candidates) >= MOST_CANDIDATES:
+            if len(self._candidates) >= MAX_CANDIDATES:
                 return Ruling.FULL
             watch = self._watch(key, address, now)
             watch.candidate = True
@@ -156,18 +156,22 @@ class Census:
             self._strike_off(watch, Ruling.UNREACHABLE)
             if (watch.key, watch.address) not in self._watches:
                 return
-        seat = self._follower.network.seat(self._secret.public)
+        seat = self._directory_client.network.seat(self._secret.public)
         if seat is not None:
-            probe = bytes([seat]) + watch.credential + self._follower.edition.serial.to_bytes(8)
+            probe = bytes([seat]) + watch.credential + self._directory_client.consensus.serial.to_bytes(8)
             watch.link = self._links.connect(watch.address, watch.key, now)
             watch.link.send_message(Heading.PROBE, probe, now)
-            if watch.address6 and not watch.misses and self._follower.network.directories[seat].address6:
+            if (
+                watch.address6
+                and not watch.misses
+                and self._directory_client.network.authorities[seat].address6
+            ):
                 if watch.misses6 < IPV6_SELDOM or not watch.misses6 % IPV6_SELDOM:
                     watch.link6 = self._links.connect(watch.address6, watch.key, now)
                     watch.link6.send_message(Heading.PROBE, probe, now)
                 watch.misses6 += 1
             self._note_outcome(watch, answered=False)
-            watch.misses += watch.candidate or now - self._heard_at < self._periods.edition
+            watch.misses += watch.candidate or now - self._heard_at < self._periods.consensus
         watch.timer.set(now + (self._interval() if dead or self._strained() else self._periods.retry))
 
     def _note_outcome(self, watch: Watch, answered: bool) -> None:
@@ -213,14 +217,16 @@ class Census:
         )
 
     def _enrol(self, watch: Watch, relay: Relay, now: float) -> None:
-        before = self._roll.relays.get(relay.key)
+        before = self._known_relays.relays.get(relay.key)
         if relay == before:
             return
-        for other in self._roll.displaced_by(relay):
+        for other in self._known_relays.displaced_by(relay):
             self._strike_off(self._watches[other.key, other.address], Ruling.UNREACHABLE)
         listed = self._listed(relay.key)
         refusal = (
-            Ruling.OTHER_SIDE if listed and listed.side is not relay.side else self._roll.admit(relay, now)
+            Ruling.OTHER_SIDE
+            if listed and listed.side is not relay.side
+            else self._known_relays.admit(relay, now)
         )
         if before and before.address != relay.address:
             self._strike_off(self._watches[before.key, before.address], Ruling.UNREACHABLE)
@@ -236,24 +242,24 @@ class Census:
             listed = self._listed(relay.key)
             watch.rating = Rating(relay.address, relay.key, listed.capacity if listed else None)
             watch.since = now
-            self._gauge.add(watch.rating, now)
-        self._gauge.claim(watch.rating, relay.capacity, now)
+            self._scanner.add(watch.rating, now)
+        self._scanner.claim(watch.rating, relay.capacity, now)
 
     def _badge(self, key: bytes) -> bytes:
-        seat = self._follower.network.seat(self._secret.public)
+        seat = self._directory_client.network.seat(self._secret.public)
         return bytes([seat or 0]) + self._secret.sign(credential(key))
 
     def _strike_off(self, watch: Watch, ruling: Ruling) -> None:
         """We go on watching a relay for as long as it is listed, or we would only adopt it again."""
         name = watch.key, watch.address
-        enrolled, listed = self._roll.relays.get(watch.key), self._listed(watch.key)
+        enrolled, listed = self._known_relays.relays.get(watch.key), self._listed(watch.key)
         if enrolled and enrolled.address == watch.address:
-            self._roll.remove(watch.key)
+            self._known_relays.remove(watch.key)
         if watch.rating:
-            self._gauge.remove(watch.rating)
+            self._scanner.remove(watch.rating)
             watch.rating = None
         self._rulings[name] = ruling
-        trim(self._rulings, MOST_RULINGS)
+        trim(self._rulings, MAX_RULINGS)
         self._end_candidacy(watch)
         if not listed or listed.address != watch.address:
             watch.timer.cancel()

@@ -17,14 +17,14 @@ from lanternfish.directory.consensus import (
     DIGEST_SIZE,
     DRAW_SIZE,
     NO_COMMITMENT,
-    Edition,
+    Consensus,
     Header,
     encode_successor,
     read_successor,
 )
 from lanternfish.directory.network import Network
 from lanternfish.directory.records import (
-    MOST_RELAYS,
+    MAX_RELAYS,
     Records,
     apply_difference,
     by_key,
@@ -36,7 +36,7 @@ from lanternfish.directory.records import (
 from lanternfish.directory.relays import PLACE_SIZE, Relay, Side
 from lanternfish.wire import Malformed, Reader
 
-MOST_CHANGES = 480  # in one vote, to keep it small. The rest wait for the next
+MAX_CHANGES = 480  # in one vote, to keep it small. The rest wait for the next
 
 T = TypeVar("T", bound=Hashable)
 
@@ -48,12 +48,12 @@ class Vote:
     commitment: bytes
     successor: Network | None = None
 
-    def encode(self, base: Edition) -> bytes:
+    def encode(self, base: Consensus) -> bytes:
         start = base.serial.to_bytes(8) + base.header.digest + self.reveal + self.commitment
         return start + encode_successor(self.successor) + difference(base.records, self.records)
 
     @classmethod
-    def decode(cls, encoded: bytes, base: Edition) -> "Vote":
+    def decode(cls, encoded: bytes, base: Consensus) -> "Vote":
         reader = Reader(encoded)
         if (reader.uint(8), reader.take(DIGEST_SIZE)) != base.rank:
             raise Malformed("builds on another list")
@@ -74,7 +74,7 @@ def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
     changed.sort(
         key=lambda key: (key in listed and key in wanted, hashlib.sha256(serial.to_bytes(8) + key).digest())
     )
-    for key in changed[MOST_CHANGES:]:
+    for key in changed[MAX_CHANGES:]:
         wanted[key] = listed.get(key, b"")
     return tuple(sorted(filter(None, wanted.values())))
 
@@ -89,10 +89,10 @@ def owners(relay: Relay, testing: bool) -> list[bytes]:
     return [*machines, b"family" + relay.family] if relay.family else machines
 
 
-def merge(base: Edition, votes: Mapping[int, Vote], serial: int) -> tuple[Header, Records]:
+def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Header, Records]:
     """The list that follows `base`, given the votes by seat."""
     network = base.trusted
-    seats = range(len(network.directories))
+    seats = range(len(network.authorities))
     listed = by_key(base.records)
     opinions = [by_key(votes[seat].records) if seat in votes else listed for seat in seats]
     draw = _draw(base, votes)
@@ -116,13 +116,13 @@ def merge(base: Edition, votes: Mapping[int, Vote], serial: int) -> tuple[Header
 
     successor = _agreed((vote.successor for vote in votes.values()), network)
     if successor:
-        commitments = (NO_COMMITMENT,) * len(successor.directories)
+        commitments = (NO_COMMITMENT,) * len(successor.authorities)
     else:
         commitments = tuple(votes[seat].commitment if seat in votes else NO_COMMITMENT for seat in seats)
     return Header(serial, network, successor, commitments, digest_records(records)), records
 
 
-def _draw(base: Edition, votes: Mapping[int, Vote]) -> bytes | None:
+def _draw(base: Consensus, votes: Mapping[int, Vote]) -> bytes | None:
     """Randomness that no minority knew when the newcomers chose their keys. Without it they wait."""
     reveals = [
         vote.reveal
@@ -147,7 +147,7 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
     if description is None:
         return None
     address, family = description
-    silent = [0] * (len(network.directories) - len(vouched))
+    silent = [0] * (len(network.authorities) - len(vouched))
     return Relay(
         key=vouched[0].key,
         address=address,
@@ -168,7 +168,7 @@ def _admit(arrivals: list[Relay], settled: list[bytes], testing: bool) -> list[b
     for relay in map(decode_relay, settled):
         sides.update(dict.fromkeys(owners(relay, testing), relay.side))
     admitted = []
-    for relay in arrivals[: MOST_RELAYS - len(settled)]:
+    for relay in arrivals[: MAX_RELAYS - len(settled)]:
         if all(sides.get(owner, relay.side) is relay.side for owner in owners(relay, testing)):
             sides.update(dict.fromkeys(owners(relay, testing), relay.side))
             admitted.append(encode_relay(relay))

@@ -1,6 +1,6 @@
 """Fetching the consensus, which everybody does, and a user's choice of guards and paths from it."""
 
-from lanternfish.directory.client.client import Follower
-from lanternfish.directory.client.path_selection import Paths
+from lanternfish.directory.client.client import DirectoryClient
+from lanternfish.directory.client.path_selection import PathSelector
 
-__all__ = ["Follower", "Paths"]
+__all__ = ["DirectoryClient", "PathSelector"]

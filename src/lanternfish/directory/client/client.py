@@ -10,8 +10,8 @@ import math
 from collections.abc import Callable
 from typing import Any
 
-from lanternfish.directory.client.request import Inquiry
-from lanternfish.directory.consensus import Edition, decode_records
+from lanternfish.directory.client.request import DirectoryRequest
+from lanternfish.directory.consensus import Consensus, decode_records
 from lanternfish.directory.messages import Heading, Part, listen
 from lanternfish.directory.network import Network
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, periods
@@ -22,14 +22,14 @@ from lanternfish.wire import Address, Malformed, Reader
 
 MEMORY = "relay-list"
 NEXT_SOURCE_AFTER = 1.0
-NEXT_LARGE_INQUIRY_AFTER = 6.0  # a whole list comes from one source at a time, unless that one is slow
-LONGEST_ROUND = MINUTE
-SHORTEST_PAUSE = 0.5  # between rounds, however often we are hurried
+NEXT_LARGE_REQUEST_AFTER = 6.0  # a whole list comes from one source at a time, unless that one is slow
+MAX_ROUND = MINUTE
+MIN_PAUSE = 0.5  # between rounds, however often we are hurried
 UNHURRIED = 3  # relays and directories hear of each new list, so their own rounds are only a backstop
 AT_REST = 2  # a user who chooses no paths asks this much less often, as each round costs a handshake
-LONGEST_RETRY = 8.0
-SHORTEST_WAIT_FOR_A_TURN, LONGEST_WAIT_FOR_A_TURN = 4.0, 2 * MINUTE
-SILENT_ROUNDS_BEFORE_DIRECTORIES = 2
+MAX_RETRY = 8.0
+MIN_WAIT_FOR_A_TURN, MAX_WAIT_FOR_A_TURN = 4.0, 2 * MINUTE
+SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
 FELLOWS_ASKED = 3  # by a relay that a directory has turned away
 STALE = 3 * HOUR  # a first list this old is used only once the other directories have had their say
 LONG_ABSENCE = DAY
@@ -37,7 +37,7 @@ LONG_ABSENCE = DAY
 Whereabouts = tuple[Address, bytes]  # of a source: its address, and its key for links
 
 
-class Follower:
+class DirectoryClient:
     def __init__(
         self,
         host: Host,
@@ -45,27 +45,27 @@ class Follower:
         network: Network,
         now: float,
         *,
-        mirrors: Callable[[float], list[Relay]] | None,
-        directories: Callable[[], list[Whereabouts]] | None = None,
+        caches: Callable[[float], list[Relay]] | None,
+        authorities: Callable[[], list[Whereabouts]] | None = None,
     ) -> None:
         """`directories` says where to find them, if not at the addresses that the list gives."""
         self.current: RelayList | None = None
         self.listeners: list[Callable[[float], None]] = []  # told when the relays change
-        self.edition = Edition.blank(network)
-        self.on_edition: list[Callable[[Edition, float], None]] = []  # told of every edition
+        self.consensus = Consensus.blank(network)
+        self.on_consensus: list[Callable[[Consensus, float], None]] = []  # told of every edition
         self.caught_up = False  # since the start, the sources have had their say or failed to
         self.all_answered = False  # in the last round
         self.on_answer: list[Callable[[Address, float], None]] = []  # proof that our own network works
         self.periods = periods(network)
-        self._host, self._links, self._mirrors = host, links, mirrors
-        self._directories = directories or self._listed_directories
-        self._queues = directories is None  # at the directories' doors. They themselves never wait their turn
+        self._host, self._links, self._caches = host, links, caches
+        self._authorities = authorities or self._listed_authorities
+        self._queues = authorities is None  # at the directories' doors. They themselves never wait their turn
         self._relays: dict[bytes, Relay] = {}  # by record
         self._saved_at = -math.inf
         self._ever_answered = False
 
-        self._inquiries: list[Inquiry] = []
-        self._large: list[Inquiry] = []  # in the order in which they answered
+        self._requests: list[DirectoryRequest] = []
+        self._large: list[DirectoryRequest] = []  # in the order in which they answered
         self._standby: list[Whereabouts] = []
         self._preferred: Address | None = None
         self._in_round = self._thorough = self._fellows_asked = False
@@ -83,7 +83,7 @@ class Follower:
     @property
     def network(self) -> Network:
         """The directories in office, who may have succeeded those of the network file."""
-        return self.edition.trusted
+        return self.consensus.trusted
 
     @property
     def waiting(self) -> str | None:
@@ -112,75 +112,75 @@ class Follower:
         """Looks for a newer list now, at `source` first if that is one of ours."""
         if not self._in_round and not self._busy_rounds:
             self._preferred = source
-            self._timer.set_by(max(now, self._ended + SHORTEST_PAUSE))
+            self._timer.set_by(max(now, self._ended + MIN_PAUSE))
 
     def used(self, now: float) -> None:
         """A path is being chosen from the list, so its age matters again."""
         if not self._in_round:
             self._timer.set_by(max(now, self._due_if_used))
 
-    def accept(self, edition: Edition, now: float) -> None:
+    def accept(self, consensus: Consensus, now: float) -> None:
         """Moves to an edition whose signatures have been checked, if it is newer."""
-        if edition.rank <= self.edition.rank:
+        if consensus.rank <= self.consensus.rank:
             return
-        self._relays = decode_records(edition.records, self._relays)
-        previous, self.edition = self.edition, edition
-        if (edition.records, edition.trusted) != (previous.records, previous.trusted) or (
+        self._relays = decode_records(consensus.records, self._relays)
+        previous, self.consensus = self.consensus, consensus
+        if (consensus.records, consensus.trusted) != (previous.records, previous.trusted) or (
             now > self._saved_at + MINUTE
         ):
-            self._host.remember(MEMORY, edition.document())
+            self._host.remember(MEMORY, consensus.document())
             self._saved_at = now
-        for inquiry in list(self._inquiries):
-            if self._thorough and (not inquiry.started or inquiry.serial > edition.serial):
-                inquiry.restart(edition)
+        for request in list(self._requests):
+            if self._thorough and (not request.started or request.serial > consensus.serial):
+                request.restart(consensus)
             else:
-                self._finish(inquiry, answered=inquiry.started)
+                self._finish(request, answered=request.started)
         self._large.clear()
         if self.current or self.caught_up or self._age(now) < STALE:
             self._publish(now)
-        for listener in self.on_edition:
-            listener(edition, now)
+        for listener in self.on_consensus:
+            listener(consensus, now)
 
     def _restore(self) -> None:
         try:
-            edition = self.edition.read_next(self._host.recall(MEMORY) or b"")
-            self._relays = decode_records(edition.records, {})
+            consensus = self.consensus.read_next(self._host.recall(MEMORY) or b"")
+            self._relays = decode_records(consensus.records, {})
         except Malformed:
             return  # a first start, or another network's list
-        self.edition = edition
-        self.current = RelayList(edition.serial, self._relays.values())
+        self.consensus = consensus
+        self.current = RelayList(consensus.serial, self._relays.values())
 
     def _publish(self, now: float) -> None:
-        previous, self.current = self.current, RelayList(self.edition.serial, self._relays.values())
+        previous, self.current = self.current, RelayList(self.consensus.serial, self._relays.values())
         if previous is None or previous.relays != self.current.relays:
             for listener in list(self.listeners):
                 listener(now)
 
     def _age(self, now: float) -> float:
-        return self._host.unix_time(now) - self.edition.serial
+        return self._host.unix_time(now) - self.consensus.serial
 
     def _advance(self, now: float) -> None:
         if not self._in_round:
             self._begin_round(now)
-        for inquiry in [inquiry for inquiry in self._inquiries if inquiry.silent and inquiry.due <= now]:
-            self._turned_away |= inquiry.kept_waiting
-            self._finish(inquiry, answered=False)
-        while self._standby and (self._thorough or not self._inquiries or now >= self._next_source_at):
+        for request in [request for request in self._requests if request.silent and request.due <= now]:
+            self._turned_away |= request.kept_waiting
+            self._finish(request, answered=False)
+        while self._standby and (self._thorough or not self._requests or now >= self._next_source_at):
             address, key = self._standby.pop()
-            gently = self._queues and any(key == member.key.link for member in self.network.directories)
-            self._inquiries.append(Inquiry(self._links, address, key, self.edition, gently))
+            gently = self._queues and any(key == member.key.link for member in self.network.authorities)
+            self._requests.append(DirectoryRequest(self._links, address, key, self.consensus, gently))
             self._next_source_at = now + NEXT_SOURCE_AFTER
-        if not self._inquiries or now >= self._began + LONGEST_ROUND:
+        if not self._requests or now >= self._began + MAX_ROUND:
             self._end_round(now)
             return
-        held_back = self._large[1 + int((now - self._began) / NEXT_LARGE_INQUIRY_AFTER) :]
+        held_back = self._large[1 + int((now - self._began) / NEXT_LARGE_REQUEST_AFTER) :]
         self._timer.set(min(now + NEXT_SOURCE_AFTER, self._next_source_at if self._standby else math.inf))
-        for inquiry in self._inquiries:
-            if inquiry not in held_back:
-                if inquiry.due <= now:
+        for request in self._requests:
+            if request not in held_back:
+                if request.due <= now:
                     # Somebody is waiting for a first list, and should not wait for a retry too.
-                    inquiry.ask(now, copies=1 if self.current or inquiry.large or self._turned_away else 2)
-                self._timer.set_by(inquiry.due)
+                    request.ask(now, copies=1 if self.current or request.large or self._turned_away else 2)
+                self._timer.set_by(request.due)
 
     def _begin_round(self, now: float) -> None:
         self._standby = self._sources(now)
@@ -194,100 +194,100 @@ class Follower:
         self._answers, self._source_count = 0, len(self._standby)
 
     def _sources(self, now: float) -> list[Whereabouts]:
-        if self._mirrors is None or self.current is None:
-            return self._directories()
-        mirrors = [(relay.address, relay.key) for relay in self._mirrors(now)]
+        if self._caches is None or self.current is None:
+            return self._authorities()
+        caches = [(relay.address, relay.key) for relay in self._caches(now)]
         # The entry relays get the first chance even with a very old list: they may well be alive.
-        stranded = self._silent_rounds >= SILENT_ROUNDS_BEFORE_DIRECTORIES
-        if not mirrors or stranded or (self.caught_up and self._age(now) > LONG_ABSENCE):
-            return mirrors + self._directories()
-        return mirrors
+        stranded = self._silent_rounds >= SILENT_ROUNDS_BEFORE_AUTHORITIES
+        if not caches or stranded or (self.caught_up and self._age(now) > LONG_ABSENCE):
+            return caches + self._authorities()
+        return caches
 
-    def _listed_directories(self) -> list[Whereabouts]:
-        members, choice = self.network.directories, 0 if self._host.has_ipv4 else -1
+    def _listed_authorities(self) -> list[Whereabouts]:
+        members, choice = self.network.authorities, 0 if self._host.has_ipv4 else -1
         return [(member.addresses[choice], member.key.link) for member in members]
 
     def _on_part(self, link: Link, reader: Reader, now: float) -> None:
         part = Part.read(reader)
-        inquiry = next((inquiry for inquiry in self._inquiries if inquiry.link is link), None)
-        if inquiry is None or not self.edition.header.digest.startswith(part.echo):
+        request = next((request for request in self._requests if request.link is link), None)
+        if request is None or not self.consensus.header.digest.startswith(part.echo):
             return  # late
         self._ever_answered = True
         for listener in self.on_answer:
-            listener(inquiry.address, now)
+            listener(request.address, now)
         self._timer.set(now)
         if not part.count:
-            self._finish(inquiry, answered=True)
-        elif (document := inquiry.receive(part, now)) is not None:
-            self._on_document(inquiry, document, now)
-        elif inquiry.large and inquiry not in self._large:
-            self._large.append(inquiry)
+            self._finish(request, answered=True)
+        elif (document := request.receive(part, now)) is not None:
+            self._on_document(request, document, now)
+        elif request.large and request not in self._large:
+            self._large.append(request)
         if self._answers and not self._thorough:
             self._standby.clear()
-            self._inquiries = [inquiry for inquiry in self._inquiries if inquiry.started]
+            self._requests = [request for request in self._requests if request.started]
         if 2 * self._answers > self._source_count:
             self._catch_up(now)
 
     def _on_busy(self, link: Link, reader: Reader, now: float) -> None:
-        inquiry = next((inquiry for inquiry in self._inquiries if inquiry.link is link), None)
-        if inquiry and self._queues:
+        request = next((request for request in self._requests if request.link is link), None)
+        if request and self._queues:
             self._queue_length = reader.uint(1)
             self._ever_answered = self._turned_away = True
-            self._finish(inquiry, answered=False)
+            self._finish(request, answered=False)
             self._timer.set(now)
             self._turn_to_fellows()
 
     def _turn_to_fellows(self) -> None:
         """A relay has nothing to hide from the others, and between them they have far more bandwidth."""
-        if self._mirrors is None and self.current and self.current.relays and not self._fellows_asked:
+        if self._caches is None and self.current and self.current.relays and not self._fellows_asked:
             self._fellows_asked = True
             fellows = self._host.random.choices(self.current.relays, k=FELLOWS_ASKED)
             self._standby = [(relay.address, relay.key) for relay in dict.fromkeys(fellows)]
             self._next_source_at = -math.inf
 
-    def _on_document(self, inquiry: Inquiry, document: bytes, now: float) -> None:
-        self._finish(inquiry, answered=False)
-        edition = self.edition.read_next(document)
-        if edition.serial == self.edition.serial and edition.rank != self.edition.rank:
+    def _on_document(self, request: DirectoryRequest, document: bytes, now: float) -> None:
+        self._finish(request, answered=False)
+        consensus = self.consensus.read_next(document)
+        if consensus.serial == self.consensus.serial and consensus.rank != self.consensus.rank:
             message = "two different relay lists were signed for one period: a directory is cheating"
-            proof = [signed.encode().hex() for signed in (self.edition.signed, edition.signed)]
-            self._host.report("equivocation", message=message, serial=edition.serial, proof=proof)
-        self.accept(edition, now)
+            proof = [signed.encode().hex() for signed in (self.consensus.signed, consensus.signed)]
+            self._host.report("equivocation", message=message, serial=consensus.serial, proof=proof)
+        self.accept(consensus, now)
         self._answers += 1
 
-    def _finish(self, inquiry: Inquiry, answered: bool) -> None:
-        self._inquiries.remove(inquiry)
-        if inquiry in self._large:
-            self._large.remove(inquiry)
+    def _finish(self, request: DirectoryRequest, answered: bool) -> None:
+        self._requests.remove(request)
+        if request in self._large:
+            self._large.remove(request)
         self._answers += answered
 
     def _catch_up(self, now: float) -> None:
         self.caught_up = True
-        if self.edition.serial and not self.current:
+        if self.consensus.serial and not self.current:
             self._publish(now)
 
     def _end_round(self, now: float) -> None:
-        self._inquiries, self._large, self._standby = [], [], []
+        self._requests, self._large, self._standby = [], [], []
         self._in_round, self._ended = False, now
         self.all_answered = self._answers == self._source_count
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
         self._turned_away &= not self._answers
         self._busy_rounds = self._busy_rounds + 1 if self._turned_away else 0
         pause = self._pause() * self._host.random.uniform(0.9, 1.1)
-        may_rest = self._mirrors is not None and self.current is not None and self._answers > 0
+        may_rest = self._caches is not None and self.current is not None and self._answers > 0
         self._due_if_used = now + pause
         self._timer.set(now + pause * (AT_REST if may_rest else 1))
         self._catch_up(now)
 
     def _pause(self) -> float:
         if self._busy_rounds:  # widely spread, so that those turned away together do not return together
-            longest = min(2.0 ** min(self._busy_rounds + 2, 16), LONGEST_WAIT_FOR_A_TURN)
-            longest = min(longest, max(2 * self._queue_length, SHORTEST_WAIT_FOR_A_TURN))
+            longest = min(2.0 ** min(self._busy_rounds + 2, 16), MAX_WAIT_FOR_A_TURN)
+            longest = min(longest, max(2 * self._queue_length, MIN_WAIT_FOR_A_TURN))
             return longest * self._host.random.uniform(0.25, 1)
         retry = 2.0 ** min(self._silent_rounds - 1, 16)
-        if not self.edition.serial:
-            return min(retry, LONGEST_RETRY) if self._silent_rounds else self.periods.step
+        if not self.consensus.serial:
+            return min(retry, MAX_RETRY) if self._silent_rounds else self.periods.step
         usual = self.periods.follow * self.periods.stretch(len(self._relays))
-        if self._mirrors is None:
+        if self._caches is None:
             usual *= UNHURRIED
         return min(retry, usual) if self._silent_rounds else usual

@@ -11,11 +11,11 @@ from lanternfish.directory.relays import ID_SIZE, Relay
 from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
 
-MOST_REMEMBERED = 24  # delisted members count, as they may return; the oldest of those is forgotten
-SHORTEST_TERM = 1 / 3  # of the longest: terms differ, so that members do not all leave together
+MAX_REMEMBERED = 24  # delisted members count, as they may return; the oldest of those is forgotten
+MIN_TERM = 1 / 3  # of the longest: terms differ, so that members do not all leave together
 
 
-class Sample:
+class GuardSample:
     def __init__(self, host: Host, name: str, size: int, term: float, interval: float) -> None:
         """Each draw costs one `interval` of time, and at most two whole samples can be saved up."""
         self.members: list[Relay] = []  # the listed ones, in order of preference
@@ -47,9 +47,9 @@ class Sample:
             if relay is None:
                 break
             self.members.append(relay)
-            self._ends[relay.id] = int(unix + self._term * self._host.random.uniform(SHORTEST_TERM, 1))
+            self._ends[relay.id] = int(unix + self._term * self._host.random.uniform(MIN_TERM, 1))
             self._paid_until += self._interval
-        for id in [id for id in self._ends if not listed(id)][: max(0, len(self._ends) - MOST_REMEMBERED)]:
+        for id in [id for id in self._ends if not listed(id)][: max(0, len(self._ends) - MAX_REMEMBERED)]:
             del self._ends[id]
         if self._ends != before:
             rows = b"".join(id + end.to_bytes(8) for id, end in self._ends.items())

@@ -9,11 +9,11 @@ from lanternfish.wire import Address
 
 IN_USE = 3
 FIRST_REST = 30.0  # doubles with each failure in a row
-LONGEST_REST = 900.0
+MAX_REST = 900.0
 ALONE_AFTER = 8.0  # if nobody at all answers for this long, the stand-ins get their turn anyway
 
 
-class Entries:
+class Guards:
     def __init__(self) -> None:
         self._members: list[Relay] = []
         self._suspects: dict[bytes, float] = {}  # since when, by relay id
@@ -46,7 +46,7 @@ class Entries:
         if id not in self._suspects:
             for suspect in self._suspects:
                 _, last = self._rests.get(suspect, (now, FIRST_REST / 2))
-                length = min(2 * last, LONGEST_REST)
+                length = min(2 * last, MAX_REST)
                 self._rests[suspect] = now + length, length
         self._suspects.clear()
         self._rests.pop(id, None)

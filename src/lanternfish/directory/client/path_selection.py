@@ -13,20 +13,20 @@ from types import MappingProxyType
 from typing import Any
 
 from lanternfish.directory.addresses import is_ipv6, subnet
-from lanternfish.directory.client.client import Follower
-from lanternfish.directory.client.guard_sample import Sample
-from lanternfish.directory.client.guards import Entries
+from lanternfish.directory.client.client import DirectoryClient
+from lanternfish.directory.client.guard_sample import GuardSample
+from lanternfish.directory.client.guards import Guards
 from lanternfish.directory.client.weights import Load, Pool, Weights
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.host import Host, trim
 
-ENTRIES, ENTRY_TERM = 6, 120 * DAY
+GUARDS, GUARD_TERM = 6, 120 * DAY
 MIDDLES, MIDDLE_TERM = 8, 12 * DAY
 REVIEW_EVERY = 10.0
 
 SHUN_FOR = 20.0
-MOST_SHUNNED = 1024  # then the oldest is forgiven
+MAX_SHUNNED = 1024  # then the oldest is forgiven
 LAST_RESORT = 1e-6  # the appeal of a shunned relay: in a tiny network it may be the only way
 
 # A relay drawn by the list's weights gives way to any of these few that promises clearly more. They are drawn
@@ -34,7 +34,7 @@ LAST_RESORT = 1e-6  # the appeal of a shunned relay: in a tiny network it may be
 CHALLENGERS = 3
 MARGIN = 1.1
 # Cells a second. One channel needs no more, and to prefer more would leave a quiet network to its fastest.
-AMPLE_SHARE = 1500.0
+AMPLE_FAIR_RATE = 1500.0
 SHUFFLE = 1.25  # within a sample, the best placed relay is taken unless another comes this close
 
 Path = tuple[Relay, Relay, Relay]
@@ -44,30 +44,32 @@ NOT_BUSY: Mapping[bytes, int] = MappingProxyType({})
 _weigh = lru_cache(maxsize=1)(Weights)
 
 
-class Paths:
-    def __init__(self, host: Host, follower: Follower, side: Side) -> None:
+class PathSelector:
+    def __init__(self, host: Host, directory_client: DirectoryClient, side: Side) -> None:
         self.side = side
-        self._random, self._follower = host.random, follower
-        interval = follower.periods.new_entry
+        self._random, self._directory_client = host.random, directory_client
+        interval = directory_client.periods.new_guard
         # Only some relays can be reached without IPv4, so such a network has entry relays of its own.
         self._ipv6_only = not host.has_ipv4
         name = f"entries-{side.value}" + "-ipv6" * self._ipv6_only
-        self._entry_sample = Sample(host, name, ENTRIES, ENTRY_TERM, interval)
-        self._middles = Sample(host, "middles", MIDDLES, MIDDLE_TERM, interval) if side is Side.SEED else None
-        self._entries = Entries()
+        self._guard_sample = GuardSample(host, name, GUARDS, GUARD_TERM, interval)
+        self._middles = (
+            GuardSample(host, "middles", MIDDLES, MIDDLE_TERM, interval) if side is Side.SEED else None
+        )
+        self._guards = Guards()
         self._load = Load()
         self._shunned: dict[bytes, float] = {}  # until when, by relay id
         self._listed = RelayList(0, ())
         self._weights = Weights(self._listed)
         self._review_at = -math.inf
-        follower.on_answer.append(self._entries.heard)
+        directory_client.on_answer.append(self._guards.heard)
 
     def listed(self, relay_id: bytes) -> Relay | None:
-        return self._follower.current.get(relay_id) if self._follower.current else None
+        return self._directory_client.current.get(relay_id) if self._directory_client.current else None
 
-    def entries(self, now: float) -> list[Relay]:
+    def guards(self, now: float) -> list[Relay]:
         self._review(now)
-        return self._entries.in_use(now)
+        return self._guards.in_use(now)
 
     def choose(
         self,
@@ -78,71 +80,73 @@ class Paths:
         busy: Mapping[bytes, int] = NOT_BUSY,
     ) -> Path | None:
         """A path that ends at `last`, or else at any relay of `last_side`. None if the list allows none."""
-        self._follower.used(now)
-        for entry in self._ranked(self.entries(now), busy, now):
-            end = last or self._draw(last_side, [entry], busy, now)
-            if end and not self._related(entry, [end]) and (middle := self._middle([entry, end], busy, now)):
-                return entry, middle, end
+        self._directory_client.used(now)
+        for guard in self._ranked(self.guards(now), busy, now):
+            end = last or self._draw(last_side, [guard], busy, now)
+            if end and not self._related(guard, [end]) and (middle := self._middle([guard, end], busy, now)):
+                return guard, middle, end
         return None
 
-    def towards(self, meeting: Relay, now: float, busy: Mapping[bytes, int] = NOT_BUSY) -> Path | None:
+    def towards(
+        self, rendezvous_point: Relay, now: float, busy: Mapping[bytes, int] = NOT_BUSY
+    ) -> Path | None:
         """A path to a relay that a stranger chose. Avoiding that relay would tell the stranger about ours."""
-        self._follower.used(now)
-        for entry in self._ranked(self.entries(now), busy, now):
-            if middle := self._middle([entry], busy, now):
-                return entry, middle, meeting
+        self._directory_client.used(now)
+        for guard in self._ranked(self.guards(now), busy, now):
+            if middle := self._middle([guard], busy, now):
+                return guard, middle, rendezvous_point
         return None
 
     def pick(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
-        self._follower.used(now)
+        self._directory_client.used(now)
         self._review(now)
         return self._draw(side, list(avoid), NOT_BUSY, now)
 
     def failed(self, relay: Relay, now: float) -> None:
         self._shunned.pop(relay.id, None)
         self._shunned[relay.id] = now + SHUN_FOR
-        trim(self._shunned, MOST_SHUNNED)
+        trim(self._shunned, MAX_SHUNNED)
 
     def doubt(self, relay: Relay, now: float) -> None:
         """It may be what spoilt a circuit. This shifts circuits among the entries, and adds none."""
         self._load.doubt(relay, now)
 
-    def entry_failed(self, relay: Relay, now: float) -> None:
+    def guard_failed(self, relay: Relay, now: float) -> None:
         """The link to it failed."""
         self.failed(relay, now)
-        self._entries.failed(relay, now)
-        self._follower.hurry(now)  # any answer will show that the fault is not ours
+        self._guards.failed(relay, now)
+        self._directory_client.hurry(now)  # any answer will show that the fault is not ours
 
-    def observed(self, relay: Relay, share: float, now: float) -> None:
+    def observed(self, relay: Relay, fair_rate: float, now: float) -> None:
         """A hop answered, and said what rate it could give one more circuit, in cells a second."""
-        self._load.observe(relay, share, now)
+        self._load.observe(relay, fair_rate, now)
         self._shunned.pop(relay.id, None)
-        self._entries.heard(relay.address, now)
+        self._guards.heard(relay.address, now)
 
     def status(self, now: float) -> dict[str, Any]:
-        return {"side": self.side.value, "entries": len(self._entries.in_use(now))}
+        return {"side": self.side.value, "entries": len(self._guards.in_use(now))}
 
     def _review(self, now: float) -> None:
-        listed = self._follower.current
+        listed = self._directory_client.current
         if listed is None or (listed is self._listed and now < self._review_at):
             return
         if listed.relays != self._listed.relays:
             self._weights = _weigh(listed)
         self._listed, self._review_at = listed, now + REVIEW_EVERY
-        candidates = self._weights.entries[self.side]
+        candidates = self._weights.guards[self.side]
         if self._ipv6_only:
             candidates = Pool(
-                [relay for relay in listed.relays if self._as_entry(relay.id)], lambda relay: relay.capacity
+                [relay for relay in listed.relays if self._as_guard(relay.id)], lambda relay: relay.capacity
             )
-        self._entry_sample.review(self._as_entry, lambda members: self._recruit(candidates, members), now)
-        members = self._entry_sample.members
-        self._entries.update([_by_ipv6(relay) for relay in members] if self._ipv6_only else members)
+        self._guard_sample.review(self._as_guard, lambda members: self._recruit(candidates, members), now)
+        members = self._guard_sample.members
+        self._guards.update([_by_ipv6(relay) for relay in members] if self._ipv6_only else members)
         if self._middles:
             self._middles.review(
                 listed.get, lambda members: self._recruit(self._weights.middles, members), now
             )
 
-    def _as_entry(self, relay_id: bytes) -> Relay | None:
+    def _as_guard(self, relay_id: bytes) -> Relay | None:
         relay = self._listed.get(relay_id)
         if relay is None or relay.side is not self.side:
             return None
@@ -173,7 +177,7 @@ class Paths:
             return None
         for _ in range(CHALLENGERS):
             challenger = self._weights.challengers[side].draw(self._random, appeal) or best
-            promised = min(AMPLE_SHARE, self._promise(challenger, busy, now))
+            promised = min(AMPLE_FAIR_RATE, self._promise(challenger, busy, now))
             if promised > MARGIN * self._promise(best, busy, now):
                 best = challenger
         return best
@@ -185,13 +189,13 @@ class Paths:
         )
 
     def _promise(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
-        return self._standing(relay, now) * self._load.share(relay, busy.get(relay.id, 0), now)
+        return self._standing(relay, now) * self._load.fair_rate(relay, busy.get(relay.id, 0), now)
 
     def _standing(self, relay: Relay, now: float) -> float:
         return LAST_RESORT if now < self._shunned.get(relay.id, now) else 1
 
     def _related(self, relay: Relay, others: Iterable[Relay]) -> bool:
-        testing = self._follower.network.testing
+        testing = self._directory_client.network.testing
         subnets = [subnet(address, testing) for address in relay.addresses]
         return any(
             other.id == relay.id

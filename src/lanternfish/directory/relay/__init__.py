@@ -1,6 +1,6 @@
 """A relay's part in the directory protocol: getting listed, and caching the consensus for its neighbours."""
 
-from lanternfish.directory.relay.cache import Mirror
-from lanternfish.directory.relay.publisher import Registrar
+from lanternfish.directory.relay.cache import DirectoryCache
+from lanternfish.directory.relay.publisher import RelayPublisher
 
-__all__ = ["Mirror", "Registrar"]
+__all__ = ["DirectoryCache", "RelayPublisher"]

@@ -3,11 +3,11 @@
 Askers keep track of what they lack, so a mirror holds nothing for them but a cache of recent documents.
 """
 
-from lanternfish.directory.client.client import LONGEST_WAIT_FOR_A_TURN, Follower
-from lanternfish.directory.consensus import Edition
+from lanternfish.directory.client.client import MAX_WAIT_FOR_A_TURN, DirectoryClient
+from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import (
     FIRST_PARTS,
-    MOST_PARTS_ASKED,
+    MAX_PARTS_ASKED,
     NAME_SIZE,
     NO_NAME,
     PART_SIZE,
@@ -24,44 +24,51 @@ from lanternfish.link import Link, Links
 from lanternfish.wire import Reader
 
 # Both tables forget their oldest. Editions share their records, so each costs 8 bytes a relay.
-KEPT_EDITIONS = 48
-KEPT_DOCUMENTS = KEPT_EDITIONS + 16  # more than strangers can make us build for one edition
+KEPT_CONSENSUSES = 48
+KEPT_DOCUMENTS = KEPT_CONSENSUSES + 16  # more than strangers can make us build for one edition
 KEPT_PARTS = budget.LIST_BYTES.entries // PART_SIZE  # of all documents. The largest has fewer
 
 BUSY_ABOVE = 0.15  # of queue in the uplink. Well below an asker's patience, or it would ask for all twice
 
 
-class Mirror:
-    def __init__(self, host: Host, links: Links, follower: Follower, *, rationed: bool = False) -> None:
+class DirectoryCache:
+    def __init__(
+        self, host: Host, links: Links, directory_client: DirectoryClient, *, rationed: bool = False
+    ) -> None:
         """A `rationed` mirror finishes the transfers that it has begun before it takes on more."""
-        self._host, self._links, self._follower, self._rationed = host, links, follower, rationed
+        self._host, self._links, self._directory_client, self._rationed = (
+            host,
+            links,
+            directory_client,
+            rationed,
+        )
         self._history: dict[bytes, Records] = {}  # by the header's digest
         self._documents: dict[bytes, tuple[int, list[bytes]]] = {}  # serial and parts, by name
         self._names: dict[tuple[bytes | None, int], bytes] = {}  # of the newest edition's documents
         self._booked_until = self._began_at = 0.0
-        self._keep(follower.edition, 0)
-        follower.on_edition.append(self._keep)
+        self._keep(directory_client.consensus, 0)
+        directory_client.on_consensus.append(self._keep)
         listen(host, links, Heading.ASK, self._on_ask)
 
-    def _keep(self, edition: Edition, now: float) -> None:
+    def _keep(self, consensus: Consensus, now: float) -> None:
         self._names.clear()
-        self._history[edition.header.digest] = edition.records
-        trim(self._history, KEPT_EDITIONS)
+        self._history[consensus.header.digest] = consensus.records
+        trim(self._history, KEPT_CONSENSUSES)
 
     def _on_ask(self, link: Link, reader: Reader, now: float) -> None:
-        if self._rationed and self._links.messages_waiting(link.address) >= MOST_PARTS_ASKED:
+        if self._rationed and self._links.messages_waiting(link.address) >= MAX_PARTS_ASKED:
             # Or one stranger could keep the queue so long that all newcomers were turned away.
             self._host.drops["asked again before being served"] += 1
             return
-        ask, edition = Ask.read(reader), self._follower.edition
+        ask, consensus = Ask.read(reader), self._directory_client.consensus
         echo = ask.digest[:NAME_SIZE]
-        if (ask.serial, ask.digest) >= edition.rank or not edition.serial:
-            link.send_message(Heading.PART, Part(echo, edition.serial).encode(), now)
+        if (ask.serial, ask.digest) >= consensus.rank or not consensus.serial:
+            link.send_message(Heading.PART, Part(echo, consensus.serial).encode(), now)
             return
-        if not self._follower.caught_up:
+        if not self._directory_client.caught_up:
             return  # what we read from disk may be old
         # A transfer under way keeps its document, or a slow one would start again with every edition.
-        name = ask.name if ask.name in self._documents else self._prepare(edition, ask)
+        name = ask.name if ask.name in self._documents else self._prepare(consensus, ask)
         serial, parts = self._documents[name]
         begins = len(parts) > FIRST_PARTS and (ask.name != name or FIRST_PARTS in ask.parts)
         if begins and self._too_busy_for(link):
@@ -79,24 +86,26 @@ class Mirror:
                 link.send_message(Heading.PART, part.encode(), now)
 
     def _too_busy_for(self, asker: Link) -> bool:
-        colleague = any(asker.address == member.address for member in self._follower.network.directories)
+        colleague = any(
+            asker.address == member.address for member in self._directory_client.network.authorities
+        )
         return self._rationed and self._links.uplink.backlog_s > BUSY_ABOVE and not colleague
 
     def _book(self, now: float) -> int:
         """The seconds that all who were turned away will take, at the pace at which transfers now begin."""
         gap = now - self._began_at
-        self._booked_until = min(max(self._booked_until, now) + gap, now + LONGEST_WAIT_FOR_A_TURN)
+        self._booked_until = min(max(self._booked_until, now) + gap, now + MAX_WAIT_FOR_A_TURN)
         return round(self._booked_until - now)
 
-    def _prepare(self, edition: Edition, ask: Ask) -> bytes:
+    def _prepare(self, consensus: Consensus, ask: Ask) -> bytes:
         base = self._history.get(ask.digest)
-        handovers_known = sum(signed.header.serial <= ask.serial for signed in edition.handovers)
+        handovers_known = sum(signed.header.serial <= ask.serial for signed in consensus.handovers)
         audience = None if base is None else ask.digest, handovers_known
         name = self._names.get(audience)
         if name is None or name not in self._documents:
-            document = edition.document(ask.serial, base)
+            document = consensus.document(ask.serial, base)
             name = self._names[audience] = name_of(document)
-            self._documents[name] = edition.serial, split(document, PART_SIZE)
+            self._documents[name] = consensus.serial, split(document, PART_SIZE)
             trim(self._documents, KEPT_DOCUMENTS)
             while sum(len(parts) for _, parts in self._documents.values()) > KEPT_PARTS:
                 del self._documents[next(iter(self._documents))]

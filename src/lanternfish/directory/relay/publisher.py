@@ -6,13 +6,13 @@ from statistics import mode
 from typing import Any
 
 from lanternfish.crypto import SIGNATURE_SIZE, PrivateKey
-from lanternfish.directory.client.client import Follower
+from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import RULINGS, Ruling, credential, describe, encode_any_address
 from lanternfish.directory.forgeries import Forgeries
-from lanternfish.directory.keys import DirectoryKey
+from lanternfish.directory.keys import AuthorityKey
 from lanternfish.directory.messages import Heading, listen
-from lanternfish.directory.network import Directory
-from lanternfish.directory.records import LARGEST_CAPACITY
+from lanternfish.directory.network import AuthorityInfo
+from lanternfish.directory.records import MAX_CAPACITY
 from lanternfish.directory.relays import Relay, Side
 from lanternfish.directory.trains import ATTEMPTS, send_train, train_length
 from lanternfish.host import Host
@@ -21,10 +21,10 @@ from lanternfish.wire import Address, Malformed, Reader
 
 NEGLECTED_AFTER = 3  # probe intervals: the directory has probably forgotten us
 FIRST_KNOCK_PAUSE = 1.0  # doubles, up to this many probe intervals:
-LONGEST_KNOCK_PAUSE = 5
+MAX_KNOCK_PAUSE = 5
 SETTLING = 3.0  # once listed, time for the other directories and relays to get the same list
-PATIENCE = 15.0  # before telling the operator what we are waiting for
-MOST_TRAINS = 3 * ATTEMPTS  # for one directory in a `regauge` period, so that a hostile one costs us little
+LISTING_REPORT_DELAY = 15.0  # before telling the operator what we are waiting for
+MAX_TRAINS = 3 * ATTEMPTS  # for one directory in a `regauge` period, so that a hostile one costs us little
 NO_ANSWER = "no directory answers: check the network file, and that UDP can leave this machine"
 
 
@@ -43,12 +43,12 @@ class Contact:
     trains: list[tuple[int, float]] = field(default_factory=list)  # circuit id and time
 
 
-class Registrar:
+class RelayPublisher:
     def __init__(
         self,
         host: Host,
         links: Links,
-        follower: Follower,
+        directory_client: DirectoryClient,
         identity: PrivateKey,
         address: Address,
         side: Side,
@@ -57,19 +57,19 @@ class Registrar:
         now: float,
         address6: Address | None = None,
     ) -> None:
-        self._host, self._links, self._follower = host, links, follower
-        self._periods = follower.periods
-        capacity = max(1, min(round(upload), LARGEST_CAPACITY))
+        self._host, self._links, self._directory_client = host, links, directory_client
+        self._periods = directory_client.periods
+        capacity = max(1, min(round(upload), MAX_CAPACITY))
         self._family = family
         self._present(Relay(identity.public, address, side, capacity, address6=address6))
-        self._contacts: dict[DirectoryKey, Contact] = {}
+        self._contacts: dict[AuthorityKey, Contact] = {}
         self._forgeries = Forgeries()
         self._withdrawn = self._ready = False
         self._listed_since = math.inf
-        self._explain_at = now + PATIENCE
+        self._explain_at = now + LISTING_REPORT_DELAY
         self._cause: str | None = None
         self._timer = host.timer(self._tend, now)
-        follower.listeners.append(self._timer.set)
+        directory_client.listeners.append(self._timer.set)
         listen(host, links, Heading.PROBE, self._on_probe)
         listen(host, links, Heading.GAUGE, self._on_gauge)
         listen(host, links, Heading.RULING, self._on_ruling)
@@ -82,7 +82,7 @@ class Registrar:
                 contact.probe_link.send_message(Heading.DESCRIPTION, self._name, now)
 
     def resume(self, now: float) -> None:
-        self._withdrawn, self._listed_since, self._explain_at = False, math.inf, now + PATIENCE
+        self._withdrawn, self._listed_since, self._explain_at = False, math.inf, now + LISTING_REPORT_DELAY
         self._contacts.clear()
         self._timer.set(now)
 
@@ -108,18 +108,18 @@ class Registrar:
         self._name = relay.key + encode_any_address(relay.address)
         self._description = describe(relay, self._family)
 
-    def _members(self) -> tuple[Directory, ...]:
-        return self._follower.network.directories
+    def _members(self) -> tuple[AuthorityInfo, ...]:
+        return self._directory_client.network.authorities
 
-    def _contact(self, member: Directory) -> Contact:
+    def _contact(self, member: AuthorityInfo) -> Contact:
         return self._contacts.setdefault(member.key, Contact())
 
     def _listing(self) -> Relay | None:
-        listed = self._follower.current and self._follower.current.get(self._relay.id)
+        listed = self._directory_client.current and self._directory_client.current.get(self._relay.id)
         return listed if listed and listed.address == self._relay.address else None
 
     def _interval(self) -> float:
-        relays = len(self._follower.current.relays) if self._follower.current else 0
+        relays = len(self._directory_client.current.relays) if self._directory_client.current else 0
         return self._periods.probe * self._periods.stretch(relays)
 
     def _watched(self, contact: Contact, now: float) -> bool:
@@ -137,7 +137,7 @@ class Registrar:
                 contact.knock_link = self._links.connect(member.address, member.key.link, now, gently=True)
                 contact.knock_link.send_message(Heading.KNOCK, self._name, now)
                 contact.knock_at = now + contact.knock_pause
-                contact.knock_pause = min(2 * contact.knock_pause, LONGEST_KNOCK_PAUSE * self._interval())
+                contact.knock_pause = min(2 * contact.knock_pause, MAX_KNOCK_PAUSE * self._interval())
         self._report(listed, now)
 
     def _report(self, listed: bool, now: float) -> None:
@@ -145,8 +145,8 @@ class Registrar:
         watchers = sum(self._watched(self._contact(member), now) for member in self._members())
         if (
             listed
-            and self._follower.caught_up
-            and (self._ready or watchers >= self._follower.network.majority)
+            and self._directory_client.caught_up
+            and (self._ready or watchers >= self._directory_client.network.majority)
         ):
             self._listed_since = min(self._listed_since, now)
             if not self._ready and now >= self._listed_since + SETTLING:
@@ -154,13 +154,13 @@ class Registrar:
                 self._host.report("ready")
             return
         if self._ready:
-            self._ready, self._explain_at = False, now + PATIENCE
+            self._ready, self._explain_at = False, now + LISTING_REPORT_DELAY
             for contact in self._contacts.values():
                 contact.knock_at, contact.knock_pause = now, FIRST_KNOCK_PAUSE
         self._listed_since = math.inf
         if now >= self._explain_at and (cause := self._explain(now)) != self._cause:
             self._cause = cause
-            self._host.report("waiting", stage="listing", cause=cause, retry_s=self._periods.edition)
+            self._host.report("waiting", stage="listing", cause=cause, retry_s=self._periods.consensus)
 
     def _explain(self, now: float) -> str:
         rulings = [ruling for member in self._members() if (ruling := self._contact(member).ruling)]
@@ -168,9 +168,9 @@ class Registrar:
             return NO_ANSWER
         if refusals := [ruling for ruling in rulings if ruling is not Ruling.CHECKING]:
             return str(mode(refusals).value)
-        if len(rulings) < self._follower.network.majority:
+        if len(rulings) < self._directory_client.network.majority:
             return "too few directories answer to sign a new list"
-        longest = self._periods.probation + self._periods.edition + 2 * self._periods.step
+        longest = self._periods.probation + self._periods.consensus + 2 * self._periods.step
         return f"{Ruling.CHECKING.value}, which takes up to {math.ceil(longest / 60)} min"
 
     def _standing(self, contact: Contact, now: float) -> str:
@@ -195,23 +195,26 @@ class Registrar:
         if member and contact:
             contact.probe_link, contact.probed_at = link, now
             # Rationed, or one directory could keep us asking itself and never the others.
-            if serial > self._follower.edition.serial and now > contact.hinted_at + self._periods.probe / 2:
+            if (
+                serial > self._directory_client.consensus.serial
+                and now > contact.hinted_at + self._periods.probe / 2
+            ):
                 contact.hinted_at = now
-                self._follower.hurry(now, member.address)
+                self._directory_client.hurry(now, member.address)
 
     def _on_gauge(self, link: Link, reader: Reader, now: float) -> None:
         _, contact = self._authenticate(link, reader, now)
         circuit_id, cells = reader.uint(3), reader.uint(3)
         if contact is None:
             raise Malformed("not from a directory")
-        recent = [(id, then) for id, then in contact.trains if now - then < self._periods.regauge]
-        if len(recent) < MOST_TRAINS and all(id != circuit_id for id, _ in recent):
+        recent = [(id, then) for id, then in contact.trains if now - then < self._periods.remeasure]
+        if len(recent) < MAX_TRAINS and all(id != circuit_id for id, _ in recent):
             contact.trains = [*recent, (circuit_id, now)]
             send_train(link, circuit_id, max(1, min(cells, train_length(self._relay.capacity))), now)
 
     def _authenticate(
         self, link: Link, reader: Reader, now: float
-    ) -> tuple[Directory, Contact] | tuple[None, None]:
+    ) -> tuple[AuthorityInfo, Contact] | tuple[None, None]:
         """A probe is answered in any case: it may come from a directory that we have yet to hear of."""
         seat, signature, members = reader.uint(1), reader.take(SIGNATURE_SIZE), self._members()
         if seat >= len(members):

@@ -4,11 +4,11 @@ from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
 from lanternfish.directory import Relay
-from lanternfish.directory.client import Follower
-from lanternfish.host import Allowance, Host, trim
-from lanternfish.manifest import ShareLink
+from lanternfish.directory.client import DirectoryClient
+from lanternfish.host import Host, TokenBucket, trim
+from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, Circuits, Closed
-from lanternfish.rendezvous.descriptors import Peer, Record
+from lanternfish.rendezvous.descriptors import Descriptor, SeederDescriptor
 from lanternfish.rendezvous.messages import Command, Page, Request, last_hop_failed
 from lanternfish.rendezvous.topic import HOT_REPLICAS, REPLICAS, RESERVES, Topic, day_of
 from lanternfish.wire import Malformed, Reader
@@ -31,14 +31,14 @@ HOT_PAUSE = 20.0
 CALM_HOT_PAUSE = 80.0
 HOT_MEMORY = 300.0
 
-MOST_PEERS = 2048  # remembered, to report each record once; the longest unchanged is forgotten
+MAX_PEERS = 2048  # remembered, to report each record once; the longest unchanged is forgotten
 # What one ring relay may tell us, so that it cannot bury the others' records under its own inventions.
-RECORD_BURST = 80.0
-RECORDS_PER_SECOND = (
+DESCRIPTOR_BURST = 80.0
+DESCRIPTORS_PER_SECOND = (
     1.0  # twice as many during an alarm, when an origin's record may be behind a whole topic's
 )
 
-R = TypeVar("R", bound=Record)
+R = TypeVar("R", bound=Descriptor)
 
 
 class Lookup(Generic[R]):
@@ -48,28 +48,28 @@ class Lookup(Generic[R]):
         self,
         host: Host,
         circuits: Circuits,
-        follower: Follower,
-        link: ShareLink,
+        directory_client: DirectoryClient,
+        uri: ShareUri,
         now: float,
         decode: Callable[[bytes], R],
-        on_record: Callable[[R, float], object],
+        on_descriptor: Callable[[R, float], object],
     ) -> None:
         self.answered = False  # by any ring relay
         self._host = host
         self._circuits = circuits
-        self._follower = follower
-        self._link = link
+        self._directory_client = directory_client
+        self._uri = uri
         self._decode = decode
-        self._on_record = on_record
+        self._on_descriptor = on_descriptor
         self._eager = True
         self._alarmed = False
         self._closed = False
         self._versions: dict[bytes, int] = {}
-        self._records: dict[bytes, bytes] = {}  # the signers of those that need no second look
+        self._descriptors: dict[bytes, bytes] = {}  # the signers of those that need no second look
         self._shunned_until: dict[bytes, float] = {}
-        self._allowances: dict[bytes, Allowance] = {}  # by ring relay, the last to speak last
+        self._buckets: dict[bytes, TokenBucket] = {}  # by ring relay, the last to speak last
         self._readers = [_Reader(self, now, roams=number == 0) for number in range(READERS)]
-        follower.listeners.append(self._list_changed)
+        directory_client.listeners.append(self._list_changed)
 
     @property
     def eager(self) -> bool:
@@ -103,8 +103,8 @@ class Lookup(Generic[R]):
     @property
     def waiting(self) -> str:
         """Why there may be no seeder to download from, for people."""
-        if self._follower.current is None:
-            return self._follower.waiting or "there is no list of relays yet"
+        if self._directory_client.current is None:
+            return self._directory_client.waiting or "there is no list of relays yet"
         if not self.answered:
             return "no relay that would know of seeders has answered yet"
         return "the seeders that were announced do not answer" if self._versions else "nobody is seeding this"
@@ -112,12 +112,14 @@ class Lookup(Generic[R]):
     def forget(self, key: bytes) -> None:
         """The signer's next record is reported whatever its version, for its clock may have been set back."""
         if self._versions.pop(key, None) is not None:
-            self._records = {record: signer for record, signer in self._records.items() if signer != key}
+            self._descriptors = {
+                descriptor: signer for descriptor, signer in self._descriptors.items() if signer != key
+            }
 
     def close(self, now: float) -> None:
         if not self._closed:
             self._closed = True
-            self._follower.listeners.remove(self._list_changed)
+            self._directory_client.listeners.remove(self._list_changed)
             for reader in self._readers:
                 reader.close(now)
 
@@ -126,10 +128,14 @@ class Lookup(Generic[R]):
             reader.hurry_if_idle(now)
 
     def _topic(self, now: float) -> Topic:
-        return Topic.of(self._link, day_of(self._link, self._host.unix_time(now)))
+        return Topic.of(self._uri, day_of(self._uri, self._host.unix_time(now)))
 
     def _ring(self, topic: Topic, count: int) -> list[Relay]:
-        return [] if self._follower.current is None else self._follower.current.ring(topic.position, count)
+        return (
+            []
+            if self._directory_client.current is None
+            else self._directory_client.current.ring(topic.position, count)
+        )
 
     def _candidates(self, topic: Topic, hot: bool, now: float) -> list[Relay]:
         """The best first: the replicas, those that stand in for them, and last those that failed us."""
@@ -143,36 +149,36 @@ class Lookup(Generic[R]):
 
     def _learn(self, topic: Topic, relay_id: bytes, sealed: bytes, now: float) -> bool:
         """False if this relay has told us too much for now. Raises `Malformed`."""
-        record = topic.open(sealed)
-        if record in self._records:
+        descriptor = topic.open(sealed)
+        if descriptor in self._descriptors:
             return True
-        allowance = self._allowances.pop(relay_id, None) or Allowance(RECORD_BURST)
-        self._allowances[relay_id] = allowance
-        trim(self._allowances, 2 * HOT_REPLICAS)
-        if not allowance.take(RECORDS_PER_SECOND * (1 + self._alarmed), now):
+        bucket = self._buckets.pop(relay_id, None) or TokenBucket(DESCRIPTOR_BURST)
+        self._buckets[relay_id] = bucket
+        trim(self._buckets, 2 * HOT_REPLICAS)
+        if not bucket.take(DESCRIPTORS_PER_SECOND * (1 + self._alarmed), now):
             return False
-        signed = self._decode(record)
-        self._records[record] = signed.key
-        trim(self._records, MOST_PEERS)
+        signed = self._decode(descriptor)
+        self._descriptors[descriptor] = signed.key
+        trim(self._descriptors, MAX_PEERS)
         if signed.version > self._versions.get(signed.key, -1):
             self._versions.pop(signed.key, None)
             self._versions[signed.key] = signed.version
-            trim(self._versions, MOST_PEERS)
-            self._on_record(signed, now)
+            trim(self._versions, MAX_PEERS)
+            self._on_descriptor(signed, now)
         return True
 
 
-class Finder(Lookup[Peer]):
+class Finder(Lookup[SeederDescriptor]):
     def __init__(
         self,
         host: Host,
         circuits: Circuits,
-        follower: Follower,
-        link: ShareLink,
+        directory_client: DirectoryClient,
+        uri: ShareUri,
         now: float,
-        on_peer: Callable[[Peer, float], object],
+        on_descriptor: Callable[[SeederDescriptor, float], object],
     ) -> None:
-        super().__init__(host, circuits, follower, link, now, Peer.decode, on_peer)
+        super().__init__(host, circuits, directory_client, uri, now, SeederDescriptor.decode, on_descriptor)
 
 
 class _Reader:
@@ -293,7 +299,7 @@ class _Reader:
             self._timer.set(now + lookup.interval * spread)
 
     def _take(self, page: Page, now: float) -> bool:
-        for sealed in page.records:
+        for sealed in page.descriptors:
             try:
                 if self._lookup._closed or not self._lookup._learn(self._topic, self.relay_id, sealed, now):
                     return False

@@ -2,41 +2,41 @@
 
 from lanternfish.host import Host
 from lanternfish.onion import Circuits
-from lanternfish.rendezvous.client.circuit_pool import Spares
+from lanternfish.rendezvous.client.circuit_pool import CircuitPool
 
 OF_EACH_KIND = 2  # for public seeders, and for hidden ones; more gain nothing (journal/daemon.md)
 REVIEW_INTERVAL = 2.0
 
 # Much longer than a download keeps its spares: every idle user of the network pays this cost.
-SHELF_LIFE = 600.0
+MAX_IDLE_TIME = 600.0
 
 # Probes are most of what an idle node sends. So they are rare, until a download relies on the circuits.
 WATCH_WHEN_IDLE = 30.0
 WATCH_WHEN_WANTED = 4.0
 
 
-class Reserve:
+class PreemptiveCircuits:
     def __init__(self, host: Host, circuits: Circuits, now: float) -> None:
         self._host = host
         self._circuits = circuits
-        self._spares = Spares(host, circuits)
+        self._circuit_pool = CircuitPool(host, circuits)
         self._timer = host.timer(self._review, now)
 
     def __len__(self) -> int:
-        return len(self._spares)
+        return len(self._circuit_pool)
 
-    def hand_over(self, now: float) -> Spares:
-        spares, self._spares = self._spares, Spares(self._host, self._circuits)
-        spares.freshen(now)
-        spares.watch(WATCH_WHEN_WANTED, now)
+    def hand_over(self, now: float) -> CircuitPool:
+        circuit_pool, self._circuit_pool = self._circuit_pool, CircuitPool(self._host, self._circuits)
+        circuit_pool.freshen(now)
+        circuit_pool.watch(WATCH_WHEN_WANTED, now)
         self._timer.set(now + REVIEW_INTERVAL)  # not in the way of the download's first lookups
-        return spares
+        return circuit_pool
 
     def close(self, now: float) -> None:
         self._timer.cancel()
-        self._spares.close(now)
+        self._circuit_pool.close(now)
 
     def _review(self, now: float) -> None:
         self._timer.set(now + REVIEW_INTERVAL)
-        self._spares.stock(OF_EACH_KIND, OF_EACH_KIND, now, SHELF_LIFE)
-        self._spares.watch(WATCH_WHEN_IDLE, now)
+        self._circuit_pool.stock(OF_EACH_KIND, OF_EACH_KIND, now, MAX_IDLE_TIME)
+        self._circuit_pool.watch(WATCH_WHEN_IDLE, now)

@@ -6,12 +6,12 @@ from dataclasses import dataclass
 from lanternfish.crypto import Initiator
 from lanternfish.directory import Relay, Side
 from lanternfish.host import Host, ignore
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, Circuits, Closed
-from lanternfish.rendezvous.client.introducer import Courier
-from lanternfish.rendezvous.connection import Channel
-from lanternfish.rendezvous.descriptors import Peer
-from lanternfish.rendezvous.introduction import LARGEST_HELLO, Invitation, label, prologue
+from lanternfish.rendezvous.client.introducer import Introducer
+from lanternfish.rendezvous.connection import Connection
+from lanternfish.rendezvous.descriptors import SeederDescriptor
+from lanternfish.rendezvous.introduction import MAX_HELLO, Invitation, label, prologue
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Command, Request
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
@@ -21,18 +21,18 @@ NO_PATH_PAUSE = 0.5  # so that an owner who tries again at once does not spin
 
 # An answer crosses up to twelve links, and usually takes one to two seconds.
 RETRY_AFTER = 3.0
-PATIENCE = 10.0
+INTRODUCTION_TIMEOUT = 10.0
 
 
 @dataclass(frozen=True, slots=True, repr=False)
 class _Invited:
     initiator: Initiator
     hello: bytes
-    courier: Courier
-    on_open: Callable[[Channel, float], object]
+    introducer: Introducer
+    on_open: Callable[[Connection, float], object]
 
 
-class Meeting:
+class RendezvousCircuit:
     """`on_failed` comes at most once, and never after a channel has opened."""
 
     def __init__(
@@ -42,8 +42,8 @@ class Meeting:
         now: float,
         *,
         seed_side: bool,
-        on_ready: Callable[["Meeting", float], object],
-        on_failed: Callable[["Meeting", float], object],
+        on_ready: Callable[["RendezvousCircuit", float], object],
+        on_failed: Callable[["RendezvousCircuit", float], object],
     ) -> None:
         self._circuit: Circuit | None = None
         self.cause = "too few relays are usable"  # of the failure, for people
@@ -77,41 +77,45 @@ class Meeting:
         """A peer has been invited, and may still come."""
         return self._invited is not None and self._deadline.armed
 
-    def suits(self, peer: Peer) -> bool:
+    def suits(self, descriptor: SeederDescriptor) -> bool:
         """A public seeder is next to the meeting relay, which therefore has to be on its side."""
-        return self._circuit is not None and (not peer.public or self.circuit.path[-1].side is Side.SEED)
+        return self._circuit is not None and (
+            not descriptor.public or self.circuit.path[-1].side is Side.SEED
+        )
 
     def crosses(self, relay: Relay) -> bool:
         return self._circuit is not None and relay in self._circuit.path
 
     def invite(
         self,
-        peer: Peer,
-        link: ShareLink,
+        descriptor: SeederDescriptor,
+        uri: ShareUri,
         hello: bytes,
         now: float,
         *,
         via: Callable[[bytes, float], object] | None = None,
-        on_open: Callable[[Channel, float], object],
+        on_open: Callable[[Connection, float], object],
     ) -> None:
         """Through the peer's mailboxes, or `via` a channel to it. It may come before `on_ready`."""
-        assert self._invited is None and len(hello) <= LARGEST_HELLO
-        day = day_of(link, self._host.unix_time(now))
+        assert self._invited is None and len(hello) <= MAX_HELLO
+        day = day_of(uri, self._host.unix_time(now))
         invitation = Invitation(day, self.circuit.path[-1].id, self._cookie, hello).encode()
         try:
-            initiator = Initiator(peer.channel_key, prologue(link, peer.key), invitation, self._host.random)
+            initiator = Initiator(
+                descriptor.connection_key, prologue(uri, descriptor.key), invitation, self._host.random
+            )
         except Malformed:
             self.cause = "the seeder's key is unusable"
             self._deadline.set(now)
             return
-        introduction = label(link, peer.key) + initiator.message
-        courier = Courier(self._host, self._circuits, peer, introduction, self._undeliverable)
-        self._invited, self.invited_at = _Invited(initiator, hello, courier, on_open), now
+        introduction = label(uri, descriptor.key) + initiator.message
+        introducer = Introducer(self._host, self._circuits, descriptor, introduction, self._undeliverable)
+        self._invited, self.invited_at = _Invited(initiator, hello, introducer, on_open), now
         self.cause = "the seeder does not answer"
-        self._deadline.set(now + PATIENCE)
+        self._deadline.set(now + INTRODUCTION_TIMEOUT)
         if via is None:
             self._retry.set(now + RETRY_AFTER)
-            courier.send(now)
+            introducer.send(now)
         else:
             self._retry.set(now + 2 * RETRY_AFTER)  # a channel repairs its own losses, unless it is dead
             via(introduction, now)
@@ -121,10 +125,10 @@ class Meeting:
         if self.is_pending:
             self._retry.set(now)
 
-    def follow(self, peer: Peer, now: float) -> None:
+    def follow(self, descriptor: SeederDescriptor, now: float) -> None:
         """The invited peer has a newer record. It may have restarted, and have other mailboxes."""
         if self._invited is not None and self.is_pending:
-            self._invited.courier.follow(peer, now)
+            self._invited.introducer.follow(descriptor, now)
 
     def close(self, now: float) -> None:
         self._stop(now)
@@ -138,7 +142,7 @@ class Meeting:
         assert self._invited is not None
         if self._deadline.due > now + 2 * RETRY_AFTER:
             self._retry.set(now + RETRY_AFTER)
-        self._invited.courier.send(now)
+        self._invited.introducer.send(now)
 
     def _undeliverable(self, now: float) -> None:
         self.cause = "the seeder has left its introduction points"
@@ -156,7 +160,7 @@ class Meeting:
         self._stop(now)
         self.circuit.on_cell = ignore
         self.circuit.on_close = ignore
-        invited.on_open(Channel(self.circuit, keys, invited.hello, greeting), now)
+        invited.on_open(Connection(self.circuit, keys, invited.hello, greeting), now)
 
     def _broke(self, why: Closed, now: float) -> None:
         self.cause = why.value
@@ -170,4 +174,4 @@ class Meeting:
         self._deadline.cancel()
         self._retry.cancel()
         if self._invited is not None:
-            self._invited.courier.close(now)
+            self._invited.introducer.close(now)

@@ -3,14 +3,14 @@
 from lanternfish.host import Host
 from lanternfish.onion import Service
 from lanternfish.rendezvous.messages import Request, service
-from lanternfish.rendezvous.relay.descriptor_store import RingStore
+from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
 from lanternfish.rendezvous.relay.introduction_point import IntroductionPoint
-from lanternfish.rendezvous.relay.rendezvous_point import MeetingPoint
+from lanternfish.rendezvous.relay.rendezvous_point import RendezvousPoint
 
 
 def services(host: Host) -> dict[int, Service]:
     """All that a relay does as the last hop of a circuit."""
-    store, introductions, rendezvous = RingStore(host), IntroductionPoint(host), MeetingPoint(host)
+    store, introductions, rendezvous = DescriptorStore(host), IntroductionPoint(host), RendezvousPoint(host)
     return {
         Request.ANNOUNCE: service(host, store.announce),
         Request.LOOK_UP: service(host, store.look_up),

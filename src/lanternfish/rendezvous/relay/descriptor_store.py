@@ -11,13 +11,13 @@ from functools import partial
 from statistics import median_low
 
 from lanternfish.host import Host, budget
-from lanternfish.onion import Terminus
+from lanternfish.onion import CircuitEnd
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import (
     ADMISSION_SCORE,
     ALARM_LASTS,
-    RECORDS_PER_CELL,
-    RECORDS_PER_REPLY,
+    DESCRIPTORS_PER_CELL,
+    DESCRIPTORS_PER_REPLY,
     Announcement,
     Command,
     Page,
@@ -28,17 +28,17 @@ from lanternfish.wire import Reader
 
 # At either limit, a newcomer displaces the lowest bid if it bids more, and is refused otherwise. Within a
 # topic, those who do not bid take turns, so that a reader comes to know all of a large swarm.
-MOST_SLOTS_PER_TOPIC = 64  # few enough for a downloader to try those of three relays within a minute
-MOST_SLOTS = budget.ANNOUNCEMENTS.entries
+MAX_SLOTS_PER_TOPIC = 64  # few enough for a downloader to try those of three relays within a minute
+MAX_SLOTS = budget.ANNOUNCEMENTS.entries
 SENIOR_SLOTS = 4  # a topic's longest held, which no latecomer to that topic can displace
-LONGEST_LIFETIME = 4 * 3600
+MAX_LIFETIME = 4 * 3600
 SWEEP_INTERVAL = 10.0
 
 PAGES_PER_POLL = 4
 PAGES_PER_SECOND = 100.0  # for all readers together: about 1 Mbit/s
 PAGE_BURST = 64
 NEWS_INTERVAL = 0.5  # open readers are told of changes unasked, this often at most
-MOST_READERS_TOLD = 64  # beyond this they have to poll, or one announcement would cost us too many cells
+MAX_READERS_TOLD = 64  # beyond this they have to poll, or one announcement would cost us too many cells
 FOLLOW_UP_DELAY = 0.02  # lets the reply that opens the circuit get ahead
 
 # A topic is hot above either figure. Its readers are then sent on to a wider part of the ring.
@@ -92,7 +92,7 @@ class _Board:
         return self._heat * math.exp((self._heat_at - now) / HEAT_MEMORY)
 
 
-class RingStore:
+class DescriptorStore:
     def __init__(self, host: Host) -> None:
         self._host = host
         self._salts = proof_of_work.Salts(host)
@@ -101,7 +101,7 @@ class RingStore:
         self.slot_count = 0
         self._sweeper = host.timer(self._sweep)
 
-    def announce(self, terminus: Terminus, request: Reader, now: float) -> bytes | None:
+    def announce(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
         announcement = Announcement.read(request)
         position, claim, proof = announcement.position, announcement.claim, announcement.proof
         score = proof_of_work.score(position + claim, proof.salt, proof.nonce)
@@ -117,7 +117,7 @@ class RingStore:
         stored = claim in board.slots or rivals is None or self._displace(rivals, rivals is board, bid, now)
         if stored:
             slot = self._write(board, claim, announcement.sealed, now)
-            slot.expires_at = now + min(announcement.lifetime, LONGEST_LIFETIME)
+            slot.expires_at = now + min(announcement.lifetime, MAX_LIFETIME)
             slot.bid, slot.bid_lapses_at = bid, lapses_at
             self._sweeper.set_by(now + SWEEP_INTERVAL)
         else:
@@ -126,21 +126,21 @@ class RingStore:
         quote = proof_of_work.Price(self._salts.current(now), price)
         return Receipt(stored, board.is_hot(now), quote, now < board.alarm_until).encode()
 
-    def look_up(self, terminus: Terminus, request: Reader, now: float) -> bytes:
+    def look_up(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         position = request.take(POSITION_SIZE)
         board = self._board(position, now)
         board.count_lookup(now)
         board.hear_alarm(request.rest()[:1], now)
-        reader = _Reading(self._post, terminus, board)
+        reader = _Reading(self._post, circuit_end, board)
         board.readers[reader] = None
-        terminus.on_cell = reader.on_cell
-        terminus.on_close = partial(self._reader_left, position, reader)
+        circuit_end.on_cell = reader.on_cell
+        circuit_end.on_close = partial(self._reader_left, position, reader)
         if board.is_hot(now):
             # Everybody getting the same first records would send everybody to the same seeders.
-            records = [slot.sealed for slot in board.slots.values()]
-            sample = self._host.random.sample(records, min(len(records), RECORDS_PER_REPLY))
+            descriptors = [slot.sealed for slot in board.slots.values()]
+            sample = self._host.random.sample(descriptors, min(len(descriptors), DESCRIPTORS_PER_REPLY))
             return Page(0, 0, board.latest, True, tuple(sample)).encode()
-        page = board.page(0, RECORDS_PER_REPLY, now)
+        page = board.page(0, DESCRIPTORS_PER_REPLY, now)
         reader.follow_up(page.through, now)
         return page.encode()
 
@@ -151,9 +151,9 @@ class RingStore:
 
     def _rivals(self, board: _Board) -> _Board | None:
         """The board that must give up a slot before this one can have another, if any."""
-        if len(board.slots) >= MOST_SLOTS_PER_TOPIC:
+        if len(board.slots) >= MAX_SLOTS_PER_TOPIC:
             return board
-        if self.slot_count < MOST_SLOTS * self._host.room:
+        if self.slot_count < MAX_SLOTS * self._host.room:
             return None
         while True:  # the topics take turns
             position, other = next(iter(self._boards.items()))
@@ -179,7 +179,7 @@ class RingStore:
         if slot.sealed != sealed:
             board.latest += 1
             slot.sealed, slot.serial = sealed, board.latest
-            if len(board.readers) <= MOST_READERS_TOLD and not board.is_hot(now):
+            if len(board.readers) <= MAX_READERS_TOLD and not board.is_hot(now):
                 for reader in board.readers:
                     reader.tell(now)
         return slot
@@ -209,11 +209,11 @@ class RingStore:
 class _Reading:
     """One lookup's circuit. The reader says how far it has got, so nothing here is ever resent unasked."""
 
-    __slots__ = ("_after", "_board", "_pages_owed", "_post", "_sent_at", "_terminus", "_timer")
+    __slots__ = ("_after", "_board", "_circuit_end", "_pages_owed", "_post", "_sent_at", "_timer")
 
-    def __init__(self, post: "_Post", terminus: Terminus, board: _Board) -> None:
+    def __init__(self, post: "_Post", circuit_end: CircuitEnd, board: _Board) -> None:
         self._post = post
-        self._terminus = terminus
+        self._circuit_end = circuit_end
         self._board = board
         self._after = self._pages_owed = 0
         self._sent_at = -math.inf
@@ -241,8 +241,8 @@ class _Reading:
 
     def send_page(self, now: float) -> bool:
         """Returns whether it has another to send."""
-        page = self._board.page(self._after, RECORDS_PER_CELL, now)
-        self._terminus.send(Command.PAGE, page.encode(), now)
+        page = self._board.page(self._after, DESCRIPTORS_PER_CELL, now)
+        self._circuit_end.send(Command.PAGE, page.encode(), now)
         self._after, self._sent_at = page.through, now
         self._pages_owed -= 1
         return self._pages_owed > 0 and page.through < page.latest

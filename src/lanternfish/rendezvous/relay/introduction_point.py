@@ -7,11 +7,11 @@ cell. That also limits what a flood can make a seeder do. There are no more mail
 from bisect import insort
 from functools import partial
 
-from lanternfish.host import Allowance, Host, budget, trim
-from lanternfish.onion import Terminus
+from lanternfish.host import Host, TokenBucket, budget, trim
+from lanternfish.onion import CircuitEnd
 from lanternfish.rendezvous import proof_of_work
-from lanternfish.rendezvous.descriptors import MAILBOX_ID_SIZE, mailbox_id
-from lanternfish.rendezvous.introduction import LARGEST_INTRODUCTION, SMALLEST_INTRODUCTION, weight
+from lanternfish.rendezvous.descriptors import INTRO_CIRCUIT_ID_SIZE, intro_circuit_id
+from lanternfish.rendezvous.introduction import MAX_INTRODUCTION, MIN_INTRODUCTION, weight
 from lanternfish.rendezvous.messages import CLAIM_SIZE, Command, Delivery
 from lanternfish.wire import Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
@@ -20,20 +20,20 @@ CELLS_PER_SECOND = 4.0
 CELL_BURST = 4.0
 
 # At either limit, a newcomer displaces the mailbox's lowest bid if it bids more, and is refused otherwise.
-MOST_WAITING_PER_MAILBOX = 48
+MAX_WAITING_PER_INTRO_CIRCUIT = 48
 # A mailbox may always hold one, or filling other mailboxes would shut it.
-MOST_WAITING = budget.INTRODUCTIONS.entries
+MAX_WAITING = budget.INTRODUCTIONS.entries
 SPENT_PROOFS_KEPT = budget.SPENT_PROOFS.entries  # the oldest are forgotten
 
 
-class _Mailbox:
-    __slots__ = ("allowance", "price", "terminus", "timer", "waiting")
+class _IntroCircuit:
+    __slots__ = ("bucket", "circuit_end", "price", "timer", "waiting")
 
-    def __init__(self, point: "IntroductionPoint", host: Host, terminus: Terminus) -> None:
-        self.terminus = terminus
+    def __init__(self, point: "IntroductionPoint", host: Host, circuit_end: CircuitEnd) -> None:
+        self.circuit_end = circuit_end
         self.waiting: list[tuple[int, bytes]] = []  # the highest bid first, then the oldest
         self.price = 0  # the highest bid that the last cell had no room for
-        self.allowance = Allowance(CELL_BURST)
+        self.bucket = TokenBucket(CELL_BURST)
         self.timer = host.timer(partial(point._deliver, self))
 
 
@@ -41,34 +41,34 @@ class IntroductionPoint:
     def __init__(self, host: Host) -> None:
         self._host = host
         self._salts = proof_of_work.Salts(host)
-        self._mailboxes: dict[bytes, _Mailbox] = {}
+        self._intro_circuits: dict[bytes, _IntroCircuit] = {}
         self._spent: dict[proof_of_work.Proof, None] = {}
         self.waiting_count = 0
 
-    def listen(self, terminus: Terminus, request: Reader, now: float) -> bytes:
+    def listen(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         """A seeder often learns that its circuit broke before we do, so the newer circuit takes over."""
-        id = mailbox_id(request.take(CLAIM_SIZE))
-        if id in self._mailboxes:
-            self._mailboxes[id].terminus = terminus
+        id = intro_circuit_id(request.take(CLAIM_SIZE))
+        if id in self._intro_circuits:
+            self._intro_circuits[id].circuit_end = circuit_end
         else:
-            self._mailboxes[id] = _Mailbox(self, self._host, terminus)
-        terminus.on_close = partial(self._circuit_closed, id, terminus)
+            self._intro_circuits[id] = _IntroCircuit(self, self._host, circuit_end)
+        circuit_end.on_close = partial(self._circuit_closed, id, circuit_end)
         return b""
 
-    def introduce(self, terminus: Terminus, request: Reader, now: float) -> bytes:
+    def introduce(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         id, proof, introduction = (
-            request.take(MAILBOX_ID_SIZE),
+            request.take(INTRO_CIRCUIT_ID_SIZE),
             proof_of_work.Proof.read(request),
             request.sized(),
         )
-        if not SMALLEST_INTRODUCTION <= len(introduction) <= LARGEST_INTRODUCTION:
+        if not MIN_INTRODUCTION <= len(introduction) <= MAX_INTRODUCTION:
             raise Malformed("not the size of an introduction")
-        mailbox = self._mailboxes.get(id)
-        if mailbox is None:
-            return bytes([Delivery.NO_MAILBOX])
-        waiting, bid = mailbox.waiting, self._bid(id, proof, introduction, now)
-        price = proof_of_work.Price(self._salts.current(now), mailbox.price).encode()
-        if len(waiting) >= MOST_WAITING_PER_MAILBOX or (waiting and self.waiting_count >= MOST_WAITING):
+        intro_circuit = self._intro_circuits.get(id)
+        if intro_circuit is None:
+            return bytes([Delivery.NO_INTRO_CIRCUIT])
+        waiting, bid = intro_circuit.waiting, self._bid(id, proof, introduction, now)
+        price = proof_of_work.Price(self._salts.current(now), intro_circuit.price).encode()
+        if len(waiting) >= MAX_WAITING_PER_INTRO_CIRCUIT or (waiting and self.waiting_count >= MAX_WAITING):
             self._host.drops["introduction outbid"] += 1
             if bid <= waiting[-1][0]:
                 return bytes([Delivery.BUSY]) + price
@@ -76,7 +76,7 @@ class IntroductionPoint:
             self.waiting_count -= 1
         insort(waiting, (bid, introduction), key=lambda entry: -entry[0])
         self.waiting_count += 1
-        mailbox.timer.set_by(now)
+        intro_circuit.timer.set_by(now)
         return bytes([Delivery.ACCEPTED]) + price
 
     def _bid(self, id: bytes, proof: proof_of_work.Proof, introduction: bytes, now: float) -> int:
@@ -90,21 +90,21 @@ class IntroductionPoint:
         trim(self._spent, SPENT_PROOFS_KEPT)
         return proof_of_work.score(id + introduction, proof.salt, proof.nonce) // weight(introduction)
 
-    def _deliver(self, mailbox: _Mailbox, now: float) -> None:
-        if mailbox.allowance.left(CELLS_PER_SECOND, now) > 0:
-            mailbox.allowance.spend()
-            payload, waiting = b"", mailbox.waiting
+    def _deliver(self, intro_circuit: _IntroCircuit, now: float) -> None:
+        if intro_circuit.bucket.left(CELLS_PER_SECOND, now) > 0:
+            intro_circuit.bucket.spend()
+            payload, waiting = b"", intro_circuit.waiting
             while waiting and len(payload) + 2 + len(waiting[0][1]) <= sizes.PAYLOAD:
                 payload += sized(waiting.pop(0)[1])
                 self.waiting_count -= 1
-            mailbox.price = waiting[0][0] if waiting else 0
-            mailbox.terminus.send(Command.INTRODUCTIONS, payload, now)
-        if mailbox.waiting:
-            mailbox.timer.set(now + 1 / CELLS_PER_SECOND)
+            intro_circuit.price = waiting[0][0] if waiting else 0
+            intro_circuit.circuit_end.send(Command.INTRODUCTIONS, payload, now)
+        if intro_circuit.waiting:
+            intro_circuit.timer.set(now + 1 / CELLS_PER_SECOND)
 
-    def _circuit_closed(self, id: bytes, terminus: Terminus, now: float) -> None:
-        mailbox = self._mailboxes.get(id)
-        if mailbox is not None and mailbox.terminus is terminus:
-            mailbox.timer.cancel()
-            self.waiting_count -= len(mailbox.waiting)
-            del self._mailboxes[id]
+    def _circuit_closed(self, id: bytes, circuit_end: CircuitEnd, now: float) -> None:
+        intro_circuit = self._intro_circuits.get(id)
+        if intro_circuit is not None and intro_circuit.circuit_end is circuit_end:
+            intro_circuit.timer.cancel()
+            self.waiting_count -= len(intro_circuit.waiting)
+            del self._intro_circuits[id]

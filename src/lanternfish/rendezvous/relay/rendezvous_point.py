@@ -3,7 +3,7 @@
 from functools import partial
 
 from lanternfish.host import Host
-from lanternfish.onion import Terminus
+from lanternfish.onion import CircuitEnd
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Command
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
@@ -11,21 +11,21 @@ from lanternfish.wire.reader import sized
 GREETING_COPIES = 2
 
 
-class MeetingPoint:
+class RendezvousPoint:
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._waiting: dict[bytes, Terminus] = {}
+        self._waiting: dict[bytes, CircuitEnd] = {}
 
-    def wait(self, terminus: Terminus, request: Reader, now: float) -> bytes | None:
+    def wait(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
         cookie = request.take(COOKIE_SIZE)
         if cookie in self._waiting:
             self._host.drops["meeting cookie in use"] += 1
             return None
-        self._waiting[cookie] = terminus
-        terminus.on_close = partial(self._left, cookie, terminus)
+        self._waiting[cookie] = circuit_end
+        circuit_end.on_close = partial(self._left, cookie, circuit_end)
         return b""
 
-    def join(self, terminus: Terminus, request: Reader, now: float) -> bytes | None:
+    def join(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
         cookie, reply = request.take(COOKIE_SIZE), request.sized()
         downloader = self._waiting.pop(cookie, None)
         if downloader is None:
@@ -33,9 +33,9 @@ class MeetingPoint:
             return None
         for _ in range(GREETING_COPIES):
             downloader.send(Command.GREETING, sized(reply), now)
-        downloader.splice(terminus)
+        downloader.splice(circuit_end)
         return b""
 
-    def _left(self, cookie: bytes, terminus: Terminus, now: float) -> None:
-        if self._waiting.get(cookie) is terminus:
+    def _left(self, cookie: bytes, circuit_end: CircuitEnd, now: float) -> None:
+        if self._waiting.get(cookie) is circuit_end:
             del self._waiting[cookie]

@@ -13,11 +13,11 @@ from collections.abc import Callable
 
 from lanternfish.crypto import derive
 from lanternfish.directory import Relay, Side
-from lanternfish.directory.client import Follower
+from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host, ignore
-from lanternfish.manifest import ShareLink
+from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, Circuits, Closed
-from lanternfish.rendezvous.descriptors import Record
+from lanternfish.rendezvous.descriptors import Descriptor
 from lanternfish.rendezvous.messages import (
     ADMISSION_SCORE,
     ALARM_LASTS,
@@ -32,11 +32,11 @@ from lanternfish.rendezvous.topic import CLOCK_SLACK, HOT_REPLICAS, REPLICAS, RE
 from lanternfish.wire import Malformed, Reader
 
 # Repeats refill a ring relay that has restarted. A large seeder spaces them out to stay within its budget.
-SHORTEST_INTERVAL = 30.0
+MIN_INTERVAL = 30.0
 REPEATS_PER_SECOND = 0.75
 INTERVALS_PER_LIFETIME = 3
-LONGEST_LIFETIME = 2**16 - 1  # what the field holds; a ring relay may grant less
-MOST_IN_FLIGHT = 32  # the rest wait their turn; each placement waits at most once
+MAX_LIFETIME = 2**16 - 1  # what the field holds; a ring relay may grant less
+MAX_IN_FLIGHT = 32  # the rest wait their turn; each placement waits at most once
 DAY_CHECK_INTERVAL = 300.0
 
 HOT_EXTRAS = 2  # how many of a hot topic's further relays each seeder adds; an origin takes them all
@@ -45,20 +45,22 @@ BIDDING_PAUSE = CONTESTED_INTERVAL / 3
 OUTBID_PAUSE = 1.0
 FIRST_RETRY = 0.25  # doubles with each failure
 TOKEN_BID = 4 * ADMISSION_SCORE
-LOWEST_BID = 2 * TOKEN_BID
-HIGHEST_BID = 2**17  # some twelve seconds of one core
+MIN_BID = 2 * TOKEN_BID
+MAX_BID = 2**17  # some twelve seconds of one core
 # An origin that is shut out from the start, or for this long, bids its way in without an alarm. That is too
 # seldom for even hundreds of them to keep a topic's slots bid for, and so to shut each other out again.
-PATIENCE = 1200.0
+OUTBID_BACKOFF = 1200.0
 
 
 class Announcer:
     """What all of a seeder's notices share: the way to the ring, and the budget."""
 
-    def __init__(self, host: Host, circuits: Circuits, follower: Follower, public: bool) -> None:
+    def __init__(
+        self, host: Host, circuits: Circuits, directory_client: DirectoryClient, public: bool
+    ) -> None:
         self.host = host
         self.circuits = circuits
-        self.follower = follower
+        self.directory_client = directory_client
         self.placement_count = 0
         self._public = public
         self._queue: deque[_Placement] = deque()
@@ -67,7 +69,7 @@ class Announcer:
 
     @property
     def interval(self) -> float:
-        return max(SHORTEST_INTERVAL, self.placement_count / REPEATS_PER_SECOND)
+        return max(MIN_INTERVAL, self.placement_count / REPEATS_PER_SECOND)
 
     def path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self._public and relay.side is Side.SEED:
@@ -83,17 +85,17 @@ class Announcer:
         self._timer.set_by(now)
 
     def _start_some(self, now: float) -> None:
-        while self._queue and self._in_flight < MOST_IN_FLIGHT:
+        while self._queue and self._in_flight < MAX_IN_FLIGHT:
             self._in_flight += self._queue.popleft().start(now)
 
 
-class Notice:
+class PublishedDescriptor:
     """One collection's record, wherever it belongs."""
 
     def __init__(
         self,
         announcer: Announcer,
-        link: ShareLink,
+        uri: ShareUri,
         secret: bytes,
         origin: bool,
         on_stored: Callable[[float], None],
@@ -105,10 +107,10 @@ class Notice:
         self.secret = secret
         self.origin = origin
         self._on_stored = on_stored
-        self._link = link
+        self._uri = uri
         self._vigilant = vigilant
         self._patient_until = -math.inf
-        self._record: Record | None = None
+        self._descriptor: Descriptor | None = None
         self._topics: dict[Topic, bytes] = {}  # each with the record sealed for it
         self._placements: dict[tuple[Topic, bytes], _Placement] = {}
         self._timer = announcer.host.timer(self._check_days)
@@ -142,11 +144,11 @@ class Notice:
         """A relay has answered, or failed to."""
         self.review(now)
         if self.is_stored:
-            self._patient_until = now + PATIENCE
+            self._patient_until = now + OUTBID_BACKOFF
         self._on_stored(now)
 
-    def publish(self, record: Record, now: float) -> None:
-        self._record = record
+    def publish(self, descriptor: Descriptor, now: float) -> None:
+        self._descriptor = descriptor
         self._topics = {}
         self._check_days(now)
         for placement in self._placements.values():
@@ -172,16 +174,18 @@ class Notice:
         self.review(now)
 
     def _check_days(self, now: float) -> None:
-        assert self._record is not None
+        assert self._descriptor is not None
         host = self.announcer.host
-        days = sorted({day_of(self._link, host.unix_time(now) + s) for s in (-CLOCK_SLACK, CLOCK_SLACK)})
-        topics = [Topic.of(self._link, day) for day in days]
-        self._topics = {t: self._topics.get(t) or t.seal(self._record.encode(), host.random) for t in topics}
+        days = sorted({day_of(self._uri, host.unix_time(now) + s) for s in (-CLOCK_SLACK, CLOCK_SLACK)})
+        topics = [Topic.of(self._uri, day) for day in days]
+        self._topics = {
+            t: self._topics.get(t) or t.seal(self._descriptor.encode(), host.random) for t in topics
+        }
         self._timer.set(now + DAY_CHECK_INTERVAL)
         self.review(now)
 
     def _relays_for(self, topic: Topic) -> list[Relay]:
-        relays = self.announcer.follower.current
+        relays = self.announcer.directory_client.current
         if relays is None:
             return []
         chosen: list[Relay] = []
@@ -202,7 +206,7 @@ class Notice:
 class _Placement:
     """One topic at one ring relay. It goes round: rest, work if need be, queue, build."""
 
-    def __init__(self, notice: Notice, topic: Topic, relay: Relay, now: float) -> None:
+    def __init__(self, published: PublishedDescriptor, topic: Topic, relay: Relay, now: float) -> None:
         self.topic = topic
         self.relay = relay
         self.stored = False
@@ -211,9 +215,9 @@ class _Placement:
         self.contested = False
         self.refused = False
         self.alarm_until = self._modest_until = now
-        self._notice = notice
-        self._announcer = notice.announcer
-        self._claim = derive(notice.secret, b"claim" + topic.position + relay.id, CLAIM_SIZE)
+        self._published = published
+        self._announcer = published.announcer
+        self._claim = derive(published.secret, b"claim" + topic.position + relay.id, CLAIM_SIZE)
         self._proof: Proof | None = None
         self._salt, self._target = NO_SALT, ADMISSION_SCORE
         self._failures = 0
@@ -261,8 +265,8 @@ class _Placement:
         if path is None:  # it may be our only entry relay
             self._fail(True, now)
             return False
-        self._sent = self._notice.sealed(self.topic)
-        lifetime = min(int(announcer.interval * INTERVALS_PER_LIFETIME), LONGEST_LIFETIME)
+        self._sent = self._published.sealed(self.topic)
+        lifetime = min(int(announcer.interval * INTERVALS_PER_LIFETIME), MAX_LIFETIME)
         announcement = Announcement(self.topic.position, self._claim, lifetime, self._proof, self._sent)
         request = bytes([Request.ANNOUNCE]) + announcement.encode()
         self._circuit = announcer.circuits.build(
@@ -282,23 +286,23 @@ class _Placement:
         pause = self._announcer.interval * self._announcer.host.random.uniform(0.75, 1.25)
         self.contested, self.refused = bool(receipt.price.score or not receipt.stored), not receipt.stored
         self.alarm_until = now + ALARM_LASTS * receipt.alarm
-        if not (self._notice.origin and self.contested):
+        if not (self._published.origin and self.contested):
             self._target = ADMISSION_SCORE
-        elif self._notice.must_bid(self.topic, now):
+        elif self._published.must_bid(self.topic, now):
             if not self.bidding:
-                self._notice.rouse(self.topic, now)
+                self._published.rouse(self.topic, now)
             pause = self._bid(receipt.price)
         else:
             pause = self._take_turns(receipt.price, now)
-        self._rest.set(now + pause if self._sent == self._notice.sealed(self.topic) else now)
-        self._notice.take_stock(now)
+        self._rest.set(now + pause if self._sent == self._published.sealed(self.topic) else now)
+        self._published.take_stock(now)
 
     def _take_turns(self, price: Price, now: float) -> float:
         """A token bid spares origins their turns while they are few. Returns the pause to take."""
         self._target = TOKEN_BID
         if price.score > 1:  # most slots are bid for
             if self.refused:  # all of them are, so we leave it to others
-                self._modest_until = now + PATIENCE
+                self._modest_until = now + OUTBID_BACKOFF
         elif self._salt != price.salt and (self.refused or now >= self._modest_until):
             self._salt, self._proof = price.salt, None
             return OUTBID_PAUSE
@@ -309,8 +313,8 @@ class _Placement:
         lost_a_bid = not self.stored and self._salt == price.salt
         # The lowest bid is usually about half the median, and beating that soon may be all that is needed.
         needed = price.score + 1 if self.bidding else price.score // 2
-        target = min(HIGHEST_BID, max(LOWEST_BID, needed, 2 * self._target * lost_a_bid))
-        enough = self._target >= HIGHEST_BID or (self.stored and self._target > price.score)
+        target = min(MAX_BID, max(MIN_BID, needed, 2 * self._target * lost_a_bid))
+        enough = self._target >= MAX_BID or (self.stored and self._target > price.score)
         if enough and self._salt == price.salt:
             return CONTESTED_INTERVAL if self.stored else BIDDING_PAUSE
         pause = BIDDING_PAUSE if self.stored and self.bidding else OUTBID_PAUSE
@@ -321,16 +325,16 @@ class _Placement:
         assert self._circuit is not None
         its_fault = last_hop_failed(self._circuit, why)
         self._land(now)
-        self._fail(its_fault or (self._failures > 0 and why is not Closed.ENTRY_LOST), now)
+        self._fail(its_fault or (self._failures > 0 and why is not Closed.GUARD_LOST), now)
 
     def _fail(self, its_fault: bool, now: float) -> None:
         self._failures += 1
         self.failing |= its_fault
         # A large seeder's interval is hours, and a collection that nobody can find yet cannot wait that long.
-        dispensable = self.failing and self._notice.is_stored
-        patience = self._announcer.interval / SHORTEST_INTERVAL if dispensable else 1.0
-        self._rest.set(now + patience * min(SHORTEST_INTERVAL / 2, FIRST_RETRY * 2 ** min(self._failures, 8)))
-        self._notice.take_stock(now)
+        dispensable = self.failing and self._published.is_stored
+        patience = self._announcer.interval / MIN_INTERVAL if dispensable else 1.0
+        self._rest.set(now + patience * min(MIN_INTERVAL / 2, FIRST_RETRY * 2 ** min(self._failures, 8)))
+        self._published.take_stock(now)
 
     def _land(self, now: float) -> None:
         if self._circuit is not None:

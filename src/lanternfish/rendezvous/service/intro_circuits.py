@@ -5,18 +5,18 @@ from collections.abc import Callable
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.host import Host
 from lanternfish.onion import Circuit, Circuits, Closed
-from lanternfish.rendezvous.descriptors import MAILBOXES, Mailbox, mailbox_id
+from lanternfish.rendezvous.descriptors import INTRO_CIRCUITS, IntroCircuitAddress, intro_circuit_id
 from lanternfish.rendezvous.messages import CLAIM_SIZE, Command, Request, last_hop_failed
 from lanternfish.wire import Malformed, Reader
 
 WATCH_INTERVAL = 5.0
 TRIES_PER_POINT = 3  # a new point has to be announced, so a new circuit to the old one comes first
 DRAWS = 8  # for a relay that is not one of our points already
-LONGEST_PAUSE = 5.0
-SHORTEST_PAUSE = 1.0  # between circuits: whoever closes one at once must not make us spin
+MAX_PAUSE = 5.0
+MIN_PAUSE = 1.0  # between circuits: whoever closes one at once must not make us spin
 
 
-class MailboxSet:
+class IntroCircuits:
     def __init__(
         self,
         host: Host,
@@ -25,7 +25,7 @@ class MailboxSet:
         now: float,
         *,
         on_introduction: Callable[[bytes, float], None],
-        on_change: Callable[["MailboxSet", float], None],
+        on_change: Callable[["IntroCircuits", float], None],
     ) -> None:
         self._host = host
         self._circuits = circuits
@@ -33,12 +33,16 @@ class MailboxSet:
         self._on_introduction = on_introduction
         self._on_change = on_change  # a mailbox has opened or moved
         self.spells = 0  # how often a mailbox has opened while no other was open
-        self._members = [_OwnMailbox(self, now) for _ in range(MAILBOXES)]
+        self._members = [_OwnIntroCircuit(self, now) for _ in range(INTRO_CIRCUITS)]
 
     @property
-    def current(self) -> tuple[Mailbox, ...]:
+    def current(self) -> tuple[IntroCircuitAddress, ...]:
         """Those still being built are included, so that announcing them can go on at the same time."""
-        return tuple(Mailbox(m.relay.id, mailbox_id(m.claim)) for m in self._members if m.relay is not None)
+        return tuple(
+            IntroCircuitAddress(m.relay.id, intro_circuit_id(m.claim))
+            for m in self._members
+            if m.relay is not None
+        )
 
     @property
     def is_open(self) -> bool:
@@ -71,10 +75,10 @@ class MailboxSet:
         return None
 
 
-class _OwnMailbox:
+class _OwnIntroCircuit:
     """One mailbox as its seeder keeps it: the introduction point, the claim, and the circuit to it."""
 
-    def __init__(self, owner: MailboxSet, now: float) -> None:
+    def __init__(self, owner: IntroCircuits, now: float) -> None:
         self.relay: Relay | None = None
         self.claim = b""
         self.circuit: Circuit | None = None
@@ -107,7 +111,7 @@ class _OwnMailbox:
             path = owner._path_to_new_point(now)
             if path is None:
                 self._failures = 0  # there is nowhere better, so the old one gets another chance
-                self._timer.set(now + LONGEST_PAUSE)
+                self._timer.set(now + MAX_PAUSE)
                 return
             self.relay, self.claim, self._failures = path[-1], owner._host.random.randbytes(CLAIM_SIZE), 0
         self._built_at = now
@@ -135,7 +139,7 @@ class _OwnMailbox:
         assert self.circuit is not None
         if last_hop_failed(self.circuit, why):
             self._failures = TRIES_PER_POINT
-        elif why is not Closed.ENTRY_LOST:
+        elif why is not Closed.GUARD_LOST:
             self._failures += 1
         self.circuit = None
-        self._timer.set(max(now, self._built_at + SHORTEST_PAUSE))
+        self._timer.set(max(now, self._built_at + MIN_PAUSE))

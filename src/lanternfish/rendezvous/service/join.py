@@ -7,7 +7,7 @@ from lanternfish.crypto import Keys
 from lanternfish.directory import Relay
 from lanternfish.host import Host, ignore
 from lanternfish.onion import Circuit, Circuits, Closed
-from lanternfish.rendezvous.connection import Channel
+from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.introduction import Invitation
 from lanternfish.rendezvous.messages import Command, Request, last_hop_failed
 from lanternfish.wire.reader import sized
@@ -19,7 +19,7 @@ BUILDS = 3
 SECOND_ROUTE_AFTER = 1.5
 BUSY_PAUSE = 1.0
 GREETING_REPEATS = 6  # then the swarm's own patience decides
-SHORTEST_GREETING_GAP = 0.5
+MIN_GREETING_GAP = 0.5
 GREETING_GAP_GROWTH = 1.5
 
 
@@ -34,7 +34,7 @@ class Join:
         reply: bytes,
         greeting: bytes,
         now: float,
-        done: Callable[["Join", Channel | None, float], None],
+        done: Callable[["Join", Connection | None, float], None],
     ) -> None:
         self._circuits = circuits
         self._route = route
@@ -87,13 +87,15 @@ class Join:
         self._circuit = self._building.pop(build)
         self.abandon(now)
         self._circuit.on_close = ignore
-        self._greeter.set(now + SHORTEST_GREETING_GAP)
+        self._greeter.set(now + MIN_GREETING_GAP)
         hello = self._invitation.hello
-        self._done(self, Channel(self._circuit, self._keys, hello, self._greeting, self._greeter.cancel), now)
+        self._done(
+            self, Connection(self._circuit, self._keys, hello, self._greeting, self._greeter.cancel), now
+        )
 
     def _greet(self, now: float) -> None:
         assert self._circuit is not None
         self._repeats += 1
         if self._circuit.is_open and self._repeats < GREETING_REPEATS:
-            self._greeter.set(now + SHORTEST_GREETING_GAP * GREETING_GAP_GROWTH**self._repeats)
+            self._greeter.set(now + MIN_GREETING_GAP * GREETING_GAP_GROWTH**self._repeats)
         self._circuit.send(Command.GREETING, sized(self._reply), now)

@@ -4,9 +4,9 @@
 `piece_writer` commits it.
 """
 
-from lanternfish.swarm.download.connection_pool import Customer, Fleet
+from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.download import Download, store_queue
 from lanternfish.swarm.download.ping import Pinger
 from lanternfish.swarm.download.throttle import Throttle
 
-__all__ = ["Customer", "Download", "Fleet", "Pinger", "Throttle", "store_queue"]
+__all__ = ["ConnectionPool", "Download", "Pinger", "PoolOwner", "Throttle", "store_queue"]

@@ -7,7 +7,7 @@ from functools import partial
 from typing import Any
 
 from lanternfish.host import Host
-from lanternfish.rendezvous import Channel, Peer
+from lanternfish.rendezvous import Connection, SeederDescriptor
 from lanternfish.swarm import messages
 from lanternfish.swarm.messages import Up
 from lanternfish.transport import Downlink, Receiver
@@ -16,7 +16,7 @@ from lanternfish.wire.sizes import CHUNK
 # The rate is averaged over this long, or over this many chunks if that takes longer.
 RATE_WINDOW = 1.0
 RATE_CHUNKS = 16
-LEAST_RATE = 0.25
+MIN_RATE = 0.25
 
 # About what arrives while a request waits for an acknowledgement to carry it.
 CHUNKS_PER_ACK = 16
@@ -26,13 +26,13 @@ HOPEFUL_RATE = 100.0
 HOPE_WEIGHT = 0.5  # it weighs as much as this much measuring
 
 # Measuring starts a round trip after the first request. That figure is the seeder's word, so it has a limit.
-LONGEST_GRACE = 5.0
+MAX_GRACE = 5.0
 
 # A first guess at a channel's round trip, as a multiple of that of our own half.
 PUBLIC_RTT, HIDDEN_RTT = 1.4, 2
 HORIZON_RTTS, HORIZON_SLACK = 2.2, 0.3  # see `Feed.horizon`
 # The pause that loss alone may explain, beyond a round trip: these seconds, and the time of these chunks.
-SILENCE_SLACK, LONGEST_RUN_LOST = 0.6, 12
+SILENCE_SLACK, MAX_RUN_LOST = 0.6, 12
 # An idle channel carries a keepalive every ten seconds, and loses one in three on a bad path.
 IDLE_SILENCE = 45.0
 
@@ -51,13 +51,13 @@ ACKNOWLEDGEMENT_WEIGHT = 16
 
 
 @dataclass(eq=False, slots=True)
-class Supplier:
+class PeerState:
     """What one download knows about one peer."""
 
-    peer: Peer
+    descriptor: SeederDescriptor
     has: int = 0  # parcels
     taken: int = 0  # parcels that it is sending to others who seed
-    feeds: list["Feed"] = field(default_factory=list)
+    connections: list["DownloadConnection"] = field(default_factory=list)
     invitations: int = 0
     doubtful: int = 0  # of its feeds and invitations, those that are too late to count on
     failures: int = 0  # since it last answered
@@ -69,30 +69,32 @@ class Supplier:
     full_until: float = 0  # its own uplink is what holds our channels back
 
     @property
-    def channels(self) -> int:
-        return len(self.feeds) + self.invitations - self.doubtful
+    def established(self) -> int:
+        return len(self.connections) + self.invitations - self.doubtful
 
     @property
     def rate(self) -> float:
-        return sum(feed.rate for feed in self.feeds if feed.measured_for > RATE_WINDOW)
+        return sum(
+            connection.rate for connection in self.connections if connection.measured_for > RATE_WINDOW
+        )
 
 
-class Feed:
+class DownloadConnection:
     def __init__(
         self,
         host: Host,
-        supplier: Supplier,
-        channel: Channel,
+        peer: PeerState,
+        established: Connection,
         now: float,
         *,
-        on_message: Callable[["Feed", bytes, float], None],
-        on_close: Callable[["Feed", float], None],
+        on_message: Callable[["DownloadConnection", bytes, float], None],
+        on_close: Callable[["DownloadConnection", float], None],
         downlink: Downlink | None,
     ) -> None:
-        self.supplier = supplier
-        self.circuit = channel.circuit
+        self.peer = peer
+        self.circuit = established.circuit
         self.opened_at = now
-        hello = messages.Hello.decode(channel.hello)
+        hello = messages.Hello.decode(established.hello)
         self.watching = hello.watch
         self.hurried = False
         self.asked: dict[int, int] = {}  # chunks by parcel, oldest request first
@@ -101,9 +103,11 @@ class Feed:
         self.served_up_to = now  # seeders work in order, so whatever was asked before this was sent and lost
         self.outstanding = 0
         self.delivered = 0
-        siblings = [feed.usual_rate for feed in supplier.feeds if feed.measured_for > RATE_WINDOW]
-        hope = min(hello.share / 2, HOPEFUL_RATE, max(siblings, default=HOPEFUL_RATE))
-        self.rate: float = max(LEAST_RATE, hope)  # chunks a second, while it has work
+        siblings = [
+            connection.usual_rate for connection in peer.connections if connection.measured_for > RATE_WINDOW
+        ]
+        hope = min(hello.fair_rate / 2, HOPEFUL_RATE, max(siblings, default=HOPEFUL_RATE))
+        self.rate: float = max(MIN_RATE, hope)  # chunks a second, while it has work
         self.usual_rate: float = self.rate  # the same, but slow to fall
         self.measured_for: float = 0
         self.doubted = False  # its relays have been held to account for its present trouble
@@ -116,16 +120,16 @@ class Feed:
         self._cancels: list[tuple[int, int]] = []
         self.receiver = Receiver(
             host,
-            channel.keys,
+            established.keys,
             now,
             wake=self.circuit.wake,
             on_message=partial(on_message, self),
-            rtt=self.circuit.rtt * (PUBLIC_RTT if supplier.peer.public else HIDDEN_RTT),
+            rtt=self.circuit.rtt * (PUBLIC_RTT if peer.descriptor.public else HIDDEN_RTT),
             downlink=downlink,
         )
         self.circuit.source = self.receiver.poll
         self.circuit.weight = ACKNOWLEDGEMENT_WEIGHT
-        channel.attach(self.receiver.receive, lambda now: on_close(self, now))
+        established.attach(self.receiver.receive, lambda now: on_close(self, now))
 
     @property
     def horizon(self) -> float:
@@ -148,7 +152,7 @@ class Feed:
         return self.retires_at is not None and (not self.outstanding or now > self.retires_at)
 
     def demote(self) -> None:
-        self.rate = max(LEAST_RATE, self.rate / 2)
+        self.rate = max(MIN_RATE, self.rate / 2)
 
     def finish_time(self, more: int = 0) -> float:
         """Seconds until what it has been asked for, and `more` chunks asked for now, should be here."""
@@ -159,7 +163,7 @@ class Feed:
         if not self.outstanding:
             return 2 * (now - max(self.receiver.heard_at, self.opened_at)) / IDLE_SILENCE
         silent = now - max(self.receiver.heard_at, self._expected_since)
-        return silent / (self.receiver.rtt + SILENCE_SLACK + LONGEST_RUN_LOST / self._rate_when_heard)
+        return silent / (self.receiver.rtt + SILENCE_SLACK + MAX_RUN_LOST / self._rate_when_heard)
 
     def ailing(self, now: float) -> bool:
         """It may yet recover, but is not to be counted on."""
@@ -181,14 +185,14 @@ class Feed:
         self.measured_for += elapsed
         memory = min(max(RATE_WINDOW, RATE_CHUNKS / self.rate), HOPE_WEIGHT + self.measured_for / 2)
         weight = 1 - math.exp(-elapsed / memory)
-        self.rate = max(LEAST_RATE, self.rate + weight * (arrived / elapsed - self.rate))
+        self.rate = max(MIN_RATE, self.rate + weight * (arrived / elapsed - self.rate))
         self.usual_rate = max(self.rate, self.usual_rate * math.exp(-elapsed / USUAL_RATE_LIFE))
         if arrived:
             self._rate_when_heard = self.rate
 
     def ask(self, number: int, chunks: int, now: float) -> None:
         if not self.outstanding:
-            self._expected_since = now + min(self.receiver.rtt, LONGEST_GRACE)
+            self._expected_since = now + min(self.receiver.rtt, MAX_GRACE)
         before = self.asked.get(number, 0)
         self.asked[number] = before | chunks
         self.asked_at[number] = now
@@ -231,8 +235,8 @@ class Feed:
     def status(self, now: float) -> dict[str, Any]:
         return {
             "relays": [relay.id.hex()[:8] for relay in self.circuit.path],
-            "seeder": self.supplier.peer.key.hex()[:8],
-            "public": self.supplier.peer.public,
+            "seeder": self.peer.descriptor.key.hex()[:8],
+            "public": self.peer.descriptor.public,
             "health": "silent" if self.silence(now) > 1 else "flowing" if self.outstanding else "idle",
             "rate": round(self.rate * CHUNK) if self.outstanding else 0,
             "rtt_ms": round(self.receiver.rtt * 1000),

@@ -7,13 +7,13 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.host import Host
-from lanternfish.manifest import BadManifest, Manifest, ShareLink
+from lanternfish.manifest import BadManifest, Manifest, ShareUri
 from lanternfish.store import Destination, PieceSet, PieceStore, StoreError
 from lanternfish.swarm import bits
-from lanternfish.swarm.disk_queue import DISK_RETRY, DiskErrand
-from lanternfish.swarm.download.connection_pool import Customer, Fleet
+from lanternfish.swarm.disk_queue import DISK_RETRY, DiskQueue
+from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.fetch import Fetch
-from lanternfish.swarm.download.piece_writer import Keeper
+from lanternfish.swarm.download.piece_writer import PieceWriter
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.upload.seeding import Seeding
 from lanternfish.swarm.wait import Wait
@@ -22,31 +22,31 @@ from lanternfish.wire.sizes import CHUNK
 WATCH_INTERVAL = 1.0
 
 # A pause is explained once it has lasted this long.
-PATIENCE = 4.0
+STALL_REPORT_DELAY = 4.0
 
 NewSeeding = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
 
 
-def store_queue(link: ShareLink) -> str:
+def store_queue(uri: ShareUri) -> str:
     """The job queue on which a download uses its destination."""
-    return f"store {link.info_hash[:4].hex()}"
+    return f"store {uri.info_hash[:4].hex()}"
 
 
 class Download:
     def __init__(
         self,
         host: Host,
-        link: ShareLink,
+        uri: ShareUri,
         destination: Destination,
         now: float,
         *,
-        new_fleet: Callable[[Customer, float], Fleet],
+        new_pool: Callable[[PoolOwner, float], ConnectionPool],
         new_seeding: NewSeeding | None,
         throttle: Throttle,
         circuits: int | None,
         files: Collection[int] | None,
     ) -> None:
-        self.link = link
+        self.uri = uri
         self.manifest: Manifest | None = None
         self.store: PieceStore | None = None
         self.seeding: Seeding | None = None
@@ -61,13 +61,13 @@ class Download:
         self._files = files
         self._wanted = PieceSet()
         self._set_aside = 0  # how many of the store's copies have been reported
-        self._keeper: Keeper | None = None
-        self._errand = DiskErrand(host, store_queue(link), self._fail)
+        self._piece_writer: PieceWriter | None = None
+        self._disk_queue = DiskQueue(host, store_queue(uri), self._fail)
         self._new_fetch = partial(
             Fetch,
             host,
-            link,
-            new_fleet,
+            uri,
+            new_pool,
             throttle,
             seeding=new_seeding is not None,
             circuits=circuits,
@@ -80,13 +80,13 @@ class Download:
         self._chunks_seen, self._moved_at = 0, now
         self._waiting: Wait | None = None
         self._timer = host.timer(self._watch, now + WATCH_INTERVAL)
-        self._errand.run(destination.stored_manifest, self._on_stored_manifest)
+        self._disk_queue.run(destination.stored_manifest, self._on_stored_manifest)
 
     def choose(self, files: Collection[int] | None, now: float) -> None:
         """Goes on from the manifest, in a download that began with no files."""
         assert self.manifest and self._files is not None and not self._files
         self._files, self._moved_at = files, now
-        self._errand.run(partial(self._open, self.manifest), self._on_open)
+        self._disk_queue.run(partial(self._open, self.manifest), self._on_open)
 
     def prefer(self, pieces: Iterable[int], now: float) -> None:
         """These are fetched before any others, in order."""
@@ -98,7 +98,7 @@ class Download:
         return self._throttle.left(now) <= 0
 
     def status(self, now: float) -> dict[str, Any]:
-        feeds = self.fetch.fleet.feeds if self.fetch else []
+        connections = self.fetch.pool.connections if self.fetch else []
         return {
             "name": self.manifest.name if self.manifest else None,
             "verified_bytes": self.verified_bytes,
@@ -106,8 +106,8 @@ class Download:
             "saved": str(self.saved) if self.saved else None,
             "rate": round(self._rate),
             "waiting": asdict(self._waiting) if self._waiting else None,
-            "seeders": len(self.fetch.fleet.suppliers) if self.fetch else 0,
-            "circuits": [feed.status(now) for feed in feeds],
+            "seeders": len(self.fetch.pool.peers) if self.fetch else 0,
+            "circuits": [connection.status(now) for connection in connections],
             "seeding": self.seeding.status(now) if self.seeding else None,
         }
 
@@ -117,11 +117,11 @@ class Download:
         self.closed = True
         self._timer.cancel()
         self._stop_fetching(now)
-        if self._keeper:
-            self._keeper.close()
+        if self._piece_writer:
+            self._piece_writer.close()
         if self.seeding:
             self.seeding.close(now)
-        self._errand.close(self._destination.close)
+        self._disk_queue.close(self._destination.close)
 
     def _on_stored_manifest(self, manifest: Manifest | None, now: float) -> None:
         if manifest:
@@ -132,12 +132,12 @@ class Download:
     def _on_encoded_manifest(self, encoded: bytes, now: float) -> None:
         def parse() -> Manifest:
             try:
-                return Manifest.parse(encoded, self.link)
+                return Manifest.parse(encoded, self.uri)
             except BadManifest as error:
                 # It matches the link, so every seeder would send the same.
                 raise StoreError(f"This collection is refused: {error}") from error
 
-        self._errand.run(parse, self._on_manifest)
+        self._disk_queue.run(parse, self._on_manifest)
 
     def _on_manifest(self, manifest: Manifest, now: float) -> None:
         self.manifest = manifest
@@ -147,7 +147,7 @@ class Download:
         if self._files is not None and not self._files:
             self._stop_fetching(now)
         else:
-            self._errand.run(partial(self._open, manifest), self._on_open)
+            self._disk_queue.run(partial(self._open, manifest), self._on_open)
 
     def _open(self, manifest: Manifest) -> tuple[PieceStore, PieceSet, PieceSet]:
         store = self._destination.open(manifest, self._files)
@@ -158,14 +158,14 @@ class Download:
         self.total_bytes = self._size(self._wanted)
         self._progress(self._size(self.held))
         self._want(self._wanted - self.held, now)
-        self._keeper = Keeper(
-            self._host, self._errand, self._destination, self.store, self.held, self._wanted, self
+        self._piece_writer = PieceWriter(
+            self._host, self._disk_queue, self._destination, self.store, self.held, self._wanted, self
         )
         if self._new_seeding:
-            self.seeding = self._new_seeding(self.store, bits.of(self.held), now, self._keeper.forget)
+            self.seeding = self._new_seeding(self.store, bits.of(self.held), now, self._piece_writer.forget)
             if self.fetch:
-                self.fetch.fleet.leave_out(self.seeding.key)
-        self._keeper.proceed(now)
+                self.fetch.pool.leave_out(self.seeding.key)
+        self._piece_writer.proceed(now)
 
     def _want(self, pieces: Collection[int], now: float) -> None:
         assert self.manifest
@@ -174,8 +174,8 @@ class Download:
             self.fetch.want(self.manifest, bits.of(pieces), now)
 
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
-        assert self._keeper
-        self._keeper.keep(piece, parcel, now)
+        assert self._piece_writer
+        self._piece_writer.keep(piece, parcel, now)
 
     def on_durable(self, pieces: list[int], now: float) -> None:
         self.held.update(pieces)
@@ -239,15 +239,15 @@ class Download:
         if chunks != self._chunks_seen:
             self._chunks_seen, self._moved_at = chunks, now
         waiting = None
-        if self._errand.trouble:
-            waiting = Wait("disk", self._errand.trouble, DISK_RETRY)
+        if self._disk_queue.trouble:
+            waiting = Wait("disk", self._disk_queue.trouble, DISK_RETRY)
         elif self.store and self.verified_bytes == self.total_bytes and not self.saved:
             waiting = Wait("checking", "making sure that the stored pieces are intact")
-        elif self.fetch and now > self._moved_at + PATIENCE:
-            waiting = self.fetch.fleet.waiting(now)
+        elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY:
+            waiting = self.fetch.pool.waiting(now)
         if waiting and waiting != self._waiting:
             self._report("waiting", **asdict(waiting))
         self._waiting = waiting
 
     def _report(self, event: str, **fields: object) -> None:
-        self._host.report(event, link=str(self.link), **fields)
+        self._host.report(event, link=str(self.uri), **fields)

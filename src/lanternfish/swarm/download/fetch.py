@@ -8,18 +8,18 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from lanternfish.host import Host
-from lanternfish.manifest import Manifest, ShareLink
+from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import sizing
-from lanternfish.swarm.download.connection import Feed
-from lanternfish.swarm.download.connection_pool import Customer, Fleet
-from lanternfish.swarm.download.partial_piece import Assembly
+from lanternfish.swarm.download.connection import DownloadConnection
+from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
+from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import Picker
-from lanternfish.swarm.download.request_table import Worktable
-from lanternfish.swarm.download.scheduler import Schedule
+from lanternfish.swarm.download.request_table import RequestTable
+from lanternfish.swarm.download.scheduler import Scheduler
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.messages import manifest_parts
-from lanternfish.wire.sizes import CHUNK, LARGEST_PARCEL
+from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
 ASSIGN_INTERVAL = 0.1
 REVIEW_INTERVAL = 0.3
@@ -35,8 +35,8 @@ class Fetch:
     def __init__(
         self,
         host: Host,
-        link: ShareLink,
-        new_fleet: Callable[[Customer, float], Fleet],
+        uri: ShareUri,
+        new_pool: Callable[[PoolOwner, float], ConnectionPool],
         throttle: Throttle,
         now: float,
         *,
@@ -46,23 +46,23 @@ class Fetch:
         on_piece: Callable[[int, bytes, float], None],
     ) -> None:
         self._host = host
-        self._link = link
+        self._uri = uri
         self._circuits = circuits
         self._on_manifest = on_manifest
         self._on_piece = on_piece
-        self._parts = manifest_parts(link)
+        self._parts = manifest_parts(uri)
         self._manifest: Manifest | None = None
-        self._manifest_parts: dict[int, Assembly] | None = None  # while the manifest is being fetched
+        self._manifest_parts: dict[int, PartialPiece] | None = None  # while the manifest is being fetched
         self._pieces = 0
         self._turn = 0.0
         self._turn_ends = now
         self._closed = False
         self._review_at = now
-        self.table = Worktable(Picker(host.random, seeding), throttle, self._size_of)
-        self._schedule = Schedule(self.table)
-        self.fleet = new_fleet(self, now)
-        self.fleet.seeds = seeding
-        self.fleet.size = circuits or sizing.FIRST_CIRCUITS
+        self.table = RequestTable(Picker(host.random, seeding), throttle, self._size_of)
+        self._scheduler = Scheduler(self.table)
+        self.pool = new_pool(self, now)
+        self.pool.seeds = seeding
+        self.pool.size = circuits or sizing.FIRST_CIRCUITS
         self._timer = host.timer(self._tick, now)
 
     def want_manifest(self) -> None:
@@ -76,42 +76,44 @@ class Fetch:
         self._timer.set_by(now)
 
     def prefer(self, pieces: Iterable[int]) -> None:
-        self._schedule.awaited = [piece + self._parts for piece in pieces]
-        self.table.picker.preferred = bits.of(self._schedule.awaited)
+        self._scheduler.awaited = [piece + self._parts for piece in pieces]
+        self.table.picker.preferred = bits.of(self._scheduler.awaited)
 
     def close(self, now: float) -> None:
         self._closed = True
         self._timer.cancel()
-        self.fleet.close(now)
+        self.pool.close(now)
 
     def wants_manifest(self) -> bool:
-        return self._manifest_parts is not None and self._link.manifest_size <= SMALL_MANIFEST
+        return self._manifest_parts is not None and self._uri.manifest_size <= SMALL_MANIFEST
 
     def on_enclosure(self, encoded: bytes, now: float) -> None:
-        if self._manifest_parts is not None and hashlib.sha256(encoded).digest() == self._link.info_hash:
+        if self._manifest_parts is not None and hashlib.sha256(encoded).digest() == self._uri.info_hash:
             self._manifest_parts = self.table.only = None
             self.table.start_over(0)
             self._on_manifest(encoded, now)
 
-    def on_chunk(self, feed: Feed, number: int, index: int, chunk: bytes, now: float) -> None:
-        if whole := self.table.receive(feed, number, index, chunk):
+    def on_chunk(
+        self, connection: DownloadConnection, number: int, index: int, chunk: bytes, now: float
+    ) -> None:
+        if whole := self.table.receive(connection, number, index, chunk):
             self._on_whole(whole)
 
-    def on_holdings(self, feed: Feed, now: float) -> None:
-        supplier = feed.supplier
-        supplier.has |= bits.first(self._parts)
+    def on_holdings(self, connection: DownloadConnection, now: float) -> None:
+        peer = connection.peer
+        peer.has |= bits.first(self._parts)
         if self._manifest:  # a peer that claims millions of pieces would make every operation on them slow
             real = bits.first(self._parts + self._manifest.piece_count)
-            supplier.has, supplier.taken = supplier.has & real, supplier.taken & real
-        self.table.release(feed, ~supplier.has)
+            peer.has, peer.taken = peer.has & real, peer.taken & real
+        self.table.release(connection, ~peer.has)
         self._timer.set_by(now)
 
-    def on_lost(self, feed: Feed, now: float) -> None:
-        self.table.release(feed)
+    def on_lost(self, connection: DownloadConnection, now: float) -> None:
+        self.table.release(connection)
 
     def _size_of(self, number: int) -> int:
         if self._manifest is None:
-            return min(LARGEST_PARCEL, self._link.manifest_size - number * LARGEST_PARCEL)
+            return min(MAX_PARCEL, self._uri.manifest_size - number * MAX_PARCEL)
         return self._manifest.parcel_size(number - self._parts)
 
     def _tick(self, now: float) -> None:
@@ -119,53 +121,53 @@ class Fetch:
         if now >= self._review_at:
             self._review_at = now + REVIEW_INTERVAL
             if self._circuits is None:
-                self.fleet.resize(self._pieces or None, self.table.parcels_left, now)
-            suppliers, picker = self.fleet.suppliers, self.table.picker
-            picker.survey([s.has for s in suppliers], [s.taken for s in suppliers])
-            for supplier in suppliers:
-                supplier.irreplaceable = picker.has_rarities(supplier.has)
-            self.fleet.review(now)
+                self.pool.resize(self._pieces or None, self.table.parcels_left, now)
+            peers, picker = self.pool.peers, self.table.picker
+            picker.survey([s.has for s in peers], [s.taken for s in peers])
+            for peer in peers:
+                peer.irreplaceable = picker.has_rarities(peer.has)
+            self.pool.review(now)
         if self._turn and self._manifest_parts is not None:
             self._give_turns(now)
         # Every channel brings a small manifest anyway, and more copies would use up its relays' credit.
-        self._schedule.may_hurry = not self.wants_manifest()
-        self._schedule.assign(self.fleet.feeds, now)
+        self._scheduler.endgame_allowed = not self.wants_manifest()
+        self._scheduler.assign(self.pool.connections, now)
 
-    def _on_whole(self, assembly: Assembly) -> None:
+    def _on_whole(self, partial_piece: PartialPiece) -> None:
         if self._manifest_parts is not None:
-            self._manifest_parts[assembly.number] = assembly
+            self._manifest_parts[partial_piece.number] = partial_piece
             self.table.finish()
             if len(self._manifest_parts) == self._parts:
                 parts = [self._manifest_parts[number] for number in range(self._parts)]
                 self._manifest_parts = None
                 self._host.run("check", partial(self._join, parts), partial(self._on_joined, parts))
         elif self._manifest is not None:
-            check = partial(self._check, self._manifest, assembly)
-            self._host.run("check", check, partial(self._on_checked, assembly))
+            check = partial(self._check, self._manifest, partial_piece)
+            self._host.run("check", check, partial(self._on_checked, partial_piece))
 
-    def _check(self, manifest: Manifest, assembly: Assembly) -> tuple[bytes, list[range]]:
-        parcel = assembly.parcel()
-        return parcel, manifest.check(assembly.number - self._parts, parcel)
+    def _check(self, manifest: Manifest, partial_piece: PartialPiece) -> tuple[bytes, list[range]]:
+        parcel = partial_piece.parcel()
+        return parcel, manifest.check(partial_piece.number - self._parts, parcel)
 
-    def _on_checked(self, assembly: Assembly, result: tuple[bytes, list[range]], now: float) -> None:
+    def _on_checked(self, partial_piece: PartialPiece, result: tuple[bytes, list[range]], now: float) -> None:
         if self._closed:
             return
         parcel, wrong = result
         if wrong:
             self._host.drops["wrong block"] += len(wrong)
-            liars = assembly.reject(wrong)
-            self.table.reopen(assembly)
+            liars = partial_piece.reject(wrong)
+            self.table.reopen(partial_piece)
         else:
-            liars = assembly.liars()
-            self._on_piece(assembly.number - self._parts, parcel, now)
+            liars = partial_piece.liars()
+            self._on_piece(partial_piece.number - self._parts, parcel, now)
         for liar in liars:
-            self.fleet.ban(liar, now)
+            self.pool.ban(liar, now)
 
-    def _join(self, parts: list[Assembly]) -> bytes | None:
+    def _join(self, parts: list[PartialPiece]) -> bytes | None:
         encoded = b"".join(part.parcel() for part in parts)
-        return encoded if hashlib.sha256(encoded).digest() == self._link.info_hash else None
+        return encoded if hashlib.sha256(encoded).digest() == self._uri.info_hash else None
 
-    def _on_joined(self, parts: list[Assembly], encoded: bytes | None, now: float) -> None:
+    def _on_joined(self, parts: list[PartialPiece], encoded: bytes | None, now: float) -> None:
         if self._closed:
             return
         self.table.only = None
@@ -176,19 +178,19 @@ class Fetch:
         self._host.drops["wrong manifest"] += 1
         senders = list(dict.fromkeys(sender for part in parts for sender in part.senders if sender))
         if len(senders) == 1:
-            self.fleet.ban(senders[0], now)
+            self.pool.ban(senders[0], now)
         self._turn = self._turn or FIRST_TURN
         self.want_manifest()
         self._give_turns(now)
 
     def _give_turns(self, now: float) -> None:
         current = self.table.only
-        if current and current.feeds and now < self._turn_ends:
+        if current and current.connections and now < self._turn_ends:
             return
-        if current and current.feeds:
+        if current and current.connections:
             self._turn *= 2
-        suppliers = self.fleet.suppliers
-        if others := [supplier for supplier in suppliers if supplier is not current] or suppliers:
+        peers = self.pool.peers
+        if others := [peer for peer in peers if peer is not current] or peers:
             self.table.only = self._host.random.choice(others)
             self._turn_ends = now + self._turn
             if self.table.only is not current:

@@ -1,40 +1,50 @@
 """One parcel being put together from chunks, with a record of who sent which."""
 
 from lanternfish.swarm import bits
-from lanternfish.swarm.download.connection import Feed, Supplier
+from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.messages import chunk_count
 from lanternfish.wire.sizes import CHUNK
 
 # Chunks kept as evidence from failed checks. Beyond this the oldest are forgotten.
-MOST_SUSPECTS = 512
+MAX_SUSPECTS = 512
 
 
-class Assembly:
-    __slots__ = ("chunks", "feeds", "free", "missing", "number", "senders", "size", "suspects", "tainted")
+class PartialPiece:
+    __slots__ = (
+        "chunks",
+        "connections",
+        "free",
+        "missing",
+        "number",
+        "senders",
+        "size",
+        "suspects",
+        "tainted",
+    )
 
     def __init__(self, number: int, size: int) -> None:
         count = chunk_count(size)
         self.number = number
         self.size = size
         self.chunks = [b""] * count
-        self.senders: list[Supplier | None] = [None] * count
+        self.senders: list[PeerState | None] = [None] * count
         self.missing = bits.first(count)
         self.free = self.missing  # missing, and not expected from anyone
-        self.feeds: list[Feed] = []  # that have been asked for some of it
+        self.connections: list[DownloadConnection] = []  # that have been asked for some of it
         self.tainted = False
-        self.suspects: list[tuple[int, Supplier, bytes]] = []
+        self.suspects: list[tuple[int, PeerState, bytes]] = []
 
     @property
     def untouched(self) -> bool:
         """Nothing has arrived, and nothing is expected."""
-        asked = any(self.number in feed.asked for feed in self.feeds)
+        asked = any(self.number in connection.asked for connection in self.connections)
         return not asked and not self.tainted and self.free == bits.first(len(self.chunks))
 
     def parcel(self) -> bytes:
         self.chunks[-1] = self.chunks[-1][: self.size - (len(self.chunks) - 1) * CHUNK]
         return b"".join(self.chunks)
 
-    def reject(self, wrong: list[range]) -> list[Supplier]:
+    def reject(self, wrong: list[range]) -> list[PeerState]:
         """Forgets the chunks under these wrong bytes. Returns the suppliers who are certainly to blame.
 
         Where several sent parts of one block, its chunks are kept until the truth is known.
@@ -47,11 +57,11 @@ class Assembly:
             if len({sender for _, sender, _ in sent}) == 1:
                 guilty.append(sent[0][1])
             else:
-                self.suspects = (self.suspects + sent)[-MOST_SUSPECTS:]
+                self.suspects = (self.suspects + sent)[-MAX_SUSPECTS:]
             self.missing |= bits.first(len(indexes)) << indexes.start
         self.free = self.missing
         return guilty
 
-    def liars(self) -> list[Supplier]:
+    def liars(self) -> list[PeerState]:
         """Once the parcel has passed its check: who sent something else before."""
         return [sender for i, sender, chunk in self.suspects if chunk != self.chunks[i]]

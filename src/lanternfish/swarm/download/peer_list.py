@@ -3,17 +3,17 @@
 import math
 from random import Random
 
-from lanternfish.rendezvous import Peer
+from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.swarm.download import sizing
-from lanternfish.swarm.download.connection import Feed, Supplier
+from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 
 # At the limit, a new peer takes the place of the unused one that failed most.
-MOST_SUPPLIERS = 256
+MAX_PEERS = 256
 
 # After failing to answer, a peer is left alone for twice as long each time, unless we have nobody else.
-LONGEST_REST = 60.0
-LONGEST_REST_WHEN_STRANDED = 3.0
-MOST_FAILURES = 6  # more are not counted, since the rest is then at its longest
+MAX_REST = 60.0
+MAX_REST_WHEN_STRANDED = 3.0
+MAX_FAILURES = 6  # more are not counted, since the rest is then at its longest
 REST_AFTER_STARVING = 15.0
 STARVED_FOR_TOO_LONG = 12.0
 LATELY = 1.0  # a peer that delivered this recently is alive
@@ -36,9 +36,9 @@ LUCK = 0.7, 1.3  # so that downloaders who know the same do not all choose the s
 CROWDING = 1.5  # the power of its number of channels by which the promise falls
 
 
-class Roster:
+class PeerList:
     def __init__(self, random: Random) -> None:
-        self.suppliers: dict[bytes, Supplier] = {}
+        self.peers: dict[bytes, PeerState] = {}
         self.fixed = True  # the number of channels is not ours to choose, and only broken ones are replaced
         self.own_key = b""
         self._random = random
@@ -47,97 +47,105 @@ class Roster:
 
     @property
     def others_downloading(self) -> int:
-        return sum(not s.peer.complete and not s.failures for s in self.suppliers.values())
+        return sum(not s.descriptor.complete and not s.failures for s in self.peers.values())
 
-    def learn(self, peer: Peer) -> Supplier | None:
-        if peer.key == self.own_key:
+    def learn(self, descriptor: SeederDescriptor) -> PeerState | None:
+        if descriptor.key == self.own_key:
             return None
-        if supplier := self.suppliers.get(peer.key):
-            if peer != supplier.peer:
-                supplier.peer, supplier.rest_until = peer, 0
-                if supplier.worth:  # it has served us before, and is evidently back
-                    supplier.failures = 0
-            return supplier
-        if len(self.suppliers) >= MOST_SUPPLIERS:
-            if not (unused := [s for s in self.suppliers.values() if not s.feeds and not s.invitations]):
+        if peer := self.peers.get(descriptor.key):
+            if descriptor != peer.descriptor:
+                peer.descriptor, peer.rest_until = descriptor, 0
+                if peer.worth:  # it has served us before, and is evidently back
+                    peer.failures = 0
+            return peer
+        if len(self.peers) >= MAX_PEERS:
+            if not (unused := [s for s in self.peers.values() if not s.connections and not s.invitations]):
                 return None
-            del self.suppliers[max(unused, key=lambda s: (not s.banned, s.failures)).peer.key]
-        return self.suppliers.setdefault(peer.key, Supplier(peer))
+            del self.peers[max(unused, key=lambda s: (not s.banned, s.failures)).descriptor.key]
+        return self.peers.setdefault(descriptor.key, PeerState(descriptor))
 
     def take_stock(self, rivals: float) -> None:
-        self._answering = sum(not s.banned and not s.failures for s in self.suppliers.values())
+        self._answering = sum(not s.banned and not s.failures for s in self.peers.values())
         self._rivals = rivals
 
-    def unanswered(self, supplier: Supplier, now: float) -> None:
+    def unanswered(self, peer: PeerState, now: float) -> None:
         # Invitations that went out together fail together. And if it still delivers, the path failed.
-        alive = not self.fixed and any(feed.silence(now) < LATELY for feed in supplier.feeds)
-        if now >= supplier.rest_until and not alive:
-            supplier.failures = min(supplier.failures + 1, MOST_FAILURES)
-            supplier.rest_until = now + min(LONGEST_REST, 2**supplier.failures - 1)
+        alive = not self.fixed and any(connection.silence(now) < LATELY for connection in peer.connections)
+        if now >= peer.rest_until and not alive:
+            peer.failures = min(peer.failures + 1, MAX_FAILURES)
+            peer.rest_until = now + min(MAX_REST, 2**peer.failures - 1)
 
-    def room(self, supplier: Supplier, stranded: bool, now: float) -> float:
+    def room(self, peer: PeerState, stranded: bool, now: float) -> float:
         """How many more invitations it should be sent just now."""
-        rest = 2**supplier.failures - 1
-        forgiven = max(0, min(LONGEST_REST, rest) - LONGEST_REST_WHEN_STRANDED) if stranded else 0
-        if supplier.banned or now < supplier.rest_until - forgiven:
+        rest = 2**peer.failures - 1
+        forgiven = max(0, min(MAX_REST, rest) - MAX_REST_WHEN_STRANDED) if stranded else 0
+        if peer.banned or now < peer.rest_until - forgiven:
             return 0
-        if supplier.failures and supplier.channels > len(supplier.feeds):
+        if peer.failures and peer.established > len(peer.connections):
             return 0  # one at a time, until it answers again
         if self.fixed:
             return math.inf
-        if any(feed.starved(now) for feed in supplier.feeds):
+        if any(connection.starved(now) for connection in peer.connections):
             return 0
-        proven = sum(feed.measured_for > PROVEN_AFTER for feed in supplier.feeds)
+        proven = sum(connection.measured_for > PROVEN_AFTER for connection in peer.connections)
         step = max(
-            sizing.channels_to_one(0, self._answering, self._rivals, False),
+            sizing.connections_to_one(0, self._answering, self._rivals, False),
             proven + max(1, proven // 2),
         )
-        return max(0, min(self._allowed(supplier, now), step) - supplier.channels)
+        return max(0, min(self._allowed(peer, now), step) - peer.established)
 
-    def to_invite(self, feeds: list[Feed], now: float) -> list[Supplier]:
+    def to_invite(self, connections: list[DownloadConnection], now: float) -> list[PeerState]:
         """The most promising first."""
-        typical = sum(feed.rate for feed in feeds) / len(feeds) if feeds else 1.0
-        available = [s for s in self.suppliers.values() if self.room(s, not feeds, now)]
-        return sorted(available, key=lambda supplier: -self._promise(supplier, typical))
+        typical = (
+            sum(connection.rate for connection in connections) / len(connections) if connections else 1.0
+        )
+        available = [s for s in self.peers.values() if self.room(s, not connections, now)]
+        return sorted(available, key=lambda peer: -self._promise(peer, typical))
 
-    def to_replace(self, feeds: list[Feed], size: int, full: bool, now: float) -> Feed | None:
+    def to_replace(
+        self, connections: list[DownloadConnection], size: int, full: bool, now: float
+    ) -> DownloadConnection | None:
         """A feed whose place would be better used by another, if there is one."""
-        waiting = [s for s in self.suppliers.values() if not s.channels and self.room(s, False, now)]
-        starved = [feed for feed in feeds if now > feed.fed_at + STARVED_FOR_TOO_LONG and not feed.asked]
+        waiting = [s for s in self.peers.values() if not s.established and self.room(s, False, now)]
+        starved = [
+            connection
+            for connection in connections
+            if now > connection.fed_at + STARVED_FOR_TOO_LONG and not connection.asked
+        ]
         if starved and waiting:
-            feed = min(starved, key=lambda feed: feed.fed_at)
-            feed.supplier.rest_until = now + REST_AFTER_STARVING
-            return feed
-        working = [feed for feed in feeds if not feed.starved(now)]
+            connection = min(starved, key=lambda connection: connection.fed_at)
+            connection.peer.rest_until = now + REST_AFTER_STARVING
+            return connection
+        working = [connection for connection in connections if not connection.starved(now)]
         tried = sorted((f for f in working if now > f.opened_at + TRIAL_TIME), key=lambda f: f.rate)
         if self.fixed or not tried:
             return None
-        unexplored = full and any(supplier.worth is None for supplier in waiting)
-        mean = sum(feed.rate for feed in tried) / len(tried)
-        for feed in tried:
-            supplier, channels = feed.supplier, len(feed.supplier.feeds)
+        unexplored = full and any(peer.worth is None for peer in waiting)
+        mean = sum(connection.rate for connection in tried) / len(tried)
+        for connection in tried:
+            peer, established = connection.peer, len(connection.peer.connections)
             if (
-                (len(working) > size + SURPLUS and (channels > 1 or not supplier.irreplaceable))
-                or channels > self._allowed(supplier, now) + 2 * SURPLUS
-                or (channels > KEPT_WHILE_EXPLORING and unexplored)
-                or feed.rate < LAGGARD * supplier.rate / channels  # the path is slow, not the peer
-                or (full and feed.rate < LAGGARD * mean and not supplier.irreplaceable)
+                (len(working) > size + SURPLUS and (established > 1 or not peer.irreplaceable))
+                or established > self._allowed(peer, now) + 2 * SURPLUS
+                or (established > KEPT_WHILE_EXPLORING and unexplored)
+                or connection.rate < LAGGARD * peer.rate / established  # the path is slow, not the peer
+                or (full and connection.rate < LAGGARD * mean and not peer.irreplaceable)
             ):
-                return feed
+                return connection
         return None
 
-    def _allowed(self, supplier: Supplier, now: float) -> int:
-        return sizing.channels_to_one(supplier.rate, self._answering, self._rivals, now < supplier.full_until)
+    def _allowed(self, peer: PeerState, now: float) -> int:
+        return sizing.connections_to_one(peer.rate, self._answering, self._rivals, now < peer.full_until)
 
-    def _promise(self, supplier: Supplier, typical: float) -> float:
+    def _promise(self, peer: PeerState, typical: float) -> float:
         """What one more channel to this supplier should bring, with some luck mixed in."""
-        if supplier.feeds:
-            worth = sum(feed.rate for feed in supplier.feeds) / len(supplier.feeds)
-        elif supplier.worth is None:
-            worth = typical * (COMPLETE_BONUS if supplier.peer.complete else 1)
+        if peer.connections:
+            worth = sum(connection.rate for connection in peer.connections) / len(peer.connections)
+        elif peer.worth is None:
+            worth = typical * (COMPLETE_BONUS if peer.descriptor.complete else 1)
         else:
-            worth = (supplier.worth + typical / 2) / 2
-        if supplier.peer.public:
+            worth = (peer.worth + typical / 2) / 2
+        if peer.descriptor.public:
             worth *= PUBLIC_BONUS
         luck = self._random.uniform(*LUCK)
-        return worth * luck / math.pow(1 + supplier.channels, CROWDING) / (1 + supplier.failures)
+        return worth * luck / math.pow(1 + peer.established, CROWDING) / (1 + peer.failures)

@@ -10,13 +10,13 @@ from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.store import Damaged, Destination, PieceSet, PieceStore
-from lanternfish.swarm.disk_queue import DiskErrand
+from lanternfish.swarm.disk_queue import DiskQueue
 
 # A sync costs the same for one piece as for fifty.
 COMMIT_INTERVAL = 0.25
 
 # When the disk is what is slow, one commit of the whole backlog would show no progress for seconds.
-LARGEST_COMMIT = 24
+MAX_COMMIT = 24
 
 # Pieces are read back between commits, this many at a time.
 AUDIT_BATCH = 64
@@ -38,18 +38,18 @@ class Owner(Protocol):
     def on_saved(self, path: Path, now: float) -> None: ...
 
 
-class Keeper:
+class PieceWriter:
     def __init__(
         self,
         host: Host,
-        errand: DiskErrand,
+        disk_queue: DiskQueue,
         destination: Destination,
         store: PieceStore,
         held: PieceSet,
         wanted: PieceSet,
         owner: Owner,
     ) -> None:
-        self._errand = errand
+        self._disk_queue = disk_queue
         self._destination = destination
         self._store = store
         self._wanted = wanted
@@ -76,27 +76,29 @@ class Keeper:
         self._timer.set_by(now)
 
     def proceed(self, now: float) -> None:
-        if self._errand.busy:
+        if self._disk_queue.busy:
             return
-        urgent = len(self._checked) >= min(len(self._lacking), LARGEST_COMMIT)
+        urgent = len(self._checked) >= min(len(self._lacking), MAX_COMMIT)
         commit_at = now if urgent else self._committed_at + COMMIT_INTERVAL
         if self._checked and now >= commit_at:
-            parcels = {piece: self._checked.pop(piece) for piece in list(self._checked)[:LARGEST_COMMIT]}
+            parcels = {piece: self._checked.pop(piece) for piece in list(self._checked)[:MAX_COMMIT]}
             self._committed_at = now
-            self._errand.run(partial(self._store.commit, parcels), partial(self._on_committed, list(parcels)))
+            self._disk_queue.run(
+                partial(self._store.commit, parcels), partial(self._on_committed, list(parcels))
+            )
         elif self._suspected:
             pieces, self._suspected = self._suspected, []
-            self._errand.run(partial(self._forget, pieces), self._on_forgotten)
+            self._disk_queue.run(partial(self._forget, pieces), self._on_forgotten)
         elif now > self._fresh_until and self._is_ending(now):
             # A download can take days, and its disk can rot meanwhile.
             self._audited, self._fresh_until = False, math.inf
-            self._errand.run(self._store.doubt_everything, lambda _, now: self.proceed(now))
+            self._disk_queue.run(self._store.doubt_everything, lambda _, now: self.proceed(now))
         elif not self._audited:
-            self._errand.run(self._audit, self._on_audited)
+            self._disk_queue.run(self._audit, self._on_audited)
         elif self._checked:
             self._timer.set_by(commit_at)
         elif not self._lacking and not self._saved:
-            self._errand.run(self._publish, self._on_published)
+            self._disk_queue.run(self._publish, self._on_published)
 
     def close(self) -> None:
         self._timer.cancel()

@@ -5,24 +5,24 @@ It keeps the books and makes no choices. Every chunk that a feed has been asked 
 
 from collections.abc import Callable
 
-from lanternfish.swarm.download.connection import Feed, Supplier
-from lanternfish.swarm.download.partial_piece import Assembly
+from lanternfish.swarm.download.connection import DownloadConnection, PeerState
+from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import Picker
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.wire.sizes import CHUNK
 
 # Parcels in memory at once, from their first request until they are on disk. At the limit nothing new is
 # started, which is also how a slow disk slows the download.
-MOST_ASSEMBLIES = 640
+MAX_PARTIAL_PIECES = 640
 
 
-class Worktable:
+class RequestTable:
     def __init__(self, picker: Picker, throttle: Throttle, size_of: Callable[[int], int]) -> None:
         self.picker = picker
         self.throttle = throttle
-        self.only: Supplier | None = None  # if set, nobody else is asked or heard
-        self.open: dict[int, Assembly] = {}  # oldest first
-        self.with_free: dict[int, Assembly] = {}
+        self.only: PeerState | None = None  # if set, nobody else is asked or heard
+        self.open: dict[int, PartialPiece] = {}  # oldest first
+        self.with_free: dict[int, PartialPiece] = {}
         self.received_chunks = 0
         self.wasted_chunks = 0
         self._size_of = size_of
@@ -34,93 +34,97 @@ class Worktable:
 
     @property
     def has_room(self) -> bool:
-        return self._in_memory < MOST_ASSEMBLIES
+        return self._in_memory < MAX_PARTIAL_PIECES
 
-    def start(self, number: int) -> Assembly:
+    def start(self, number: int) -> PartialPiece:
         self.picker.unstarted ^= 1 << number
         self._in_memory += 1
-        self.reopen(assembly := Assembly(number, self._size_of(number)))
-        return assembly
+        self.reopen(partial_piece := PartialPiece(number, self._size_of(number)))
+        return partial_piece
 
-    def ask(self, feed: Feed, assembly: Assembly, chunks: int, now: float) -> None:
-        feed.ask(assembly.number, chunks, now)
+    def ask(
+        self, connection: DownloadConnection, partial_piece: PartialPiece, chunks: int, now: float
+    ) -> None:
+        connection.ask(partial_piece.number, chunks, now)
         self.throttle.spend(chunks.bit_count() * CHUNK)
-        if feed not in assembly.feeds:
-            assembly.feeds.append(feed)
-        assembly.free &= ~chunks
-        if not assembly.free:
-            self.with_free.pop(assembly.number, None)
+        if connection not in partial_piece.connections:
+            partial_piece.connections.append(connection)
+        partial_piece.free &= ~chunks
+        if not partial_piece.free:
+            self.with_free.pop(partial_piece.number, None)
 
-    def receive(self, feed: Feed, number: int, index: int, chunk: bytes) -> Assembly | None:
+    def receive(
+        self, connection: DownloadConnection, number: int, index: int, chunk: bytes
+    ) -> PartialPiece | None:
         """Returns the parcel if it is now whole. Once it has been checked, `finish` or `reopen` it."""
         bit = 1 << index
-        if (asked_at := feed.asked_at.get(number, 0)) > feed.served_up_to:
-            feed.served_up_to = asked_at
-        asked = feed.settle(number, bit)
-        assembly = self.open.get(number)
-        if assembly is None or not assembly.missing & bit:
+        if (asked_at := connection.asked_at.get(number, 0)) > connection.served_up_to:
+            connection.served_up_to = asked_at
+        asked = connection.settle(number, bit)
+        partial_piece = self.open.get(number)
+        if partial_piece is None or not partial_piece.missing & bit:
             self.wasted_chunks += 1
             return None
         # A chunk that crossed its cancellation is welcome, except where we are hunting a liar.
-        if not asked and (assembly.tainted or self.only):
+        if not asked and (partial_piece.tainted or self.only):
             return None
-        feed.delivered += 1
+        connection.delivered += 1
         self.received_chunks += 1
-        assembly.chunks[index] = chunk
-        assembly.senders[index] = feed.supplier
-        assembly.missing ^= bit
-        if assembly.free:
-            assembly.free &= ~bit
-        for other in assembly.feeds:
-            if other is not feed:
+        partial_piece.chunks[index] = chunk
+        partial_piece.senders[index] = connection.peer
+        partial_piece.missing ^= bit
+        if partial_piece.free:
+            partial_piece.free &= ~bit
+        for other in partial_piece.connections:
+            if other is not connection:
                 other.cancel(number, bit)
-        if assembly.missing:
+        if partial_piece.missing:
             return None
         del self.open[number]
         self.with_free.pop(number, None)
-        assembly.feeds = []
-        return assembly
+        partial_piece.connections = []
+        return partial_piece
 
     def finish(self, count: int = 1) -> None:
         """That many whole parcels have left memory."""
         self._in_memory -= count
 
-    def reopen(self, assembly: Assembly) -> None:
-        self.open[assembly.number] = self.with_free[assembly.number] = assembly
+    def reopen(self, partial_piece: PartialPiece) -> None:
+        self.open[partial_piece.number] = self.with_free[partial_piece.number] = partial_piece
 
-    def cover_for(self, feed: Feed) -> None:
+    def cover_for(self, connection: DownloadConnection) -> None:
         """The feed may yet deliver, but nothing waits for it any longer."""
-        for number, chunks in feed.asked.items():
-            self._set_free(self.open[number], chunks, feed)
+        for number, chunks in connection.asked.items():
+            self._set_free(self.open[number], chunks, connection)
 
-    def take_back(self, feed: Feed, number: int, chunks: int) -> None:
-        assembly = self.open[number]
-        feed.cancel(number, chunks)
-        self._set_free(assembly, chunks, feed)
-        if assembly.untouched:
+    def take_back(self, connection: DownloadConnection, number: int, chunks: int) -> None:
+        partial_piece = self.open[number]
+        connection.cancel(number, chunks)
+        self._set_free(partial_piece, chunks, connection)
+        if partial_piece.untouched:
             # By the time somebody has room for it, it may no longer be the rarest.
             del self.open[number], self.with_free[number]
             self._in_memory -= 1
             self.picker.unstarted |= 1 << number
 
-    def release(self, feed: Feed, parcels: int = -1) -> None:
+    def release(self, connection: DownloadConnection, parcels: int = -1) -> None:
         """Takes back what was asked of a feed, of these parcels or of all."""
-        for number, chunks in list(feed.asked.items()):
+        for number, chunks in list(connection.asked.items()):
             if parcels >> number & 1:
-                self.take_back(feed, number, chunks)
+                self.take_back(connection, number, chunks)
 
     def start_over(self, parcels: int) -> None:
         """Forgets everything that is under way, and fetches these instead."""
-        for assembly in self.open.values():
-            for feed in assembly.feeds:
-                feed.cancel(assembly.number, assembly.missing)
+        for partial_piece in self.open.values():
+            for connection in partial_piece.connections:
+                connection.cancel(partial_piece.number, partial_piece.missing)
         self.open, self.with_free, self._in_memory = {}, {}, 0
         self.picker.unstarted = parcels
 
-    def _set_free(self, assembly: Assembly, chunks: int, by: Feed) -> None:
-        for other in assembly.feeds:
+    def _set_free(self, partial_piece: PartialPiece, chunks: int, by: DownloadConnection) -> None:
+        for other in partial_piece.connections:
             if other is not by:
-                chunks &= ~other.asked.get(assembly.number, 0)
+                chunks &= ~other.asked.get(partial_piece.number, 0)
         if chunks:
-            assembly.free |= chunks
-            self.with_free[assembly.number] = assembly
+            partial_piece.free |= chunks
+            self.with_free[partial_piece.number] = partial_piece

@@ -8,8 +8,8 @@ are nearly done go first. On quiet relays nobody is robbed, and a download takes
 
 import math
 
-MOST_CIRCUITS = 32
-FEWEST_CIRCUITS = 4
+MAX_CIRCUITS = 32
+MIN_CIRCUITS = 4
 FIRST_CIRCUITS = 6  # until there is something to go by
 FIRST_CIRCUITS_WHEN_BUSY = 15
 PIECES_PER_CIRCUIT = 1
@@ -25,12 +25,12 @@ SWARM_CIRCUITS = 96
 # Relays are quiet while a new circuit would have to share the narrowest with no more than this many.
 QUIET_RIVALS = 4.0
 QUIET_CIRCUITS = 36  # divided among those rivals
-MOST_CIRCUITS_WHEN_QUIET = 24
+MAX_CIRCUITS_WHEN_QUIET = 24
 
 # Chunks a second. Thin channels need more acknowledgements, and finish pieces later. That is worth paying
 # to get round a slow relay, but not where the limit is a line that all the channels share.
-THIN_CHANNEL = 25.0
-THICK_CHANNEL = 250.0
+THIN_CONNECTION = 25.0
+THICK_CONNECTION = 250.0
 
 
 def first_circuits(rivals: float) -> int:
@@ -38,23 +38,23 @@ def first_circuits(rivals: float) -> int:
     return FIRST_CIRCUITS if rivals < QUIET_RIVALS else FIRST_CIRCUITS_WHEN_BUSY
 
 
-def fleet_size(pieces: int | None, pieces_left: int, others_downloading: int, rivals: float) -> int:
+def pool_size(pieces: int | None, pieces_left: int, others_downloading: int, rivals: float) -> int:
     """`pieces` is None until the manifest has come."""
     if pieces is None:
         return first_circuits(rivals)
     nearness = math.sqrt(USUAL_PIECES / max(1, pieces_left))
     seniority = math.pow(SENIORITY, min(1, 2 * (1 - pieces_left / pieces)))
-    claim = min(USUAL_CLAIM * nearness * seniority, MOST_CIRCUITS)
+    claim = min(USUAL_CLAIM * nearness * seniority, MAX_CIRCUITS)
     when_busy = min(claim, min(SWARM_CLAIMS * claim, SWARM_CIRCUITS) / (1 + others_downloading))
-    when_quiet = min(QUIET_CIRCUITS / max(1, rivals), MOST_CIRCUITS_WHEN_QUIET)
-    return max(FEWEST_CIRCUITS, round(min(max(when_busy, when_quiet), pieces / PIECES_PER_CIRCUIT)))
+    when_quiet = min(QUIET_CIRCUITS / max(1, rivals), MAX_CIRCUITS_WHEN_QUIET)
+    return max(MIN_CIRCUITS, round(min(max(when_busy, when_quiet), pieces / PIECES_PER_CIRCUIT)))
 
 
 def through_a_full_downlink(rate: float) -> int:
-    return FEWEST_CIRCUITS + int(rate / THICK_CHANNEL)
+    return MIN_CIRCUITS + int(rate / THICK_CONNECTION)
 
 
-def channels_to_one(rate: float, peers: int, rivals: float, its_uplink_is_full: bool) -> int:
+def connections_to_one(rate: float, peers: int, rivals: float, its_uplink_is_full: bool) -> int:
     if its_uplink_is_full:
-        return max(2, FIRST_CIRCUITS // max(1, peers), 1 + int(rate / THICK_CHANNEL))
-    return max(2, first_circuits(rivals) // max(1, peers)) + int(rate / THIN_CHANNEL)
+        return max(2, FIRST_CIRCUITS // max(1, peers), 1 + int(rate / THICK_CONNECTION))
+    return max(2, first_circuits(rivals) // max(1, peers)) + int(rate / THIN_CONNECTION)

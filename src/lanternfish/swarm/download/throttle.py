@@ -2,7 +2,7 @@
 
 import math
 
-from lanternfish.host import Allowance
+from lanternfish.host import TokenBucket
 
 BURST_TIME = 1.0
 
@@ -10,13 +10,13 @@ BURST_TIME = 1.0
 class Throttle:
     def __init__(self) -> None:
         self.rate: float | None = None
-        self._allowance = Allowance(math.inf)
+        self._bucket = TokenBucket(math.inf)
 
     def left(self, now: float) -> float:
         if self.rate is None:
             return math.inf
-        self._allowance.burst = self.rate * BURST_TIME
-        return self._allowance.left(self.rate, now)
+        self._bucket.burst = self.rate * BURST_TIME
+        return self._bucket.left(self.rate, now)
 
     def spend(self, size: int) -> None:
-        self._allowance.spend(size if self.rate else 0)
+        self._bucket.spend(size if self.rate else 0)

@@ -7,61 +7,61 @@ from functools import partial
 from typing import Any
 
 from lanternfish.host import Host
-from lanternfish.rendezvous import Channel
+from lanternfish.rendezvous import Connection
 from lanternfish.swarm import bits, messages
 from lanternfish.swarm.messages import Down, Hello, Up
-from lanternfish.swarm.upload.piece_reader import Stock
+from lanternfish.swarm.upload.piece_reader import PieceReader
 from lanternfish.transport import Sender
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.sizes import CHUNK
 
 # An honest downloader has far fewer requests open; one that goes beyond loses the channel.
-MOST_WANTED_PARCELS = 1024
+MAX_WANTED_PARCELS = 1024
 
 # Chunks are cut this far ahead of the pace, so that the sender never waits for the disk.
 READ_AHEAD = 0.15
-LEAST_READ_AHEAD = 24
+MIN_READ_AHEAD = 24
 
 # News of holdings takes a cell from content on every relay of the path. A downloader that has work for
 # us can wait for it; one that has none is waiting for exactly this.
 NEWS_WHEN_IDLE = 0.7
 NEWS_WHEN_BUSY = 3.0
 
-COPIES_IN_A_HURRY = 2
+ENDGAME_COPIES = 2
 
 HARDLY_EVER = 0.1
 FULL_INTERVAL = 6.0
 
 
-class Outlet:
+class UploadConnection:
     def __init__(
         self,
         host: Host,
-        channel: Channel,
-        stock: Stock,
+        established: Connection,
+        piece_reader: PieceReader,
         now: float,
         *,
         on_introduction: Callable[[bytes, float], None],
-        on_close: Callable[["Outlet", float], None],
+        on_close: Callable[["UploadConnection", float], None],
     ) -> None:
-        hello = Hello.decode(channel.hello)
+        hello = Hello.decode(established.hello)
         self.token = hello.token
-        self.circuit = channel.circuit
+        self.circuit = established.circuit
         self.sent_chunks = 0
         self.asked_at = now
         self._host = host
-        self._stock = stock
+        self._piece_reader = piece_reader
         self._on_introduction = on_introduction
         self._on_close = on_close
         self._wanted: dict[int, int] = {}  # chunks not yet cut, by parcel, oldest request first
         self._ready: deque[bytes] = deque()
         self._cancelled: dict[int, int] = {}  # in this turn
         self._purge_timer = host.timer(self._purge)
-        self._low = LEAST_READ_AHEAD
+        self._low = MIN_READ_AHEAD
         self._loading = False
         self._closed = False
         self._watched = hello.watch
-        self._told = messages.read_greeting(channel.greeting) & stock.everything
+        self._told = messages.read_greeting(established.greeting) & piece_reader.everything
         self._seeds = hello.seeds
         self._knows_taken = 0
         self._turns = self._turns_passed = 0
@@ -71,17 +71,17 @@ class Outlet:
         self._news_due = hello.watch
         self._sender = Sender(
             host,
-            channel.keys,
+            established.keys,
             now,
             wake=self.circuit.wake,
             supply=self._supply,
             on_message=self._on_message,
             on_dead=self.close,
-            share=min(hello.share, self.circuit.share),
+            fair_rate=min(hello.fair_rate, self.circuit.fair_rate),
             rtt=min(hello.rtt, 3) + self.circuit.rtt,
         )
         self.circuit.source = self._poll
-        channel.attach(self._sender.receive, self.close)
+        established.attach(self._sender.receive, self.close)
         if hello.wants_manifest:
             self._want([(0, bits.first(messages.CHUNKS_IN_PARCEL))])
         self._refill(now)
@@ -114,7 +114,7 @@ class Outlet:
 
     def offer_news(self, now: float) -> None:
         wait = NEWS_WHEN_BUSY if self.busy else NEWS_WHEN_IDLE
-        changed = self._told != self._stock.held or self._newly_taken()
+        changed = self._told != self._piece_reader.held or self._newly_taken()
         if self._watched and changed and now >= self._news_at + wait:
             self._news_due = True
             self._sender.nudge(now)
@@ -147,9 +147,9 @@ class Outlet:
                 case Up.WATCH if not self._watched:
                     self._watched = self._news_due = True
                 case Up.WATCH if not self._news_due:
-                    self._told &= ~self._stock.held  # other channels may have said otherwise
-                case Up.HURRY:
-                    self._sender.copies = COPIES_IN_A_HURRY
+                    self._told &= ~self._piece_reader.held  # other channels may have said otherwise
+                case Up.ENDGAME:
+                    self._sender.copies = ENDGAME_COPIES
                 case Up.INTRODUCE:
                     self._on_introduction(reader.rest(), now)
         except Malformed:
@@ -161,7 +161,10 @@ class Outlet:
 
     def _want(self, spans: list[tuple[int, int]]) -> None:
         for number, chunks in spans:
-            if number >= self._stock.everything.bit_length() or len(self._wanted) >= MOST_WANTED_PARCELS:
+            if (
+                number >= self._piece_reader.everything.bit_length()
+                or len(self._wanted) >= MAX_WANTED_PARCELS
+            ):
                 raise Malformed("request beyond the collection or the limit")
             self._wanted[number] = self._wanted.get(number, 0) | chunks
             if number in self._cancelled:
@@ -192,18 +195,18 @@ class Outlet:
             self._wanted.pop(number, None)
 
     def _refill(self, now: float) -> None:
-        self._low = max(LEAST_READ_AHEAD, int(self._sender.rate * READ_AHEAD))
+        self._low = max(MIN_READ_AHEAD, int(self._sender.rate * READ_AHEAD))
         while self._wanted and not self._loading and len(self._ready) < self._low:
             number = next(iter(self._wanted))
-            if not self._stock.held >> number & 1:
+            if not self._piece_reader.held >> number & 1:
                 del self._wanted[number]
                 self._told |= 1 << number  # it evidently believes so, and must hear otherwise
                 self._news_due = True
-            elif (parcel := self._stock.at_hand(number)) is not None:
+            elif (parcel := self._piece_reader.at_hand(number)) is not None:
                 self._cut(number, parcel)
             else:
                 self._loading = True
-                self._stock.load(number, partial(self._loaded, number))
+                self._piece_reader.load(number, partial(self._loaded, number))
 
     def _loaded(self, number: int, parcel: bytes | None, now: float) -> None:
         self._loading = False
@@ -219,7 +222,7 @@ class Outlet:
         chunks = bits.head(self._wanted.get(number, 0) & real, 4 * self._low)
         self._strike(number, chunks | ~real)
         if self._seeds:  # not when it is asked for: a new channel cancels most of its first requests
-            self._stock.taken |= 1 << number
+            self._piece_reader.taken |= 1 << number
             self._knows_taken |= 1 << number
         self._ready.extend(messages.chunk_messages(number, parcel, chunks))
 
@@ -241,7 +244,7 @@ class Outlet:
         return self._ready.popleft()
 
     def _news(self, now: float) -> bytes | None:
-        held = self._stock.held
+        held = self._piece_reader.held
         for kind, changed in (Down.LACK, self._told & ~held), (Down.HAVE, held & ~self._told):
             if changed:
                 encoded, left = messages.write_set(changed, messages.WORDS_IN_MESSAGE)
@@ -260,6 +263,10 @@ class Outlet:
 
     def _newly_taken(self) -> int:
         """Until the first copy is out, the swarm waits on the origin, which should send nothing twice."""
-        stock = self._stock
-        first_copy = self._watched and stock.is_origin and (stock.held & ~stock.taken) >> stock.parts
-        return stock.taken & ~self._knows_taken if first_copy else 0
+        piece_reader = self._piece_reader
+        first_copy = (
+            self._watched
+            and piece_reader.is_origin
+            and (piece_reader.held & ~piece_reader.taken) >> piece_reader.parts
+        )
+        return piece_reader.taken & ~self._knows_taken if first_copy else 0

@@ -8,11 +8,11 @@ from lanternfish.host import Host
 from lanternfish.store import Damaged, Source
 from lanternfish.swarm import bits
 from lanternfish.swarm.messages import manifest_parts
-from lanternfish.wire.sizes import LARGEST_PARCEL
+from lanternfish.wire.sizes import MAX_PARCEL
 
 # Slow channels take a parcel a few chunks at a time, and a swarm asks for the same new ones.
 # The least recently used goes first. One cache serves all of a node's collections.
-MOST_CACHED_PARCELS = 96
+MAX_CACHED_PARCELS = 96
 
 # An unreadable disk may come back, so its pieces are offered again after this long.
 UNREADABLE_RETRY = 30.0
@@ -25,7 +25,7 @@ Cache = OrderedDict[tuple[bytes, int], bytes]
 Loaded = Callable[[bytes | None, float], None]
 
 
-class Stock:
+class PieceReader:
     def __init__(
         self, host: Host, source: Source, pieces: int, cache: Cache, on_damage: Callable[[int, float], None]
     ) -> None:
@@ -33,8 +33,8 @@ class Stock:
         self._source = source
         self._cache = cache
         self._on_damage = on_damage
-        self._hash = source.manifest.link.info_hash
-        self.parts = manifest_parts(source.manifest.link)
+        self._hash = source.manifest.uri.info_hash
+        self.parts = manifest_parts(source.manifest.uri)
         self.everything = bits.first(self.parts + source.manifest.piece_count)
         self.held = pieces << self.parts | bits.first(self.parts)
         self.is_origin = self.held == self.everything
@@ -67,7 +67,7 @@ class Stock:
 
     def at_hand(self, number: int) -> bytes | None:
         if number < self.parts:
-            return self._source.manifest.encoded[number * LARGEST_PARCEL : (number + 1) * LARGEST_PARCEL]
+            return self._source.manifest.encoded[number * MAX_PARCEL : (number + 1) * MAX_PARCEL]
         parcel = self._cache.get((self._hash, number))
         if parcel is not None:
             self._cache.move_to_end((self._hash, number))
@@ -88,7 +88,7 @@ class Stock:
 
     def _loaded(self, number: int, parcel: bytes, now: float) -> None:
         self._cache[self._hash, number] = parcel
-        if len(self._cache) > MOST_CACHED_PARCELS:
+        if len(self._cache) > MAX_CACHED_PARCELS:
             self._cache.popitem(last=False)
         for then in self._waiting.pop(number):
             then(parcel, now)

@@ -7,24 +7,24 @@ from typing import Any
 
 from lanternfish.host import Host
 from lanternfish.link import Uplink
-from lanternfish.rendezvous import Channel
+from lanternfish.rendezvous import Connection
 from lanternfish.rendezvous.service import Listener
 from lanternfish.store import Source
 from lanternfish.swarm import messages
 from lanternfish.swarm.messages import Hello
-from lanternfish.swarm.upload.connection import Outlet
-from lanternfish.swarm.upload.piece_reader import Cache, Stock
+from lanternfish.swarm.upload.connection import UploadConnection
+from lanternfish.swarm.upload.piece_reader import Cache, PieceReader
 from lanternfish.swarm.wait import Wait
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK
 
 # Over all of a node's collections. At the limit, a newcomer takes the place of an idle channel or of one
 # of the greediest downloader's; failing that it is refused.
-MOST_OUTLETS = 512
+MAX_CONNECTIONS = 512
 IDLE_ENOUGH_TO_EVICT = 20.0
 
 # Chunks kept for repeating: 100 MB, or 400 Mbit/s for two seconds. Beyond it the fullest channel is closed.
-MOST_IN_FLIGHT = 80_000
+MAX_IN_FLIGHT = 80_000
 
 # Copies of what is in flight come after chunks that have not been sent at all.
 COPY_WEIGHT = 0.3
@@ -34,7 +34,7 @@ COPY_WEIGHT = 0.3
 # goes to strangers. Below that, a channel's weight falls with this power of the chance that its cells arrive.
 GOOD_ENOUGH = 0.97
 CHOOSINESS = 16
-LEAST_MERIT = 0.05
+MIN_MERIT = 0.05
 
 REVIEW_INTERVAL = 0.25
 CENSUS_INTERVAL = 0.7
@@ -49,65 +49,69 @@ class Seeder:
         self.host = host
         self.cache = Cache()
         self._uplink = uplink
-        self._outlets: list[Outlet] = []
+        self._connections: list[UploadConnection] = []
         self._census_at = 0.0
         self._timer = host.timer(self._review)
 
     def has_room(self, token: bytes, now: float) -> bool:
         if self._uplink.crowded(now):
             return False
-        return len(self._outlets) < MOST_OUTLETS or self._expendable(token, now) is not None
+        return len(self._connections) < MAX_CONNECTIONS or self._expendable(token, now) is not None
 
-    def add(self, outlet: Outlet, now: float) -> None:
-        self._outlets.append(outlet)
+    def add(self, connection: UploadConnection, now: float) -> None:
+        self._connections.append(connection)
         self._timer.set_by(now + REVIEW_INTERVAL)
-        if len(self._outlets) > MOST_OUTLETS:
-            (self._expendable(outlet.token, now) or outlet).close(now)
+        if len(self._connections) > MAX_CONNECTIONS:
+            (self._expendable(connection.token, now) or connection).close(now)
 
-    def remove(self, outlet: Outlet) -> None:
-        self._outlets.remove(outlet)
+    def remove(self, connection: UploadConnection) -> None:
+        self._connections.remove(connection)
 
-    def _expendable(self, token: bytes, now: float) -> Outlet | None:
-        idlest = min(self._outlets, key=lambda outlet: outlet.asked_at)
+    def _expendable(self, token: bytes, now: float) -> UploadConnection | None:
+        idlest = min(self._connections, key=lambda connection: connection.asked_at)
         if now - idlest.asked_at > IDLE_ENOUGH_TO_EVICT:
             return idlest
-        channels = Counter(outlet.token for outlet in self._outlets)
-        greediest = max(self._outlets, key=lambda outlet: channels[outlet.token])
-        return greediest if channels[greediest.token] > channels[token] + 1 else None
+        established = Counter(connection.token for connection in self._connections)
+        greediest = max(self._connections, key=lambda connection: established[connection.token])
+        return greediest if established[greediest.token] > established[token] + 1 else None
 
     def _review(self, now: float) -> None:
-        channels = Counter(outlet.token for outlet in self._outlets if outlet.busy)
+        established = Counter(connection.token for connection in self._connections if connection.busy)
         self._weigh(now)
-        for outlet in self._outlets:
-            outlet.offer_news(now)
+        for connection in self._connections:
+            connection.offer_news(now)
         if now >= self._census_at:
             self._census_at = now + CENSUS_INTERVAL
-            while sum(outlet.in_flight for outlet in self._outlets) > MOST_IN_FLIGHT:
-                max(self._outlets, key=lambda outlet: outlet.in_flight).close(now)
-            waited = Counter(outlet.token for outlet in self._outlets if outlet.waited_for_uplink())
-            for outlet in self._outlets:
-                if 2 * waited[outlet.token] > channels[outlet.token]:
-                    outlet.say_full(now)
-        if self._outlets:
+            while sum(connection.in_flight for connection in self._connections) > MAX_IN_FLIGHT:
+                max(self._connections, key=lambda connection: connection.in_flight).close(now)
+            waited = Counter(
+                connection.token for connection in self._connections if connection.waited_for_uplink()
+            )
+            for connection in self._connections:
+                if 2 * waited[connection.token] > established[connection.token]:
+                    connection.say_full(now)
+        if self._connections:
             self._timer.set(now + REVIEW_INTERVAL)
 
     def _weigh(self, now: float) -> None:
         """The uplink is fair between lanes. Weights make it fair between downloaders instead."""
-        by_token: dict[bytes, list[Outlet]] = {}
-        for outlet in self._outlets:
-            by_token.setdefault(outlet.token, []).append(outlet)
-        for outlets in by_token.values():
-            merits = _merits([outlet.delivery(now) for outlet in outlets])
-            total = sum(merit for outlet, merit in zip(outlets, merits, strict=True) if outlet.busy)
-            for outlet, merit in zip(outlets, merits, strict=True):
-                outlet.circuit.weight = (
-                    merit / max(merit, total) * (COPY_WEIGHT if outlet.only_copying else 1)
+        by_token: dict[bytes, list[UploadConnection]] = {}
+        for connection in self._connections:
+            by_token.setdefault(connection.token, []).append(connection)
+        for connections in by_token.values():
+            merits = _merits([connection.delivery(now) for connection in connections])
+            total = sum(
+                merit for connection, merit in zip(connections, merits, strict=True) if connection.busy
+            )
+            for connection, merit in zip(connections, merits, strict=True):
+                connection.circuit.weight = (
+                    merit / max(merit, total) * (COPY_WEIGHT if connection.only_copying else 1)
                 )
 
 
 def _merits(deliveries: list[float | None]) -> list[float]:
     good = GOOD_ENOUGH * max((each for each in deliveries if each), default=1)
-    return [1 if each is None else max(LEAST_MERIT, min(1, each / good) ** CHOOSINESS) for each in deliveries]
+    return [1 if each is None else max(MIN_MERIT, min(1, each / good) ** CHOOSINESS) for each in deliveries]
 
 
 class Seeding:
@@ -127,8 +131,8 @@ class Seeding:
         self._seeder = seeder
         self._host = seeder.host
         self._on_damage = on_damage
-        self._stock = Stock(self._host, source, pieces, seeder.cache, self._damaged)
-        self._outlets: list[Outlet] = []
+        self._piece_reader = PieceReader(self._host, source, pieces, seeder.cache, self._damaged)
+        self._connections: list[UploadConnection] = []
         self._chunks_of_closed = 0
         self._damaged_pieces = 0
         self._damage_report = self._host.timer(self._report_damage)
@@ -137,7 +141,7 @@ class Seeding:
         # A download that seeds has a more pressing wait to explain.
         self._watch_timer = self._host.timer(self._watch, now + WATCH_INTERVAL if self._complete else None)
         self._offer = listener.offer(
-            self.manifest.link,
+            self.manifest.uri,
             self._complete,
             now,
             admit=self._admit,
@@ -151,28 +155,28 @@ class Seeding:
         return self._offer.key
 
     def gain(self, pieces: int, now: float) -> None:
-        self._stock.gain(pieces)
+        self._piece_reader.gain(pieces)
         if self._complete:
             self._offer.set_complete(True, now)
 
     def lose(self, pieces: int) -> None:
-        self._stock.lose(pieces)
+        self._piece_reader.lose(pieces)
 
     def recheck(self, now: float) -> None:
-        self._stock.recheck(now)
+        self._piece_reader.recheck(now)
 
     def status(self, now: float) -> dict[str, Any]:
-        chunks = self._chunks_of_closed + sum(outlet.sent_chunks for outlet in self._outlets)
+        chunks = self._chunks_of_closed + sum(connection.sent_chunks for connection in self._connections)
         return {
             "name": self.manifest.name,
             "total_bytes": self.manifest.total_bytes,
             "findable": self.findable,
             "waiting": asdict(self._waiting) if self._waiting else None,
-            "downloaders": len({outlet.token for outlet in self._outlets}),
-            "channels": len(self._outlets),
-            "circuits": [outlet.status() for outlet in self._outlets],
+            "downloaders": len({connection.token for connection in self._connections}),
+            "channels": len(self._connections),
+            "circuits": [connection.status() for connection in self._connections],
             "sent_bytes": chunks * CHUNK,
-            "damaged_pieces": self._damaged_pieces - self._stock.recovered,
+            "damaged_pieces": self._damaged_pieces - self._piece_reader.recovered,
         }
 
     def close(self, now: float) -> None:
@@ -180,19 +184,19 @@ class Seeding:
             return
         self.closed = True
         self._offer.close(now)
-        self._stock.close()
+        self._piece_reader.close()
         self._damage_report.cancel()
         self._watch_timer.cancel()
-        for outlet in list(self._outlets):
-            outlet.close(now)
+        for connection in list(self._connections):
+            connection.close(now)
 
     @property
     def _complete(self) -> bool:
-        return self._stock.held == self._stock.everything
+        return self._piece_reader.held == self._piece_reader.everything
 
     def _report(self, event: str, **fields: object) -> None:
         if not self.quiet:
-            self._host.report(event, name=self.manifest.name, link=str(self.manifest.link), **fields)
+            self._host.report(event, name=self.manifest.name, link=str(self.manifest.uri), **fields)
 
     def _on_findable(self, now: float) -> None:
         if not self.findable:
@@ -216,27 +220,27 @@ class Seeding:
         if not self._seeder.has_room(token, now):
             self._host.drops["no room for a downloader"] += 1
             return None
-        held = messages.EVERYTHING if self._complete else self._stock.held
+        held = messages.EVERYTHING if self._complete else self._piece_reader.held
         return messages.write_greeting(held, self.manifest.encoded)
 
-    def _on_open(self, channel: Channel, now: float) -> None:
-        outlet = Outlet(
+    def _on_open(self, established: Connection, now: float) -> None:
+        connection = UploadConnection(
             self._host,
-            channel,
-            self._stock,
+            established,
+            self._piece_reader,
             now,
             on_introduction=self._offer.introduce,
             on_close=self._on_close,
         )
-        self._outlets.append(outlet)
-        self._seeder.add(outlet, now)
+        self._connections.append(connection)
+        self._seeder.add(connection, now)
 
-    def _on_close(self, outlet: Outlet, now: float) -> None:
-        self._chunks_of_closed += outlet.sent_chunks
-        self._outlets.remove(outlet)
-        self._seeder.remove(outlet)
-        if not self._outlets:
-            self._stock.taken = 0
+    def _on_close(self, connection: UploadConnection, now: float) -> None:
+        self._chunks_of_closed += connection.sent_chunks
+        self._connections.remove(connection)
+        self._seeder.remove(connection)
+        if not self._connections:
+            self._piece_reader.taken = 0
 
     def _damaged(self, piece: int, now: float) -> None:
         self._damaged_pieces += 1
@@ -245,7 +249,7 @@ class Seeding:
             self._on_damage(piece, now)
 
     def _report_damage(self, now: float) -> None:
-        if pieces := self._damaged_pieces - self._stock.recovered:
+        if pieces := self._damaged_pieces - self._piece_reader.recovered:
             message = (
                 f"{pieces} of {self.manifest.piece_count} pieces of {self.manifest.name} are damaged on disk,"
                 " and not offered until they are mended. `lanternfish verify` names the files."
