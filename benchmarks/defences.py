@@ -27,7 +27,7 @@ def without_lasting_middles() -> Iterator[None]:
 
 @contextmanager
 def without_lasting_guards() -> Iterator[None]:
-    """Every relay of the side that is fit to be an entry is one."""
+    """Every relay of the side that is fit to be a guard is one."""
     choose, towards, guards = PathSelector.choose, PathSelector.towards, PathSelector.guards
 
     def every_guard(self, now):

@@ -1,7 +1,7 @@
 """The `lanternfish` command with two additions, for benchmarks/crowd.py.
 
-A downloader notes when each channel delivers a cell. A seeder of the collection "flood" sends at a fixed rate
-on every circuit, whatever comes back.
+A downloader notes when each connection delivers a cell. A seeder of the collection "flood" sends at a fixed
+rate on every circuit, whatever comes back.
 """
 
 import os
@@ -12,7 +12,7 @@ from lanternfish.cli import main
 from lanternfish.transport import Receiver, Sender
 from lanternfish.transport.frames import ANSWER
 
-ARRIVAL = struct.Struct("Id")  # the channel, and the monotonic time, which all processes here share
+ARRIVAL = struct.Struct("Id")  # the connection, and the monotonic time, which all processes here share
 FLOOD_CELLS_PER_S = 90  # 100 such circuits offer twice a 50 Mbit/s uplink
 
 

@@ -92,7 +92,9 @@ def faults() -> None:
 
 
 def crowd() -> None:
-    """Forty downloaders open fifty channels each in 30 s, all through the mailboxes, on three relays."""
+    """Forty downloaders open fifty connections each in 30 s, all through the introduction circuits, on three
+    relays.
+    """
     world = World(1, ROUGH_WITHOUT_JITTER, relays=0)
     for _ in range(3):
         world.relay(up=50 * MBIT, down=200 * MBIT)

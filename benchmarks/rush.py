@@ -1,9 +1,9 @@
-"""Founds a large testing network, and sends a rush of new users at its directories. In virtual time.
+"""Founds a large testing network, and sends a rush of new users at its authorities. In virtual time.
 
     python -m benchmarks.rush [--relays 3000 --founding 25] [--users 3100 --over 120]
                               [--mbit 100 25] [--stalls]
 
-`--mbit` is what the directories' uplinks really carry, first while the relays come and then for the users.
+`--mbit` is what the authorities' uplinks really carry, first while the relays come and then for the users.
 They believe in 100. With `--stalls` each is stopped for a third of the time, 50 to 400 ms at once, as on a
 machine with too much else to do.
 """

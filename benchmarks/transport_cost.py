@@ -1,4 +1,6 @@
-"""The CPU time that one data cell costs each end of a channel, encryption and acknowledgements included."""
+"""The CPU time that one data cell costs each end of a connection, encryption and acknowledgements
+included.
+"""
 
 import time
 from collections import deque

@@ -1,4 +1,4 @@
-"""Other rules for the number of channels that a download takes. See journal/fleet-size.md.
+"""Other rules for the number of connections that a download takes. See journal/fleet-size.md.
 
     python -m experiments.pool_options flat yardstick/workloads/mixed-sizes.json --scale 0.25
 

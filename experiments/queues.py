@@ -19,7 +19,7 @@ ONE_WAY_DELAY = 0.095
 
 
 class RoundRobin(Uplink):
-    """A lane joins at the back of the round."""
+    """A flow queue joins at the back of the round."""
 
     def _schedule(self, flow_queue, now):
         flow_queue._tag = self._virtual + 1
@@ -27,7 +27,7 @@ class RoundRobin(Uplink):
 
 
 class SparseFirst(Uplink):
-    """As in FQ-CoDel: a lane goes first if it has been empty for a whole round."""
+    """As in FQ-CoDel: a flow queue goes first if it has been empty for a whole round."""
 
     def _schedule(self, flow_queue, now):
         flow_queue._tag = max(flow_queue._tag, self._virtual - 1e-9)

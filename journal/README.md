@@ -46,3 +46,5 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | **At scale** | |
 | [many-machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |
 | [honest-crowds](honest-crowds.md) | How do hundreds of seeders share a topic, and thousands of newcomers a directory? |
+| **The code** | |
+| [names](names.md) | Whose words does the code use, and how was it renamed without changing it? |

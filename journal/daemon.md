@@ -46,7 +46,7 @@ We keep four: 0.2 s for 1.8 GB a month. Two showed no gain in the second run, an
 
 ## One way to run a transfer
 
-`get` and `share` working alone use the same `Library` as the daemon, and merely do not save it. So limits, the
+`get` and `share` working alone use the same `Client` as the daemon, and merely do not save it. So limits, the
 choice of files and the refusals cannot differ between the two. A command that follows the daemon polls a
 summary five times a second, and makes the contract's events from it. A stream of events would need a buffer for
 each slow client, and a rule for catching up after the daemon restarts; polling needs neither.

@@ -53,7 +53,7 @@ From the fault, through a downloader's cold start, to an open channel (about 3.7
 | the seeder restarts | 4.2 | 14.4 |
 
 The 14.4 s is an invitation that went to the old mailboxes and waited out its ten seconds. A download avoids that with
-`Meeting.follow`, which this benchmark does not use.
+`RendezvousCircuit.follow`, which this benchmark does not use.
 
 Ring relays keep nothing on disk. Seeders repeat themselves every 30 s, which bounds the wait when all four replicas restart at
 once. Mailbox circuits are pinged after 5 s of silence.

@@ -25,7 +25,7 @@ from lanternfish.store import SharedPath
 from lanternfish.wire import Address
 
 TURN_TIME = 0.1
-NICENESS = 10  # of all but the directories, which would have machines of their own
+NICENESS = 10  # of all but the authorities, which would have machines of their own
 
 
 @dataclass(eq=False)

@@ -85,7 +85,7 @@ class Resident:
         if user.directory_client.current:
             note_first_list(now)
         if member.role == "idler":
-            user.circuits(Side.DOWNLOAD)  # gives it entry relays, through which it follows the list
+            user.circuits(Side.DOWNLOAD)  # gives it guards, through which it follows the list
         for name in member.collections:
             if member.role == "seeder":
                 shared_path = SharedPath.open(site.originals / name, site.originals / ".hashes")

@@ -152,7 +152,7 @@ class World:
             user.disk.kill()
             node = UserNode(host, self.network, now)
             if not shared:
-                node.circuits(Side.DOWNLOAD)  # gives it entry relays, through which it follows the list
+                node.circuits(Side.DOWNLOAD)  # gives it guards, through which it follows the list
             shared_paths = [
                 SharedPath.open(SHARED / original.name, HASHES, disk=user.disk) for original in shared
             ]

@@ -26,7 +26,7 @@ class Population:
     def __init__(self, seed: int, relays: int) -> None:
         self.sim = Simulator(seed, ROUGH, public=True)
         self.relays: dict[bytes, Machine] = {}  # the living, by id
-        self.cpu: dict[Machine, float] = {}  # seconds, of each directory
+        self.cpu: dict[Machine, float] = {}  # seconds, of each authority
         self._numbers = itertools.count()
         secrets = {self.machine(100 * MBIT, 100 * MBIT): self.sim.random.randbytes(32) for _ in range(3)}
         self.authorities = list(secrets)
@@ -116,7 +116,9 @@ def offer(listener: Listener, uri: ShareUri, complete: bool, now: float) -> Offe
 
 
 def is_live(descriptor: SeederDescriptor, offer: Offer, population: Population) -> bool:
-    """Whether the record names a mailbox that the seeder still keeps, at a relay that still runs."""
+    """Whether the record names an introduction circuit that the seeder still keeps, at a relay that still
+    runs.
+    """
     return any(
         box in offer.descriptor.intro_circuits and box.relay_id in population.relays
         for box in descriptor.intro_circuits

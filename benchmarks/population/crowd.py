@@ -1,6 +1,6 @@
 """Thousands of users ask for one new link within a minute. It has one hidden seeder to begin with.
 
-Each user looks the link up and invites a random known seeder until a channel opens. One in ten then offers
+Each user looks the link up and invites a random known seeder until a connection opens. One in ten then offers
 the collection too, as `get --seed` does. No content moves: this is about finding sources.
 """
 

@@ -1,4 +1,4 @@
-"""What if relays repaired losses themselves? Twenty bulk channels and a quiet one share a whole path.
+"""What if relays repaired losses themselves? Twenty bulk connections and a quiet one share a whole path.
 
     python -m experiments.congestion.hop_by_hop
 

@@ -55,7 +55,7 @@ def liveness() -> None:
 
 
 def ratings() -> None:
-    """The listed capacity as a share of the real one. The directories have 100 Mbit/s."""
+    """The listed capacity as a share of the real one. The authorities have 100 Mbit/s."""
     kinds = {
         "honest, 5 to 50 Mbit/s": ((5, 50), 1, False),
         "honest, 5 to 10 Mbit/s, saturated": ((5, 10), 1, True),

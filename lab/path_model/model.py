@@ -1,7 +1,8 @@
 """A fast packet-level model of paths, with the real Sender and Receiver at their ends.
 
 Links and onion layers are left out, which makes it some ten times faster than `lab`. A station
-has an uplink that is fair per channel (or a plain FIFO), and may have a FIFO downlink. Rates are in cells/s.
+has an uplink that is fair per connection (or a plain FIFO), and may have a FIFO downlink. Rates are in
+cells/s.
 """
 
 import heapq
@@ -17,7 +18,7 @@ from lanternfish.transport import Receiver, Sender
 MBIT = 1e6 / 8 / 1400  # cells a second
 
 CREDIT = 8
-QUEUE_TIMEOUT = 1.5  # a lane's cells are dropped at this age...
+QUEUE_TIMEOUT = 1.5  # a flow queue's cells are dropped at this age...
 ALWAYS_KEPT = 8  # ...unless it has no more than these
 
 
@@ -102,7 +103,7 @@ class Station:
         self._usage = (0.0, 0, rate)
 
     def fair_rate(self, now):
-        """The hint: what one more channel would get."""
+        """The hint: what one more connection would get."""
         since, sent, spare = self._usage
         if now - since > 1:
             spare = self.rate - (self.sent - sent) / (now - since)
@@ -138,7 +139,7 @@ class Station:
 
 
 class FlowQueue:
-    """One channel's place in one station's uplink, and the wire to the next station."""
+    """One connection's place in one station's uplink, and the wire to the next station."""
 
     def __init__(self, station, wire, to, deliver):
         self.station, self.wire, self.to, self.deliver = station, wire, to, deliver

@@ -62,7 +62,7 @@ def watch(world, fifo, start, end):
 
 
 def alone(path, seed, mbit=20, **options):
-    """One channel through an idle relay for 40 s."""
+    """One connection through an idle relay for 40 s."""
     world = World(seed)
     stations = line(world, path, mbit * MBIT)
     connection = Connection(world, stations, wiring(path), **options)
@@ -93,7 +93,7 @@ def step(path, seed, **options):
 
 
 def thaw(seed, **options):
-    """A crowd leaves, and a channel's share rises from 2 to 200 cells/s."""
+    """A crowd leaves, and a connection's share rises from 2 to 200 cells/s."""
     world = World(seed)
     stations = line(world, "mid4", 2)
     connection = Connection(world, stations, wiring("mid4"), **options)
@@ -117,7 +117,7 @@ def shallow(seed, **options):
 
 
 def downlink(seed, mbit=10, rationed=True, **options):
-    """Eight channels into one FIFO with an 800 ms buffer. Every 5 s a new one replaces the oldest."""
+    """Eight connections into one FIFO with an 800 ms buffer. Every 5 s a new one replaces the oldest."""
     world = World(seed)
     fifo = Fifo(mbit * MBIT, 0.8)
     rationing = Downlink(world.host, fifo.delay) if rationed else None
@@ -144,7 +144,7 @@ def downlink(seed, mbit=10, rationed=True, **options):
 
 
 def uplink(path, seed, **options):
-    """Six channels from a seeder whose own 20 Mbit/s uplink is the limit, over twelve relays as slow."""
+    """Six connections from a seeder whose own 20 Mbit/s uplink is the limit, over twelve relays as slow."""
     world = World(seed)
     seeder, downloader = Station(world, 20 * MBIT), Station(world, 20 * MBIT)
     relays = [Station(world, 20 * MBIT) for _ in range(12)]
@@ -162,7 +162,7 @@ def uplink(path, seed, **options):
 
 
 def crowd(count, seed, each=2.2, **options):
-    """Channels that all cross the same three relays, and get `each` cells a second there."""
+    """Connections that all cross the same three relays, and get `each` cells a second there."""
     world = World(seed)
     relays = [Station(world, count * each) for _ in range(3)]
     wires, connections = wiring("mid4"), []
@@ -204,9 +204,9 @@ def fair_rates(paths, survives):
 
 
 def mesh(seed, count=36, dry=False, **options):
-    """Saturated relays of mixed sizes, and channels of three or five of them that come and go.
+    """Saturated relays of mixed sizes, and connections of three or five of them that come and go.
 
-    With `dry`, each channel's supply comes in batches and runs out between them.
+    With `dry`, each connection's supply comes in batches and runs out between them.
     """
     world = World(seed)
     random = world.random

@@ -50,7 +50,7 @@ def consensus_of(relays, serial=UNIX_TIME_AT_START, *, by="abc", network=NETWORK
 
 
 class Reader:
-    """A follower with no network under it, which is handed its lists."""
+    """A directory client with no network under it, which is handed its lists."""
 
     def __init__(self, relays, seed: int = 1, memory=None, has_ipv4: bool = True) -> None:
         self.host = Host(Random(seed), UNIX_TIME_AT_START, memory)
@@ -63,7 +63,7 @@ class Reader:
 
 
 class Federation:
-    """Three directories, a, b and c, and relays that are slow so that measuring them is quick."""
+    """Three authorities, a, b and c, and relays that are slow so that measuring them is quick."""
 
     def __init__(
         self, seed: int = 1, weather: Weather = ROUGH, *, relays: int = 4, testing: bool = True

@@ -93,7 +93,10 @@ class Attacker:
         return circuit
 
     def silent_seeders(self) -> Iterator[SeederDescriptor]:
-        """Their mailboxes take introductions, and nobody comes. That wastes the most of a newcomer's time."""
+        """Their introduction circuits take introductions, and nobody comes.
+
+        That wastes the most of a newcomer's time.
+        """
         places = []
         for relay in self.random.sample(self.listed.relays, 3):
             self.ask(relay, Request.LISTEN, claim := self.random.randbytes(16), hold=True)
@@ -104,7 +107,7 @@ class Attacker:
             )
 
     def idle_seeders(self) -> Iterator[SeederDescriptor]:
-        """They come to the meeting, say that they have everything, and send nothing."""
+        """They come to the rendezvous point, say that they have everything, and send nothing."""
         greeting = messages.write_greeting(messages.EVERYTHING)
         listeners = [
             Listener(bot.host, bot.node.circuits(Side.SEED), bot.node.directory_client, b"", False)
@@ -170,7 +173,9 @@ class Attacker:
         self.every(1 / per_second, place)
 
     def introduce(self, descriptor: SeederDescriptor, per_second: float) -> None:
-        """Valid introductions to meetings where nobody waits, at each mailbox, with all its work as bids."""
+        """Valid introductions to rendezvous points where nobody waits, at each introduction circuit, with all
+        its work as bids.
+        """
         salts = dict.fromkeys(descriptor.intro_circuits, proof_of_work.NO_SALT)
         target = int(CORES * TRIES_PER_SECOND / per_second / len(descriptor.intro_circuits))
         day = day_of(TALK.uri, self.bots[0].host.unix_time(self.sim.now))

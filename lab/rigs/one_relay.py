@@ -30,7 +30,7 @@ LINGER = 3.0  # as a seeder, after saving
 
 @contextmanager
 def without_sides() -> Iterator[None]:
-    """Users take their entry relays from either side."""
+    """Users take their guards from either side."""
     weigh = weights.Weights.__init__
 
     def weigh_carelessly(self, listed):

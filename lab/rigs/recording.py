@@ -119,7 +119,9 @@ class Auditor:
         return sum(near.relays[0] is far.relays[0] for near, far in self.connections())
 
     def next_to_both_ends_of_anything(self) -> int:
-        """Channels whose ends share a neighbour in any lookup, announcement, introduction or meeting."""
+        """Connections whose ends share a neighbour in any lookup, announcement, introduction or rendezvous
+        point.
+        """
         neighbours = defaultdict(set)
         for trail in self.trails():
             neighbours[trail.user, trail.request in AS_DOWNLOADER].add(trail.relays[0])

@@ -119,7 +119,10 @@ class Downloader(Actor):
         )
 
     def reach(self, key: bytes, timeout: float = 30) -> float:
-        """Finds the peer and opens one channel to it, trying again as a download would. Returns the time."""
+        """Finds the peer and opens one connection to it, trying again as a download would.
+
+        Returns the time.
+        """
         started, opened = self.sim.now, len(self.connections)
         self.sim.run_until(lambda: key in self.peers, timeout)
         while len(self.connections) == opened:

@@ -1,7 +1,7 @@
-"""A peer who has the link, and also runs one relay. How long does it take to find a hidden seeder's entry?
+"""A peer who has the link, and also runs one relay. How long does it take to find a hidden seeder's guard?
 
-The attacker names its own relay as the meeting, and so sees the seeder's middles. It sees an entry only
-once its relay is itself one of those middles. That part is a matter of months, and is measured with the
+The attacker names its own relay as the rendezvous point, and so sees the seeder's middles. It sees a guard
+only once its relay is itself one of those middles. That part is a matter of months, and is measured with the
 production choice of paths on a changing list. The rest is a matter of seconds, and runs in the simulator.
 
     python -m tests.attackers.hostile_peer
@@ -30,7 +30,7 @@ SEEDERS = 300
 
 
 class Stalker(Downloader):
-    """A downloader whose every meeting is at one relay, which need not exist."""
+    """A downloader whose every rendezvous point is at one relay, which need not exist."""
 
     def __init__(self, world: World, rendezvous_point: Relay) -> None:
         super().__init__(world)
@@ -43,7 +43,7 @@ class Stalker(Downloader):
         self.circuits.paths.choose = choose
 
     def invite_blindly(self, descriptor: SeederDescriptor) -> None:
-        """Without waiting for the meeting relay to answer."""
+        """Without waiting for the rendezvous point to answer."""
         self.sim.run_until(lambda: self.node.directory_client.current)
         ignore = lambda *_: None  # noqa: E731
         rendezvous = RendezvousCircuit(
@@ -52,7 +52,7 @@ class Stalker(Downloader):
         rendezvous.invite(descriptor, self.uri, b"", self.sim.now, on_open=ignore)
 
     def pester(self, descriptor: SeederDescriptor, times: int, gap: float = 0.2) -> None:
-        """Opens channels, and breaks each as soon as it is there."""
+        """Opens connections, and breaks each as soon as it is there."""
         self.sim.run_until(lambda: self.node.directory_client.current)
         for _ in range(times):
             self.meet(descriptor)
@@ -72,7 +72,9 @@ def listing(world: World, machine: Machine) -> Relay:
 
 
 def seconds_once_a_middle(seed: int) -> float:
-    """Until the attacker's relay, as the meeting, gets a circuit from itself, and so knows the hop before."""
+    """Until the attacker's relay, as the rendezvous point, gets a circuit from itself, and so knows the hop
+    before.
+    """
     auditor = Auditor()
     with auditor.reading_everything():
         world = World(seed, ROUGH_WITHOUT_JITTER, relays=20)

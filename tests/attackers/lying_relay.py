@@ -20,8 +20,8 @@ EVERY = 25  # one relay in so many is the attacker's, to gather figures sooner
 
 @dataclass(frozen=True)
 class Haul:
-    drawn: float  # a downloader's middles and meetings, over its part of all capacity
-    as_guard: float  # of the circuits of a user among whose three entries it is
+    drawn: float  # a downloader's middles and rendezvous points, over its part of all capacity
+    as_guard: float  # of the circuits of a user among whose three guards it is
     as_middle: float  # of those of a hidden seeder among whose eight middles it is
 
 

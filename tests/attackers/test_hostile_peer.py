@@ -33,7 +33,7 @@ class Scene:
         self.guards = victim.circuits.paths.guards(self.sim.now)
 
     def outsider(self):
-        """A relay that is not one of the victim's entries."""
+        """A relay that is not one of the victim's guards."""
         relays = (listing(self.world, machine) for machine in self.world.relays)
         return next(relay for relay in relays if relay not in self.guards)
 
@@ -106,7 +106,7 @@ def test_a_seeder_goes_to_no_rendezvous_point_that_is_unlisted_or_on_the_wrong_s
 
 
 def test_a_seeder_s_record_cannot_move_a_downloader(scene):
-    """It names the attacker's relay, the victim's own entry and a relay that does not exist."""
+    """It names the attacker's relay, the victim's own guard and a relay that does not exist."""
     downloader = Downloader(scene.world)
     scene.watch(downloader)
     places = [

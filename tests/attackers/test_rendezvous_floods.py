@@ -54,7 +54,7 @@ def test_a_flooded_relay_leaves_a_download_half_its_speed_and_lets_another_start
 
 @pytest.mark.slow
 def test_full_tables_weigh_little():
-    """Three times what a relay will keep, with every mailbox that its circuits allow."""
+    """Three times what a relay will keep, with every introduction circuit that its circuits allow."""
     random, relay = Random(1), Counter()
     tracemalloc.start()
     with modelled_work():

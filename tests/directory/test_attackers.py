@@ -1,4 +1,4 @@
-"""One hostile directory, and relays that lie, as modified nodes among honest ones."""
+"""One hostile authority, and relays that lie, as modified nodes among honest ones."""
 
 import hashlib
 from dataclasses import replace
@@ -52,7 +52,7 @@ def lists_signed(federation, periods):
 
 
 def serve(machine, answer):
-    """Replaces its mirror."""
+    """Replaces its cache."""
 
     def on_ask(link, body, now):
         ask = Ask.read(Reader(body))
@@ -114,7 +114,7 @@ def test_an_old_list_rolls_nobody_back():
     federation.settled()
     warm = federation.user()
     federation.sim.run(3)
-    for liar in federation.c, federation.relays[0]:  # the latter is the only entry relay
+    for liar in federation.c, federation.relays[0]:  # the latter is the only guard
         serve(liar, lambda ask: [Part(b"", 2**40, name_of(old), 1, 0, old)])
     warm.restart()
     cold = federation.user()

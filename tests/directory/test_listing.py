@@ -1,4 +1,4 @@
-"""Honest directories, relays and users, through loss and faults."""
+"""Honest authorities, relays and users, through loss and faults."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""More newcomers than the directories can serve: they must wait their turn, and not trample each other."""
+"""More newcomers than the authorities can serve: they must wait their turn, and not trample each other."""
 
 from dataclasses import replace
 from functools import partial
@@ -18,7 +18,7 @@ from lanternfish.link import Links
 
 
 class Kiosk:
-    """The part of a directory that serves its list, without the probes of relays that are made up."""
+    """The part of an authority that serves its list, without the probes of relays that are made up."""
 
     def __init__(self, name, network, bandwidth, host, now):
         key = PrivateKey(AuthoritySecret(secret(name)).link_secret)
@@ -37,7 +37,7 @@ class Newcomer:
 
 
 class Glutton:
-    """Asks every directory for as much as it may, over eight links, without waiting to be served."""
+    """Asks every authority for as much as it may, over eight links, without waiting to be served."""
 
     def __init__(self, network, host, now):
         self.host, self._network, self._tables = host, network, [Links(host) for _ in range(8)]

@@ -38,7 +38,7 @@ RELAYS = [
 OURS, THEIRS, UNLISTED = RELAYS
 CONSENSUS = consensus_of([OURS, THEIRS], START - 3, network=NETWORK)
 NEXT = consensus_of(RELAYS, START, network=NETWORK)
-# The attacker is two relays, one of them listed, and one directory.
+# The attacker is two relays, one of them listed, and one authority.
 FOES = {
     THEIRS.address: KEYS[1],
     UNLISTED.address: KEYS[2],

@@ -51,7 +51,7 @@ PARCELS = [SOURCE.manifest.encoded, *map(SOURCE.read, range(SOURCE.manifest.piec
 
 
 class Foe:
-    """The hostile end of a channel."""
+    """The hostile end of a connection."""
 
     def __init__(self, script: Script, keys: Keys) -> None:
         self._script, self._sealer, self._opener = script, Sealer(keys.send), Opener(keys.receive)

@@ -1,4 +1,6 @@
-"""A relay's ring, mailboxes and meetings against hostile users, with limits low enough to be reached."""
+"""A relay's ring, introduction circuits and rendezvous points against hostile users, with limits low enough
+to be reached.
+"""
 
 from collections.abc import Iterator
 from contextlib import contextmanager

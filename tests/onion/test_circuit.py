@@ -113,7 +113,7 @@ def _destroy(hop, *_):
 @pytest.mark.parametrize("misdeed", [_stay_silent, _keep_waiting, _garble, _destroy])
 @pytest.mark.parametrize("position", [1, 2])
 def test_a_hostile_hop_cannot_get_a_guard_blamed(monkeypatch, position, misdeed):
-    """Not the circuit's own entry, nor another of the user's entries that comes later in the path."""
+    """Not the circuit's own guard, nor another of the user's guards that comes later in the path."""
     bed = Bed()
     bed.user.paths.in_use = [bed.relays[0], bed.relays[2]]
     culprit = bed.machines[position].node.forwarder

@@ -21,7 +21,7 @@ class Part:
     """What one node has been asked to do. A `waiter` downloads a link that nobody seeds."""
 
     name: str
-    role: str  # directory, relay, seeder, liar, downloader, waiter, pinger or flooder
+    role: str  # authority, relay, seeder, liar, downloader, waiter, pinger or flooder
     up_mbit: float = 10
     down_mbit: float = 100
     side: str = ""
@@ -156,7 +156,7 @@ def no_relay_is_next_to_both_ends(record: Record) -> Trials:
 
 
 def nobody_else_is_contacted(record: Record) -> Trials:
-    """Users speak only to relays and directories. Those speak to each other, and to whoever spoke first."""
+    """Users speak only to relays and authorities. Those speak to each other, and to whoever spoke first."""
     servers = {part.name for part in record.cast("relay", "directory")}
     neighbours = {name: record.neighbours(name) for name in record.parts}
     for name, others in neighbours.items():
@@ -193,7 +193,7 @@ def cells_have_one_size(record: Record) -> Trials:
 
 
 def authorities_never_sign_twice(record: Record) -> Trials:
-    """The evidence is each time that a directory lost its memory of what it had signed."""
+    """The evidence is each time that an authority lost its memory of what it had signed."""
     for line in record.find("equivocation"):
         yield line["node"], False, line["message"]
     for line in record.find("harmed"):

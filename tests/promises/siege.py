@@ -66,7 +66,7 @@ def announcement(_: int) -> bytes:
 
 
 class Victim:
-    """The real command. It starts with a list that we have signed, as its only directory."""
+    """The real command. It starts with a list that we have signed, as its only authority."""
 
     def __init__(self, home: Path, others: list[Relay]) -> None:
         self._home = home

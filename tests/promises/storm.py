@@ -1,6 +1,6 @@
 """The faults, and when they strike. The same storm blows over real processes and over the simulator.
 
-Each harm strikes a relay, a directory and a seeder, several at a time. A downloader's harms follow its
+Each harm strikes a relay, an authority and a seeder, several at a time. A downloader's harms follow its
 progress, so they come in the middle of its download however slow the machine is.
 """
 
@@ -30,7 +30,7 @@ class Victim(Protocol):
     def copy_disk(self) -> None: ...
 
     def harm_disk(self, harm: str, random: Random) -> None:
-        """Once killed. `old` is the last copy. On an `empty` disk, a directory still has its key."""
+        """Once killed. `old` is the last copy. On an `empty` disk, an authority still has its key."""
 
     def visible(self) -> Mapping[str, bytes]:
         """The files under the collection's name."""

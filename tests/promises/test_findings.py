@@ -69,7 +69,7 @@ def test_a_seeder_that_restarts_with_its_clock_set_back_is_found_again():
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 def test_a_piece_that_was_unreadable_for_a_moment_is_asked_for_again(seed):
-    """The second failure comes just before the seeder tries its disk again. Only one channel hears of it.
+    """The second failure comes just before the seeder tries its disk again. Only one connection hears of it.
 
     When the seeder reads is up to the downloader, so that retry is moved to follow the failure.
     """

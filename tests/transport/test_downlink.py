@@ -1,4 +1,4 @@
-"""Several channels into one household's line."""
+"""Several connections into one household's line."""
 
 import functools
 import math

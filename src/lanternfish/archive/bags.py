@@ -24,10 +24,10 @@ logging.getLogger("bagit").setLevel(logging.CRITICAL)  # it would name every fil
 
 
 def open_shared_path(path: Path, cache: Path) -> SharedPath:
-    """Like `Shelf.open`, but refuses a bag that is not valid.
+    """Like `SharedPath.open`, but refuses a bag that is not valid.
 
-    Each bag is validated once. After that the shelf's own hashes guard it, so a restart is quick, and rot
-    costs the damaged pieces and not the whole collection.
+    Each bag is validated once. After that the shared path's own hashes guard it, so a restart is quick, and
+    rot costs the damaged pieces and not the whole collection.
     """
     shared_path = SharedPath.open(path, cache)
     mark = cache / f"valid-bag-{staging_name(shared_path.manifest.uri)}"

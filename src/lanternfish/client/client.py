@@ -183,7 +183,7 @@ class Client:
         return transfer
 
     def _enter(self, side: Side) -> None:
-        """Even while nothing runs: a node with no entry relays would fetch each list from a directory."""
+        """Even while nothing runs: a node with no guards would fetch each list from a directory."""
         self.user.circuits(side)
 
     def _share_of(self, path: str) -> Transfer | None:

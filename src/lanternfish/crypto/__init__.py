@@ -1,4 +1,4 @@
-"""One handshake and one way to seal a cell, for links, hops and channels alike, and one way to sign.
+"""One handshake and one way to seal a cell, for links, hops and connections alike, and one way to sign.
 
 No primitive is our own.
 """

@@ -1,6 +1,6 @@
 """The signed relay list of one period, the document it travels in, and the rule for believing it.
 
-A node trusts the directories of its network file until a majority of them sign a list that names their
+A node trusts the authorities of its network file until a majority of them sign a list that names their
 successors. Such a list's header is a handover, and is passed on for good, so old files keep working.
 """
 
@@ -33,7 +33,7 @@ class Subject(IntEnum):
 
 
 def statement(subject: Subject, network: Network, serial: int, digest: bytes) -> bytes:
-    """What a directory signs. Two that differ only in `digest` prove that it cheated."""
+    """What an authority signs. Two that differ only in `digest` prove that it cheated."""
     return b"lanternfish statement" + bytes([subject]) + network.digest + serial.to_bytes(8) + digest
 
 
@@ -99,7 +99,7 @@ class Signed:
 class Consensus:
     signed: Signed
     records: Records = field(repr=False)
-    handovers: tuple[Signed, ...] = ()  # oldest first, this edition's own included
+    handovers: tuple[Signed, ...] = ()  # oldest first, this consensus's own included
 
     @classmethod
     def blank(cls, network: Network) -> "Consensus":
@@ -132,13 +132,13 @@ class Consensus:
         return Consensus(signed, records, (self.handovers + handovers + own)[-MAX_HANDOVERS:])
 
     def document(self, since: int = 0, base: Records | None = None) -> bytes:
-        """This edition, for a node whose own has the serial `since` and, if we still know them, `base`."""
+        """This consensus, for a node whose own has the serial `since` and, if we still know them, `base`."""
         handovers = [signed for signed in self.handovers if since < signed.header.serial < self.serial]
         headers = bytes([len(handovers)]) + b"".join(signed.encode() for signed in [*handovers, self.signed])
         return headers + bytes([base is not None]) + difference(base or (), self.records)
 
     def read_next(self, document: bytes) -> "Consensus":
-        """The edition in a stranger's document, if it is genuine. It need not be newer than this one."""
+        """The consensus in a stranger's document, if it is genuine. It need not be newer than this one."""
         reader = Reader(document)
         trusted, serial, handovers = self.trusted, self.serial, []
         for _ in range(reader.uint(1)):

@@ -1,4 +1,4 @@
-"""What a relay and a directory say to each other about listing it."""
+"""What a relay and an authority say to each other about listing it."""
 
 import hashlib
 from dataclasses import replace
@@ -13,7 +13,7 @@ from lanternfish.wire.reader import sized
 
 
 class Ruling(Enum):
-    """A directory's answer to a knock. It travels as its position here, and the text is for the operator."""
+    """An authority's answer to a knock. It travels as its position here, and the text is for the operator."""
 
     CHECKING = "the directories are checking this relay"
     UNREACHABLE = "the directories cannot reach this relay: let its UDP port through the firewall and router"
@@ -36,7 +36,7 @@ def read_any_address(reader: Reader) -> Address:
 
 
 def credential(relay_key: bytes) -> bytes:
-    """Links do not name their initiator, so a directory shows its signature of this to each relay."""
+    """Links do not name their initiator, so an authority shows its signature of this to each relay."""
     return b"lanternfish probe" + relay_key
 
 

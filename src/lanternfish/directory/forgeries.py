@@ -1,6 +1,6 @@
-"""Checks directories' signatures on messages that anybody may send, and stops checking for those who forge.
+"""Checks authorities' signatures on messages that anybody may send, and stops checking for those who forge.
 
-Only failures count, and by address, so no flood from elsewhere can shut a real directory out.
+Only failures count, and by address, so no flood from elsewhere can shut a real authority out.
 """
 
 from lanternfish.directory.keys import AuthorityKey

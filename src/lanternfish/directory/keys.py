@@ -1,4 +1,4 @@
-"""A directory's keys: one secret, from which come a key to sign with and a key to accept links with."""
+"""An authority's keys: one secret, from which come a key to sign with and a key to accept links with."""
 
 import base64
 import hashlib

@@ -12,21 +12,21 @@ from lanternfish.wire import Malformed, Reader
 PART_SIZE = 1280
 MAX_PARTS = 1024  # of one document: the largest list that the format allows, with its handovers
 MAX_PARTS_ASKED = 32
-FIRST_PARTS = 4  # enough for a hundred relays, yet cheap to ask of every directory at once
+FIRST_PARTS = 4  # enough for a hundred relays, yet cheap to ask of every authority at once
 NAME_SIZE = 8
 NO_NAME = bytes(NAME_SIZE)
 
 
 class Heading(IntEnum):
-    ASK = 1  # anybody to a mirror: what is newer than my list?
+    ASK = 1  # anybody to a cache: what is newer than my list?
     PART = 2  # and the answer
-    KNOCK = 3  # a relay to a directory: please check me
+    KNOCK = 3  # a relay to an authority: please check me
     RULING = 4  # and the answer
-    PROBE = 5  # a directory to a relay: are you there?
+    PROBE = 5  # an authority to a relay: are you there?
     DESCRIPTION = 6  # and the answer
-    GAUGE = 7  # a directory to a relay: show me your speed
-    GOSSIP = 8  # between directories: votes and signatures
-    BUSY = 9  # a directory to a stranger who asked for a whole list: come back in so many seconds
+    GAUGE = 7  # an authority to a relay: show me your speed
+    GOSSIP = 8  # between authorities: votes and signatures
+    BUSY = 9  # an authority to a stranger who asked for a whole list: come back in so many seconds
 
 
 def listen(
@@ -75,7 +75,7 @@ class Part:
     echo: bytes  # the start of the asker's digest
     serial: int  # of the list that the document holds
     name: bytes = NO_NAME
-    count: int = 0  # of parts; none means that the mirror has nothing newer
+    count: int = 0  # of parts; none means that the cache has nothing newer
     number: int = 0
     data: bytes = b""
 

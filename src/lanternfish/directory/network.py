@@ -1,4 +1,4 @@
-"""The network file: which directories a node trusts when it first starts."""
+"""The network file: which authorities a node trusts when it first starts."""
 
 import hashlib
 import tomllib
@@ -124,5 +124,5 @@ class Network:
         return len(self.authorities) // 2 + 1
 
     def seat(self, key: AuthorityKey) -> int | None:
-        """A directory's number in messages."""
+        """An authority's number in messages."""
         return next((seat for seat, member in enumerate(self.authorities) if member.key == key), None)

@@ -11,19 +11,19 @@ MINUTE, HOUR, DAY = 60, 3600, 86400
 @dataclass(frozen=True, slots=True)
 class Periods:
     consensus: int  # between lists
-    step: float  # each of the three steps in which the directories agree on one
+    step: float  # each of the three steps in which the authorities agree on one
     follow: float  # between the times that a node asks for a newer one unprompted
-    probe: float  # between a directory's questions to a relay that answers
+    probe: float  # between an authority's questions to a relay that answers
     retry: float  # and to one that does not
     misses: int  # unanswered questions in a row that make a relay dead; one in ten is lost on a bad link
     probation: float  # before a new relay is vouched for
-    stable_after: float  # before it may be an entry relay
+    stable_after: float  # before it may be a guard
     measure: float  # between measurements of a relay's capacity
     remeasure: float  # the same, after it fell short of its claim
     measure_wait: float  # how long a new relay is kept off the list for want of a measurement
     unproven: float  # the most capacity that it is then listed with
-    measure_budget: float  # bytes a second that a directory spends on those
-    new_guard: float  # a user may replace one delisted entry relay this often
+    measure_budget: float  # bytes a second that an authority spends on those
+    new_guard: float  # a user may replace one delisted guard this often
     large_network: int  # with more relays than this, lists and routine messages slow down in proportion
 
     def stretch(self, relays: int) -> float:

@@ -27,10 +27,10 @@ class Relay:
     key: bytes = field(repr=False)  # X25519, for links and hops alike
     address: Address = field(repr=False)
     side: Side
-    capacity: int  # bytes a second, as the directories rate it
+    capacity: int  # bytes a second, as the authorities rate it
     family: bytes = field(default=b"", repr=False)  # shared by the relays of one operator
-    place: bytes = field(default=b"", repr=False)  # on the ring, drawn by the directories
-    stable: bool = True  # has been up for long enough to be an entry relay
+    place: bytes = field(default=b"", repr=False)  # on the ring, drawn by the authorities
+    stable: bool = True  # has been up for long enough to be a guard
     address6: Address | None = field(default=None, repr=False)  # a second one, for users without IPv4
     id: bytes = field(init=False, repr=False, compare=False)
 

@@ -30,7 +30,8 @@ TABLES = (
     INCOMING_LINKS := Share(40 * MIB, 8 * KIB),
     OUTGOING_LINKS := Share(21 * MIB, 7 * KIB),  # no stranger can offer them new keys
     HALF_OPEN_LINKS := Share(3 * MIB, 1536),  # with the allowances of two addresses
-    HOPS := Share(36 * MIB, 6 * KIB),  # with a mailbox, a reader or a meeting, and two sources
+    # With an introduction circuit, a reader or a rendezvous point, and two sources.
+    HOPS := Share(36 * MIB, 6 * KIB),
     QUEUED_CELLS := Share(24 * MIB, 1536),
     HELD_CELLS := Share(3 * MIB, 1536),
     REPLAY_MARKS := Share(6 * MIB, 96),

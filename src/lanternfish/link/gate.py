@@ -44,7 +44,7 @@ MAX_NETBLOCKS = 2 * MAX_HALF_OPEN
 
 
 def netblock_of(address: Address, testing: bool = False) -> str:
-    """What one party can be assumed to hold: an IPv4 address, an IPv6 /64, or under test just a port."""
+    """What one netblock can be assumed to hold: an IPv4 address, an IPv6 /64, or under test just a port."""
     if testing:
         return f"{address[0]} {address[1]}"
     if ":" not in address[0]:

@@ -45,7 +45,7 @@ class IncomingLink(SealedLink):
             self._gate.challenge(self._seal(Kind.CHALLENGE << KIND_SHIFT, self._challenge[1]), source, now)
 
     def _answer_ping(self, now: float) -> None:
-        # Each link has a lane, so without a ration many idle links could crowd out the circuits.
+        # Each link has a flow queue, so without a ration many idle links could crowd out the circuits.
         if self.circuits or self._gate.affords_courtesy(self.address, now):
             super()._answer_ping(now)
 

@@ -1,4 +1,4 @@
-"""A link as the layers above see it: circuits, lanes and messages, whatever carries its cells."""
+"""A link as the layers above see it: circuits, flow queues and messages, whatever carries its cells."""
 
 import math
 from abc import ABC, abstractmethod
@@ -73,7 +73,10 @@ class Link(ABC):
         return FlowQueue(self._uplink, self, circuit_id)
 
     def send(self, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
-        """For refusals and the like. They share one lane, so provoking many of them gains no priority."""
+        """For refusals and the like.
+
+        They share one flow queue, so provoking many of them gains no priority.
+        """
         self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
         self._common_flow_queue.push(kind, body, now, circuit_id)
 
@@ -81,7 +84,7 @@ class Link(ABC):
         self.send(Kind.MESSAGE, 0, bytes([heading]) + sized(body), now)
 
     def favour_messages(self, weight: float) -> None:
-        """They get as many turns in the uplink as that many other lanes."""
+        """They get as many turns in the uplink as that many other flow queues."""
         self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
         self._common_flow_queue.weight = weight
 
@@ -95,7 +98,7 @@ class Link(ABC):
 
     @abstractmethod
     def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
-        """A lane was given a cell, or woken, while the link was not open."""
+        """A flow queue was given a cell, or woken, while the link was not open."""
 
     def _deliver(self, head: int, body: bytes, now: float) -> None:
         kind, circuit_id = head >> KIND_SHIFT, head & CIRCUIT_MASK

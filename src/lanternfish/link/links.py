@@ -126,7 +126,7 @@ class Links:
         return max(0.0, delay - LAGS_IN_A_DELAY * self.host.lag)
 
     def messages_waiting(self, address: Address) -> int:
-        """In the uplink, for all the links that the party at that address has opened to us."""
+        """In the uplink, for all the links that the netblock at that address has opened to us."""
         return sum(
             link.messages_waiting for link in self._by_netblock.get(netblock_of(address, self.testing), ())
         )

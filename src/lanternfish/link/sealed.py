@@ -39,7 +39,7 @@ LIVELY_CELLS = 128
 PING_ROUNDS = (1, 2, 2, 3, 3, 4, 4, 5)
 ROUND_TIME = 0.25
 
-# Among thousands of lanes, an equal share would not carry those pings in time, or their answers.
+# Among thousands of flow queues, an equal share would not carry those pings in time, or their answers.
 CONTROL_WEIGHT = 16
 PONGS_PER_S = 12  # so that a neighbour gains little by that weight
 
@@ -48,7 +48,7 @@ UNREPORTED_CELLS = 64
 UNREPORTED_FOR = 0.1
 
 ATTEND_EVERY = 0.02  # also the least time between stamps, which keeps their tags apart
-MAX_STAMP_INTERVAL = 0.1  # oftener if the governor is short of reports
+MAX_STAMP_INTERVAL = 0.1  # oftener if the uplink estimator is short of reports
 RTT_GROWTH, RTT_SLACK = 1.01, 1e-4  # at each echo, so that a longer route is learnt in time
 OLD_SESSION_GRACE = 10  # cells under the last keys may still be on their way
 

@@ -1,8 +1,8 @@
 """Decides which cell leaves next, and when.
 
-The uplink sends just under the real rate, so the queue forms here and not in the modem. Each lane has a
-tag in virtual time, the lowest tag goes next, and a cell adds one to its lane's tag. A lane that was quiet
-rejoins a little in the past, so it goes ahead of every bulk lane, however many there are.
+The uplink sends just under the real rate, so the queue forms here and not in the modem. Each flow queue has a
+tag in virtual time, the lowest tag goes next, and a cell adds one to its flow queue's tag. A flow queue that
+was quiet rejoins a little in the past, so it goes ahead of every bulk flow queue, however many there are.
 """
 
 import heapq
@@ -17,35 +17,36 @@ from lanternfish.link.cell import KIND_SHIFT, WIRE_BYTES, Kind
 from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.wire import Address
 
-# Cells that a lane may send ahead of the bulk: more, the less of its share it usually takes. With one figure
-# for all, bulk lanes that run just under their share would rank with the quiet ones, and queue before them.
+# Cells that a flow queue may send ahead of the bulk: more, the less of its share it usually takes. With one
+# figure for all, bulk flow queues that run just under their share would rank with the quiet ones, and queue
+# before them.
 MIN_CREDIT, CREDIT = 8, 16
-QUIET_CREDIT = 10  # with more than this in hand, a lane does not wait for the next batch either
+QUIET_CREDIT = 10  # with more than this in hand, a flow queue does not wait for the next batch either
 HABIT_CENSUSES = 4
 
-# A lane drops its oldest cells once they are this stale, for the ends will have resent them.
-# The last few are spared, since among thousands of lanes one turn takes longer than that.
+# A flow queue drops its oldest cells once they are this stale, for the ends will have resent them.
+# The last few are spared, since among thousands of flow queues one turn takes longer than that.
 STALE_AFTER = 1.5
 SPARED_CELLS = 8
 
-MAX_QUEUED_CELLS = budget.QUEUED_CELLS.entries  # beyond it the longest lanes are halved
+MAX_QUEUED_CELLS = budget.QUEUED_CELLS.entries  # beyond it the longest flow queues are halved
 MAX_QUEUED_HANDSHAKES = 256  # beyond it new ones are dropped
 
 WAKE_INTERVAL = 0.002  # a backlog is served in batches this long, to save wake-ups
 CELLS_PER_TURN = 192  # then the loop gets to read its socket
 
 CENSUS_INTERVAL = 1.0
-MIN_ACTIVE = 0.2  # recent cells; a lane with fewer is no longer counted
+MIN_ACTIVE = 0.2  # recent cells; a flow queue with fewer is no longer counted
 PACE_CENSUSES = 8
 CROWDED_FAIR_RATE = 10_000 / 8 / WIRE_BYTES
 
 _DATA = Kind.DATA << KIND_SHIFT
 
-Held = tuple[Kind, bytes, int]  # what `Lane.push` was given
+Held = tuple[Kind, bytes, int]  # what `FlowQueue.push` was given
 
 
 class Transmitter(Protocol):
-    """What a lane needs of its link."""
+    """What a flow queue needs of its link."""
 
     is_open: bool
 
@@ -91,7 +92,7 @@ class FlowQueue:
         self._credit: float = CREDIT
 
     def push(self, kind: Kind, body: bytes, now: float, circuit_id: int = 0) -> None:
-        """`circuit_id` is for a link's common lane, which has no circuit of its own."""
+        """`circuit_id` is for a link's common flow queue, which has no circuit of its own."""
         uplink = self._uplink
         head = kind << KIND_SHIFT | self._circuit | circuit_id
         if not self._link.is_open:
@@ -135,7 +136,7 @@ class Uplink:
         self._active: list[FlowQueue] = []
         self._flow_queue_rates: list[float] = []  # cells/s, ascending
         # Rates near a cell a second are mostly noise. But while the uplink is never idle, virtual time
-        # advances by exactly what a backlogged lane gets.
+        # advances by exactly what a backlogged flow queue gets.
         self._backlog_marks: deque[float] = deque(maxlen=PACE_CENSUSES + 1)
         self._backlog_pace = math.inf
         self._census = host.timer(self._take_census)
@@ -175,7 +176,7 @@ class Uplink:
         return self.fair_rate(now) < CROWDED_FAIR_RATE
 
     def send_handshake(self, datagram: bytes, address: Address, now: float) -> None:
-        """Goes ahead of every lane, so callers ration what strangers can cause."""
+        """Goes ahead of every flow queue, so callers ration what strangers can cause."""
         if len(self._handshakes) >= MAX_QUEUED_HANDSHAKES:
             self._host.drops["handshake queue full"] += 1
             return

@@ -1,8 +1,8 @@
 """Learns how fast the uplink really is.
 
 A queue in our own modem delays the cells of every link alike, while a neighbour's trouble delays only its
-own. So neighbours are witnesses, and the governor acts when most of them agree. While the modem has a
-queue, cells leave it at exactly its capacity, which the reports then reveal. The governor drains the
+own. So every neighbour reports, and the estimator acts when most of them agree. While the modem has a
+queue, cells leave it at exactly its capacity, which the reports then reveal. The uplink estimator drains the
 queue, settles just under that capacity, and creeps up ever faster until a queue forms again. The modem is
 thus nearly always busy, and yet often empty, which keeps the gauges' idea of "no queue" true.
 
@@ -154,7 +154,7 @@ class UplinkEstimator:
         """The readings that show a queue in our own modem, oldest first. Empty if there is none."""
         since = max(reading.sent_at for reading in self._readings) - EVIDENCE_SPAN
         recent = sorted(reading for reading in self._readings if reading.sent_at > since)
-        onsets: dict[str, float] = {}  # since when each witness has seen a queue
+        onsets: dict[str, float] = {}  # since when each neighbour has seen a queue
         calm: dict[str, float] = {}  # when each of the others last saw none
         for sent_at, _, queued_s, neighbour, arriving in recent:
             if queued_s > MIN_QUEUE:
@@ -212,19 +212,19 @@ class UplinkEstimator:
 
 
 def _credible(readings: list[Reading]) -> list[Reading]:
-    """A witness that sees a far deeper queue than the others has one of its own as well, or lies."""
+    """A neighbour that sees a far deeper queue than the others has one of its own as well, or lies."""
     deepest = {each.neighbour: each.queued_s for each in sorted(readings, key=lambda each: each.queued_s)}
     limit = 2 * median_high(deepest.values()) + DEEP_QUEUE
     return [each for each in readings if deepest[each.neighbour] <= limit]
 
 
 def _arriving(readings: list[Reading]) -> float:
-    """Each witness has one voice, however often it reports: its loss may be its own, or a lie."""
+    """Each neighbour has one voice, however often it reports: its loss may be its own, or a lie."""
     return median_high({reading.neighbour: reading.arriving for reading in readings}.values())
 
 
 def _delivery_rate(readings: list[Reading]) -> float:
-    """How fast the uplink's cells left the queue meanwhile. A median, as some witnesses may be wrong."""
+    """How fast the uplink's cells left the queue meanwhile. A median, as some neighbours may be wrong."""
     half = len(readings) // 2
     rates = []
     for early, late in zip(readings, readings[half:], strict=False):

@@ -1,4 +1,4 @@
-"""A directory, put together from its parts. It carries no circuits."""
+"""An authority, put together from its parts. It carries no circuits."""
 
 from typing import Any
 

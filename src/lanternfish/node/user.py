@@ -1,4 +1,4 @@
-"""A user: downloads through entry relays of one side, and seeds through those of the other."""
+"""A user: downloads through guards of one side, and seeds through those of the other."""
 
 from collections.abc import Callable, Collection
 from typing import Any

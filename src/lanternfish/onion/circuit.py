@@ -16,8 +16,8 @@ from lanternfish.onion.outbound import OutboundCircuit
 # the build, so copies are sent before any could be missed. journal/circuit-building.md has the figures.
 SECOND_COPY_AFTER = 0.03
 REPEAT_EVERY = 0.4
-GUARD_TIMEOUT = 3.0  # for any sign of life: a live entry answers every repeat
-BUILD_TIMEOUT = 8.0  # hops give up on each other sooner, so only a faulty entry lets this run out
+GUARD_TIMEOUT = 3.0  # for any sign of life: a live guard answers every repeat
+BUILD_TIMEOUT = 8.0  # hops give up on each other sooner, so only a faulty guard lets this run out
 
 # A ping fails one time in four on the worst links, so this many in a row fail once in 50,000.
 PINGS = 8

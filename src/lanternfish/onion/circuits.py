@@ -64,11 +64,11 @@ class Circuits:
                 self.paths.doubt(relay, now)
 
     def _counted(self, path: Sequence[Relay]) -> Sequence[Relay]:
-        """Strangers choose a seeder's third hops. If those counted, they could steer it off its entries."""
+        """Strangers choose a seeder's third hops. If those counted, they could steer it off its guards."""
         return path[:2] if self.paths.side is Side.SEED else path
 
     def _blame(self, circuit: Circuit, relay: Relay, why: Closed | None, now: float) -> None:
-        """An entry relay is judged on our own link to it alone, or others could herd us off it."""
+        """A guard is judged on our own link to it alone, or others could herd us off it."""
         if circuit.failed_at == 0:
             if why is Closed.GUARD_LOST and len(circuit.path) > 1:
                 self.paths.guard_failed(relay, now)

@@ -84,7 +84,7 @@ class Proposal:
         self.create = depth.to_bytes() + initiator.message
 
     def read(self, answer: bytes) -> list[Report]:
-        """The reports, from the entry on. They stop after a refusal, or before one that is not authentic."""
+        """The reports, from the guard on. They stop after a refusal, or before one that is not authentic."""
         reports = []
         for depth in reversed(range(len(self._initiators))):
             try:

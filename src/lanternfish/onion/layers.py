@@ -3,7 +3,7 @@
 from lanternfish.wire import sizes
 
 # Commands below 16 belong to circuits themselves; the rest to the service at the last hop.
-CARRY = 0  # a channel's cell, for the other side of a meeting
+CARRY = 0  # a connection's cell, for the other side of a rendezvous point
 PING = 1
 PONG = 2
 

@@ -1,4 +1,4 @@
-"""Where a circuit ends: at a service, or spliced to another circuit at a meeting."""
+"""Where a circuit ends: at a service, or spliced to another circuit at a rendezvous point."""
 
 from collections.abc import Callable
 
@@ -61,7 +61,7 @@ class LastHop(Hop):
 
 
 class End:
-    """The `Terminus` that a service holds."""
+    """The `CircuitEnd` that a service holds."""
 
     __slots__ = ("_hop", "on_cell", "on_close")
 

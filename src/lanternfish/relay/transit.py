@@ -1,4 +1,4 @@
-"""An entry or a middle: extends the circuit to the next relay, then passes cells both ways."""
+"""A guard or a middle: extends the circuit to the next relay, then passes cells both ways."""
 
 from lanternfish.link import DATA, FlowQueue, Kind, Link
 from lanternfish.onion.handshake import Progress, Proposed, Verdict

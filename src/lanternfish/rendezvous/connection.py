@@ -1,4 +1,4 @@
-"""Two circuits joined at a meeting, as either end sees them once the handshake is done."""
+"""Two circuits joined at a rendezvous point, as either end sees them once the handshake is done."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field

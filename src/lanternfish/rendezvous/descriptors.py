@@ -23,7 +23,9 @@ _NO_RELAY = bytes(ID_SIZE)
 
 
 class Descriptor(Protocol):
-    """What the ring can carry: a `Peer`, or anything else that is signed and has `RECORD_SIZE` bytes."""
+    """What the ring can carry: a `SeederDescriptor`, or anything else that is signed and has
+    `DESCRIPTOR_SIZE` bytes.
+    """
 
     @property
     def key(self) -> bytes: ...
@@ -43,7 +45,9 @@ class IntroCircuitAddress:
 
 
 def intro_circuit_id(claim: bytes) -> bytes:
-    """A mailbox belongs to whoever knows its claim, which only its introduction point is told."""
+    """An introduction circuit belongs to whoever knows its claim, which only its introduction point is
+    told.
+    """
     return hashlib.sha256(b"lanternfish mailbox" + claim).digest()[:INTRO_CIRCUIT_ID_SIZE]
 
 
@@ -58,12 +62,12 @@ class SeederDescriptor:
     _encoded: bytes = field(repr=False)
 
     def encode(self) -> bytes:
-        """Always `RECORD_SIZE` bytes."""
+        """Always `DESCRIPTOR_SIZE` bytes."""
         return self._encoded
 
     @classmethod
     def decode(cls, encoded: bytes) -> "SeederDescriptor":
-        """Raises `Malformed` unless the peer signed it. Whatever follows the record is ignored."""
+        """Raises `Malformed` unless the peer signed it. Whatever follows the descriptor is ignored."""
         reader = Reader(encoded)
         key, connection_key = reader.take(KEY_SIZE), reader.take(KEY_SIZE)
         version, flags = reader.uint(VERSION_SIZE), reader.uint(1)

@@ -1,9 +1,9 @@
-"""The first message of a channel's handshake, which tells a seeder where a downloader is waiting.
+"""The first message of a connection's handshake, which tells a seeder where a downloader is waiting.
 
-    label (8) | Noise NK first message of:  day (4) | meeting relay (16) | cookie (16) | hello
+    label (8) | Noise NK first message of:  day (4) | rendezvous point (16) | cookie (16) | hello
 
-The label picks one of the collections that share a mailbox. Label and prologue both need the link, so an
-introduction point can neither write an introduction nor tell which collection one is for.
+The label picks one of the collections that share an introduction circuit. Label and prologue both need the
+link, so an introduction point can neither write an introduction nor tell which collection one is for.
 """
 
 from dataclasses import dataclass, field

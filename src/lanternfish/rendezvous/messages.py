@@ -10,8 +10,8 @@ from lanternfish.rendezvous.proof_of_work import Price, Proof
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
 from lanternfish.wire import Malformed, Reader, sizes
 
-CLAIM_SIZE = 16  # a secret that makes a slot or a mailbox its owner's
-COOKIE_SIZE = 16  # a secret that the two circuits of a meeting share
+CLAIM_SIZE = 16  # a secret that makes a slot or an introduction circuit its owner's
+COOKIE_SIZE = 16  # a secret that the two circuits of a rendezvous point share
 
 ADMISSION_SCORE = 16  # the least work behind any announcement
 ALARM_LASTS = 20.0  # longer than the origins of a full topic leave between their announcements
@@ -41,7 +41,7 @@ class Command(IntEnum):
 
 
 class Delivery(IntEnum):
-    """The reply to `Request.INTRODUCE`. A price follows, if there is a mailbox."""
+    """The reply to `Request.INTRODUCE`. A price follows, if there is an introduction circuit."""
 
     ACCEPTED = 0
     NO_INTRO_CIRCUIT = 1

@@ -3,7 +3,7 @@
 directory.key, relay.key    secrets, in hexadecimal
 settings.toml               optional; written by hand
 network.toml                a copy of the network file that was named last
-ROLE.db                     what a directory, relay or user remembers: lists, entry relays
+ROLE.db                     what a directory, relay or user remembers: lists, guards
 library.json                the daemon's downloads and shares
 progress.json               how far each unfinished download is
 ROLE-usage.db               the traffic in each month

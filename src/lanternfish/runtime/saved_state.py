@@ -30,7 +30,7 @@ class SavedState:
         self._failing = False
 
     def load(self) -> dict[str, bytes]:
-        """What is sound in a damaged file is kept, since each new entry relay is a chance for an attacker."""
+        """What is sound in a damaged file is kept, since each new guard is a chance for an attacker."""
         if not self._path.exists():
             return {}
         values: dict[str, bytes] = {}
@@ -100,7 +100,7 @@ class SavedState:
 
     def _connect(self) -> sqlite3.Connection:
         if not self._path.exists():
-            os.close(os.open(self._path, os.O_CREAT | os.O_WRONLY, 0o600))  # it names the entry relays
+            os.close(os.open(self._path, os.O_CREAT | os.O_WRONLY, 0o600))  # it names the guards
         database = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT)
         try:
             if not _has_checksums(database):

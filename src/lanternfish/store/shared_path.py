@@ -58,7 +58,7 @@ class SharedPath:
         return cls(disk, root, name, hashes)
 
     def hashes(self) -> Hashes:
-        """All that it takes to make this shelf again."""
+        """All that it takes to make this shared path again."""
         return {
             self._key(file): Hashed(
                 file.size, date, self._trees[file.root].tops if file.size > PIECE else file.root

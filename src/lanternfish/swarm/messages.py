@@ -1,7 +1,7 @@
-"""What a downloader and a seeder say over a channel (docs/protocol.md, section 8).
+"""What a downloader and a seeder say over a connection (docs/protocol.md, section 8).
 
 Everything that can be fetched is a numbered parcel: first the parts of the manifest, then the pieces.
-So a manifest travels like any content, over many channels at once.
+So a manifest travels like any content, over many connections at once.
 """
 
 from collections.abc import Iterable, Iterator
@@ -27,7 +27,7 @@ class Up(IntEnum):
 
     WANT = 1
     CANCEL = 2
-    WATCH = 3  # tell me, on this channel, whenever your holdings change
+    WATCH = 3  # tell me, on this connection, whenever your holdings change
     ENDGAME = 4  # the download is ending: spend idle time on copies of what is in flight
     INTRODUCE = 5
 
@@ -39,7 +39,7 @@ class Down(IntEnum):
     HAVE = 2
     LACK = 3
     TAKEN = 4  # I am sending these to downloaders who seed, so they will soon be in the swarm
-    FULL = 5  # my uplink is the limit, so more channels would bring you nothing
+    FULL = 5  # my uplink is the limit, so more connections would bring you nothing
 
 
 def manifest_parts(uri: ShareUri) -> int:
@@ -105,7 +105,7 @@ def coarse(fair_rate: float) -> int:
 class Hello:
     """Rides in the introduction, so that the seeder can start without waiting a round trip."""
 
-    token: bytes  # the same on one download's channels to one seeder, and unrelated to any other
+    token: bytes  # the same on one download's connections to one seeder, and unrelated to any other
     fair_rate: int  # of the downloader's circuit, in cells a second
     rtt: float  # of the downloader's circuit
     watch: bool
@@ -128,7 +128,7 @@ EVERYTHING = -1  # the set of all numbers
 
 
 def write_greeting(held: int, manifest: bytes = b"") -> bytes:
-    """Always of one length, since the meeting relay sees that. A tiny manifest replaces the padding."""
+    """Always of one length, since the rendezvous point sees that. A tiny manifest replaces the padding."""
     enclosure = manifest if len(manifest) < GREETING_SIZE else b""
     greeting = b"\1" + enclosure if held == EVERYTHING else b"\0" + write_set(held, WORDS_IN_GREETING)[0]
     return greeting.ljust(GREETING_SIZE, b"\0")

@@ -1,4 +1,4 @@
-"""Reliability and congestion control between the two ends of one channel.
+"""Reliability and congestion control between the two ends of one connection.
 
 Downstream, from seeder to downloader, messages are paced, unordered and delivered at least once. Upstream,
 small ordered messages ride in the acknowledgements. Nothing here knows of circuits, relays or pieces.

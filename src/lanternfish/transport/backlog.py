@@ -1,9 +1,9 @@
 """The congestion controller: keep a short backlog at the bottleneck, and let it tell the rate.
 
-Relays serve circuits fairly, so while a channel has cells waiting at one, they arrive at exactly its share.
-Feedback is a second or two old, which is why the controller steers by a prediction: the queue that the last
-acknowledged cell met, plus all that was sent since, draining at that share. It sends fast while the predicted
-backlog is below a target, and slowly while it is above.
+Relays serve circuits fairly, so while a connection has cells waiting at one, they arrive at exactly its
+share. Feedback is a second or two old, which is why the controller steers by a prediction: the queue that the
+last acknowledged cell met, plus all that was sent since, draining at that share. It sends fast while the
+predicted backlog is below a target, and slowly while it is above.
 
 That one rule also probes. If the backlog turns out to be gone, it is refilled in a short spurt, and the speed
 at which the spurt arrives is the new rate. A wrong guess costs the target's worth of queue, not a round
@@ -29,12 +29,12 @@ OVERFULL = TARGET * 2
 FAST = 2.0
 SLOW = 0.5
 
-# Spurts that leave no trace grow longer and faster, which frees a channel that a crowd had made very slow.
+# Spurts that leave no trace grow longer and faster, which frees a connection that a crowd had made very slow.
 BOLD_AFTER = 2
 BOLD = 3.0
 MAX_DOUBLINGS = 3  # of TARGET_CELLS
 
-# Eight channels that start together at this rate just fill a downlink of 9 Mbit/s.
+# Eight connections that start together at this rate just fill a downlink of 9 Mbit/s.
 FASTEST_START = 100.0
 FAST_AT_START = 4.0  # but no faster than the relays' hint
 SLOWEST = 0.05
@@ -94,7 +94,7 @@ class BacklogController:
 
     def allow(self, rate: float) -> None:
         if rate == math.inf and self.rate >= 0.9 * self._max_rate:
-            self.rate = max(self.rate, self._first_rate)  # set free, it does as well as a new channel
+            self.rate = max(self.rate, self._first_rate)  # set free, it does as well as a new connection
         self._max_rate = max(SLOWEST, rate)
         self._plan()
 

@@ -14,7 +14,7 @@ class Sample(NamedTuple):
 
 
 class Controller(Protocol):
-    """Made from two hints: the path's share in cells a second, and its round trip."""
+    """Made from two hints: the path's fair rate in cells a second, and its round trip."""
 
     rate: float  # cells a second that the path is thought to carry, lost ones included
     window: float  # how many cells may be sent beyond the last one acknowledged

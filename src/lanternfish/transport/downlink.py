@@ -1,8 +1,8 @@
 """Keeps the queue in a user's own downlink short, for the sake of everyone else in the household.
 
-That queue is first come, first served, so no channel can tell its own part in it, and each newcomer would add
-a backlog of its own. Only the user sees the whole. It learns what the line carries while a queue stands, and
-shares a little less than that among its channels. When the line is not the limit, nothing is rationed.
+That queue is first come, first served, so no connection can tell its own part in it, and each newcomer would
+add a backlog of its own. Only the user sees the whole. It learns what the line carries while a queue stands,
+and shares a little less than that among its connections. When the line is not the limit, nothing is rationed.
 """
 
 import math
@@ -44,15 +44,16 @@ FORGET_LOOPS = 6
 
 NEARLY_FULL = 0.6  # of the budget
 
-# This part of the budget is shared equally, so that new channels grow. The rest goes by what each delivers.
+# This part of the budget is shared equally, so that new connections grow. The rest goes by what each
+# delivers.
 EQUAL_PART = 0.25
 MIN_GRANTED_RATE = 4.0
-MIN_BUDGET = 16.0  # those floors together, or many channels would overfill a thin line
+MIN_BUDGET = 16.0  # those floors together, or many connections would overfill a thin line
 ACTIVE_FOR = 3.0
 
 
 class Member(Protocol):
-    """What a downlink needs to know of a channel."""
+    """What a downlink needs to know of a connection."""
 
     rtt: float
     heard_at: float
@@ -81,7 +82,7 @@ class Downlink:
 
     @property
     def is_full(self) -> bool:
-        """The line is what holds our channels back."""
+        """The line is what holds our connections back."""
         return self._active_rate > NEARLY_FULL * self.budget
 
     def join(self, member: Member) -> None:
@@ -91,7 +92,7 @@ class Downlink:
         self._members.pop(member, None)
 
     def max_rate(self, member: Member, now: float) -> float:
-        """The cells a second that may arrive on that channel."""
+        """The cells a second that may arrive on that connection."""
         self._timer.set_by(now + TICK)
         earned = min(1.0, member.rate / self._active_rate) if self._active_rate else 1 / self._active
         least = min(MIN_GRANTED_RATE, MIN_BUDGET / self._active)

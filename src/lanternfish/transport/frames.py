@@ -1,4 +1,4 @@
-"""The plaintext of a channel's cells, in both directions. See docs/protocol.md, section 6."""
+"""The plaintext of a connection's cells, in both directions. See docs/protocol.md, section 6."""
 
 import math
 import struct
@@ -58,7 +58,7 @@ def header(kind: int, spacing: int, hold: float, rtt: float, confirmed: int) -> 
 
 @dataclass(frozen=True, slots=True)
 class Ack:
-    """Times are seconds on the channel's own clock, which started with the receiver."""
+    """Times are seconds on the connection's own clock, which started with the receiver."""
 
     wants_answer: bool
     time: float

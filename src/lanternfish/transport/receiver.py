@@ -1,4 +1,4 @@
-"""The downloader's end of a channel: it hands messages up, and reports what arrived and when.
+"""The downloader's end of a connection: it hands messages up, and reports what arrived and when.
 
 It decides nothing about the rate. The sender says in every cell how soon it wants to hear.
 """
@@ -38,7 +38,7 @@ SLOWEST_RETRY = 4.0
 FASTEST_RETRY = 0.02
 BACKOFF = 1.5
 
-# A clock's error in speed is a fingerprint of its machine, so each channel adds a larger one of its own.
+# A clock's error in speed is a fingerprint of its machine, so each connection adds a larger one of its own.
 CLOCK_DISGUISE = 100e-6
 
 MAX_PINGS_WAITING = 8  # the oldest is dropped
@@ -99,7 +99,7 @@ class Receiver:
 
     @property
     def rate(self) -> float:
-        """Cells a second, lately. On a silent channel it decays with each keepalive."""
+        """Cells a second, lately. On a silent connection it decays with each keepalive."""
         return self._meter.rate
 
     @property
@@ -224,7 +224,7 @@ class Receiver:
         wait = KEEPALIVE
         if self._outbox.backlog or self._unanswered(now):
             retry = min(SLOWEST_RETRY, max(FASTEST_RETRY, self.rtt / 2) * BACKOFF ** min(self._retries, 16))
-            # The hold is there to save cells on a slow channel, which retries must not undo.
+            # The hold is there to save cells on a slow connection, which retries must not undo.
             wait = max(retry, 2 * self._hold if self._unreported else 0)
             self._retries += not self._unreported
         self._timer.set(now + min(wait, KEEPALIVE))

@@ -1,4 +1,4 @@
-"""The seeder's end of a channel: what to send next, when, and how often to hear back.
+"""The seeder's end of a connection: what to send next, when, and how often to hear back.
 
 The uplink pulls cells with `poll`. How fast they may go is the controller's business, and what became of them
 is the flight's. This module joins the two, and sees to it that a silent path is probed and then given up.
@@ -38,7 +38,7 @@ PROBES = 8
 ROUND_TRIPS_BEFORE_BACKOFF = 4
 
 # An acknowledgement costs relays as much as a data cell. So one comes for every 32 cells, or more if that
-# still leaves several a round trip, or fewer if the channel is so slow that 32 would take too long.
+# still leaves several a round trip, or fewer if the connection is so slow that 32 would take too long.
 USUAL_SPACING = 32
 ACKS_A_ROUND_TRIP = 2.5
 SLOW_ACK_INTERVAL = 1.5
@@ -50,7 +50,7 @@ CRAWL_SPACING = 12
 # In the last flight every repair is waited for, so losses must be known sooner.
 HURRIED_ACKS = 4  # times as many
 
-# A new channel has everything to learn, so it hears more often.
+# A new connection has everything to learn, so it hears more often.
 FIRST_SPACING = 4
 FIRST_ACK_INTERVAL = 0.2
 

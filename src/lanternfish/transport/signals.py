@@ -26,8 +26,8 @@ GROWTH_FACTOR = 1.7
 class Baseline:
     """The one-way delay of an empty path, offset between the two clocks included.
 
-    A standing queue would in time pass for the baseline. So if an epoch never came near it, the channel
-    drains its backlog once. Epochs count from the channel's start, and tell nothing of any clock.
+    A standing queue would in time pass for the baseline. So if an epoch never came near it, the connection
+    drains its backlog once. Epochs count from the connection's start, and tell nothing of any clock.
     """
 
     __slots__ = ("_epoch_ends", "_lowest", "_lows", "wants_drain")
@@ -93,7 +93,7 @@ class LossWatch:
         return 0.03 + 5 * math.sqrt(max(self._normal, 0.02) * (1 / cells + 0.5 / self._weight))
 
     def excuse(self, cells: int) -> None:
-        """Whatever was lost of the channel's first so many cells has another explanation."""
+        """Whatever was lost of the connection's first so many cells has another explanation."""
         self._valid_from = max(self._valid_from, cells)
 
     def observe(self, sample: Sample, rate: float, rtt: float, sent: int) -> None:

@@ -1,4 +1,4 @@
-"""The merge, against every kind of vote that one hostile directory of three can cast."""
+"""The merge, against every kind of vote that one hostile authority of three can cast."""
 
 from collections import Counter
 from dataclasses import replace
@@ -24,7 +24,7 @@ def base_of(relays):
 
 
 def merged(listed, *opinions, reveals=REVEALS):
-    """An opinion of None is a directory that does not vote."""
+    """An opinion of None is an authority that does not vote."""
     votes = {
         seat: Vote(records_of(opinion), reveals[seat], bytes(16))
         for seat, opinion in enumerate(opinions)

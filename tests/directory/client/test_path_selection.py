@@ -1,4 +1,4 @@
-"""Entry relays, a seeder's middles, and the rules and weights of path choice."""
+"""Guards, a seeder's middles, and the rules and weights of path choice."""
 
 from collections import Counter
 from dataclasses import replace

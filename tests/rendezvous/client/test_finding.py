@@ -1,4 +1,4 @@
-"""From `Listener.offer` to an open channel, through real relays on lossy links. Times are virtual."""
+"""From `Listener.offer` to an open connection, through real relays on lossy links. Times are virtual."""
 
 from random import Random
 

@@ -12,7 +12,7 @@ LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 ATLAS = Original.make("atlas", [12_000_000])
 FULL_SPEED = 310  # chunks a second from a seeder with 4 Mbit/s
 
-# Much depends on how many channels a fault happens to hit, so one seed shows little.
+# Much depends on how many connections a fault happens to hit, so one seed shows little.
 SEEDS = [0, 1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 20))]
 
 
@@ -34,7 +34,7 @@ def speed(world: World, reader: User, seconds: float) -> float:
 
 
 def guards(world: World, reader: User) -> list:
-    """The reader's, the one with the most channels first."""
+    """The reader's, the one with the most connections first."""
     addresses = [connection.circuit.path[0].address for connection in reader.download.fetch.pool.connections]
     relays = [relay for relay in world.relays if relay.address in addresses]
     return sorted(relays, key=lambda relay: -addresses.count(relay.address))

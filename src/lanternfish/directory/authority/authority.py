@@ -1,6 +1,6 @@
-"""All that a directory does, put together, and how it comes to vote for its own successors.
+"""All that an authority does, put together, and how it comes to vote for its own successors.
 
-Operators replace a directory by restarting the others with the new network file. Each remembers the file
+Operators replace an authority by restarting the others with the new network file. Each remembers the file
 that it began with, so it can still check its old lists, and votes for the new one until a majority does.
 """
 
@@ -64,7 +64,7 @@ class Authority:
 
     def _successor(self) -> Network | None:
         consensus = self.directory_client.consensus
-        # A file that is merely out of date must not vote the old directories back in.
+        # A file that is merely out of date must not vote the old authorities back in.
         past = [signed.header.network for signed in consensus.handovers]
         if self._wanted == consensus.trusted or self._wanted in past:
             return None
@@ -75,7 +75,7 @@ class Authority:
         return [(self._locate(member), member.key.link) for member in members if member.key != self._key]
 
     def _locate(self, member: AuthorityInfo) -> Address:
-        """A directory that has moved is sought at its new address, even to agree on that address."""
+        """An authority that has moved is sought at its new address, even to agree on that address."""
         seat = self._wanted.seat(member.key) if self._successor() else None
         return member.address if seat is None else self._wanted.authorities[seat].address
 

@@ -1,6 +1,6 @@
 """Measures relays' uplinks, so that claiming bandwidth does not attract traffic.
 
-The directory asks for a train: a tenth of a second of cells at the claimed rate. No relay can make them
+The authority asks for a train: a tenth of a second of cells at the claimed rate. No relay can make them
 arrive faster than its link carries them. The train goes ahead of the relay's bulk circuits, so a busy relay
 shows its whole uplink. Bad luck only ever slows a train, so the best of a few counts, with some slack.
 """
@@ -91,7 +91,7 @@ class BandwidthScanner:
     def add(self, rating: Rating, now: float) -> None:
         self._rated[rating] = None
         rating.timer = self._host.timer(lambda now: self._enqueue(rating, now))
-        # The other directories have just met the same relay, and three trains at once would all be slow.
+        # The other authorities have just met the same relay, and three trains at once would all be slow.
         wait = self._periods.remeasure if rating.proven else self._periods.retry
         rating.timer.set(now + self._host.random.uniform(0, wait))
 
@@ -144,7 +144,7 @@ class BandwidthScanner:
         shown = rating.best * (SLACK_BEYOND_OUR_LIMIT if at_our_limit else SLACK)
         passed = at_our_limit or shown >= rating.claim
         if not passed and rating.attempts < ATTEMPTS:
-            # Another directory's train may have been in the way, and it will try again too.
+            # Another authority's train may have been in the way, and it will try again too.
             rating.timer.set(now + self._host.random.uniform(0, self._periods.retry * 2**rating.attempts))
             return
         before = rating.proven or 0

@@ -1,4 +1,4 @@
-"""Carries signed votes and signatures between the directories, and notices if our clock is not theirs.
+"""Carries signed votes and signatures between the authorities, and notices if our clock is not theirs.
 
 There are no acknowledgements: everything is simply sent a few times within a step. Links do not name their
 initiator, so each message is signed by its sender, for one receiver.
@@ -31,7 +31,7 @@ CLOCK_REPORT_EVERY = 600.0
 
 @dataclass(frozen=True, slots=True)
 class SignedMessage:
-    """A directory's vote, or its signature of a list, whose body each directory works out for itself."""
+    """An authority's vote, or its signature of a list, whose body each authority works out for itself."""
 
     subject: Subject
     serial: int
@@ -64,7 +64,7 @@ class Gossip:
         listen(host, links, Heading.GOSSIP, self._on_message)
 
     def spread(self, signed_message: SignedMessage, now: float) -> None:
-        """Sends it to every directory but its author."""
+        """Sends it to every authority but its author."""
         network = self._directory_client.network
         sender = network.seat(self._secret.public)
         if sender is None:
@@ -95,7 +95,7 @@ class Gossip:
             )
 
     def clock_trouble(self, now: float) -> str | None:
-        """Advice for the operator, now and then, if most of the directories disagree with our clock."""
+        """Advice for the operator, now and then, if most of the authorities disagree with our clock."""
         periods = self._directory_client.periods
         leads = [lead for lead, then in self._ahead.values() if now - then < 2 * periods.consensus]
         lead = median([0, *leads]) if len(leads) >= self._directory_client.network.majority else 0

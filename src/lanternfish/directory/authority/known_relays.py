@@ -1,4 +1,4 @@
-"""The relays that one directory vouches for, and its rules for letting another one on."""
+"""The relays that one authority vouches for, and its rules for letting another one on."""
 
 from collections import deque
 

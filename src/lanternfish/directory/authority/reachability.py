@@ -1,8 +1,8 @@
-"""A directory's watch on the relays: which of them answer at their address, and so get its vote.
+"""An authority's watch on the relays: which of them answer at their address, and so get its vote.
 
-A knock proves nothing. The directory opens a link of its own to the address and key that it names, and
+A knock proves nothing. The authority opens a link of its own to the address and key that it names, and
 believes only what comes back over that. Silence is counted in unanswered probes, not in seconds, and only
-while somebody else is heard, so a directory that was paused or cut off does not blame the relays.
+while somebody else is heard, so an authority that was paused or cut off does not blame the relays.
 """
 
 import math

@@ -1,8 +1,8 @@
 """Votes, and the pure function that merges them into the next list.
 
-Every seat has an opinion on every relay: its vote, or else the previous list, which an absent directory is
+Every seat has an opinion on every relay: its vote, or else the previous list, which an absent authority is
 taken to repeat. Facts need a majority of all seats and numbers are their median. So whatever a minority
-says, or fails to say, the outcome lies between the opinions of honest directories.
+says, or fails to say, the outcome lies between the opinions of honest authorities.
 """
 
 import hashlib
@@ -67,7 +67,7 @@ class Vote:
 def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
     """Comings and goings go first, and the order is new for each `serial`, but the same for every voter.
 
-    A directory that is outvoted repeats its opinion for ever. Such changes must not keep the others waiting.
+    An authority that is outvoted repeats its opinion for ever. Such changes must not keep the others waiting.
     """
     listed, wanted = by_key(base), by_key(opinion)
     changed = [key for key in listed | wanted if listed.get(key) != wanted.get(key)]
@@ -141,7 +141,7 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
     vouched = [relay for relay in vouched if relay.side is side]
     if side is None or len(vouched) < network.majority:
         return None
-    # While the directories are still learning that a relay has moved, it keeps its old description.
+    # While the authorities are still learning that a relay has moved, it keeps its old description.
     old = (incumbent.address, incumbent.family) if incumbent else None
     description = _agreed(((relay.address, relay.family) for relay in vouched), network) or old
     if description is None:
@@ -161,7 +161,7 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
 
 
 def _admit(arrivals: list[Relay], settled: list[bytes], testing: bool) -> list[bytes]:
-    """No honest directory vouches for an operator on both sides, but two might each vouch for one side."""
+    """No honest authority vouches for an operator on both sides, but two might each vouch for one side."""
     if not arrivals:
         return []
     sides: dict[bytes, Side] = {}

@@ -1,11 +1,11 @@
-"""How the directories agree on each period's list, in three timed steps.
+"""How the authorities agree on each period's list, in three timed steps.
 
 1. Each sends its signed vote to the others.
 2. Each passes on the votes that it was sent in step 1. A vote now counts only if somebody other than its
-   author passes it on, so a cheat cannot slip one to a single directory at the last moment.
-3. Each merges the votes, leaving out any directory that signed two, and sends its signature of the result.
+   author passes it on, so a cheat cannot slip one to a single authority at the last moment.
+3. Each merges the votes, leaving out any authority that signed two, and sends its signature of the result.
 
-That is Dolev and Strong's broadcast for one faulty member: the honest directories end with the same votes,
+That is Dolev and Strong's broadcast for one faulty member: the honest authorities end with the same votes,
 so they sign the same list. Lost messages, wrong clocks or more cheats can only cost a period.
 """
 
@@ -43,7 +43,7 @@ def _urgent(listed: Records, opinion: Records) -> bool:
 
 
 class VotingRound:
-    """What one directory has heard and made in one period."""
+    """What one authority has heard and made in one period."""
 
     def __init__(self, serial: int) -> None:
         self.serial = serial
@@ -134,7 +134,7 @@ class Voting:
         self._testify(voting_round, Subject.VOTE, hashlib.sha256(body).digest(), body, now)
 
     def _next_due(self) -> int:
-        """Mirrors must see every list, or they cannot serve differences from it. So many relays get few."""
+        """Caches must see every list, or they cannot serve differences from it. So many relays get few."""
         consensus = self._directory_client.consensus
         return consensus.serial + self._periods.consensus * int(self._periods.stretch(len(consensus.records)))
 

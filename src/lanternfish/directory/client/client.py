@@ -1,8 +1,8 @@
-"""Keeps the newest relay list that a majority of the directories signed, and never goes back.
+"""Keeps the newest relay list that a majority of the authorities signed, and never goes back.
 
 It looks for a newer one in rounds. The first round asks every source at once, so that no one source can
 hold a returning node back. Later rounds ask one, and the next only if that one is slow. A user's sources
-are its own entry relays; it turns to the directories only with no list, a very old one, or no relay that
+are its own guards; it turns to the authorities only with no list, a very old one, or no relay that
 answers. Nothing here needs the local clock to be right to within hours.
 """
 
@@ -25,13 +25,13 @@ NEXT_SOURCE_AFTER = 1.0
 NEXT_LARGE_REQUEST_AFTER = 6.0  # a whole list comes from one source at a time, unless that one is slow
 MAX_ROUND = MINUTE
 MIN_PAUSE = 0.5  # between rounds, however often we are hurried
-UNHURRIED = 3  # relays and directories hear of each new list, so their own rounds are only a backstop
+UNHURRIED = 3  # relays and authorities hear of each new list, so their own rounds are only a backstop
 AT_REST = 2  # a user who chooses no paths asks this much less often, as each round costs a handshake
 MAX_RETRY = 8.0
 MIN_WAIT_FOR_A_TURN, MAX_WAIT_FOR_A_TURN = 4.0, 2 * MINUTE
 SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
-FELLOWS_ASKED = 3  # by a relay that a directory has turned away
-STALE = 3 * HOUR  # a first list this old is used only once the other directories have had their say
+FELLOWS_ASKED = 3  # by a relay that an authority has turned away
+STALE = 3 * HOUR  # a first list this old is used only once the other authorities have had their say
 LONG_ABSENCE = DAY
 
 Whereabouts = tuple[Address, bytes]  # of a source: its address, and its key for links
@@ -48,18 +48,18 @@ class DirectoryClient:
         caches: Callable[[float], list[Relay]] | None,
         authorities: Callable[[], list[Whereabouts]] | None = None,
     ) -> None:
-        """`directories` says where to find them, if not at the addresses that the list gives."""
+        """`authorities` says where to find them, if not at the addresses that the list gives."""
         self.current: RelayList | None = None
         self.listeners: list[Callable[[float], None]] = []  # told when the relays change
         self.consensus = Consensus.blank(network)
-        self.on_consensus: list[Callable[[Consensus, float], None]] = []  # told of every edition
+        self.on_consensus: list[Callable[[Consensus, float], None]] = []  # told of every consensus
         self.caught_up = False  # since the start, the sources have had their say or failed to
         self.all_answered = False  # in the last round
         self.on_answer: list[Callable[[Address, float], None]] = []  # proof that our own network works
         self.periods = periods(network)
         self._host, self._links, self._caches = host, links, caches
         self._authorities = authorities or self._listed_authorities
-        self._queues = authorities is None  # at the directories' doors. They themselves never wait their turn
+        self._queues = authorities is None  # at the authorities' doors. They themselves never wait their turn
         self._relays: dict[bytes, Relay] = {}  # by record
         self._saved_at = -math.inf
         self._ever_answered = False
@@ -74,7 +74,7 @@ class DirectoryClient:
         self._answers = self._source_count = self._silent_rounds = 0
         self._turned_away = False  # since the last answer
         self._busy_rounds = 0
-        self._queue_length = math.inf  # in seconds, by the word of the last directory to turn us away
+        self._queue_length = math.inf  # in seconds, by the word of the last authority to turn us away
         self._timer = host.timer(self._advance, now)
         listen(host, links, Heading.PART, self._on_part)
         listen(host, links, Heading.BUSY, self._on_busy)
@@ -82,7 +82,7 @@ class DirectoryClient:
 
     @property
     def network(self) -> Network:
-        """The directories in office, who may have succeeded those of the network file."""
+        """The authorities in office, who may have succeeded those of the network file."""
         return self.consensus.trusted
 
     @property
@@ -120,7 +120,7 @@ class DirectoryClient:
             self._timer.set_by(max(now, self._due_if_used))
 
     def accept(self, consensus: Consensus, now: float) -> None:
-        """Moves to an edition whose signatures have been checked, if it is newer."""
+        """Moves to a consensus whose signatures have been checked, if it is newer."""
         if consensus.rank <= self.consensus.rank:
             return
         self._relays = decode_records(consensus.records, self._relays)
@@ -187,7 +187,7 @@ class DirectoryClient:
         self._host.random.shuffle(self._standby)
         self._standby.sort(key=lambda source: source[0] == self._preferred)
         if self._turned_away and not self.current:
-            del self._standby[1:]  # the handshakes of a waiting crowd can swamp a directory by themselves
+            del self._standby[1:]  # the handshakes of a waiting crowd can swamp an authority by themselves
         self._in_round, self._began, self._preferred = True, now, None
         self._thorough = not (self.caught_up and self.current)
         self._fellows_asked, self._queue_length = False, math.inf
@@ -197,7 +197,7 @@ class DirectoryClient:
         if self._caches is None or self.current is None:
             return self._authorities()
         caches = [(relay.address, relay.key) for relay in self._caches(now)]
-        # The entry relays get the first chance even with a very old list: they may well be alive.
+        # The guards get the first chance even with a very old list: they may well be alive.
         stranded = self._silent_rounds >= SILENT_ROUNDS_BEFORE_AUTHORITIES
         if not caches or stranded or (self.caught_up and self._age(now) > LONG_ABSENCE):
             return caches + self._authorities()

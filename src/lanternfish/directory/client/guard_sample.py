@@ -1,6 +1,6 @@
 """A few relays that a user draws once and then keeps, so that time is not on an attacker's side.
 
-Nothing that happens to a circuit or link changes a sample. A member is replaced only when the directories
+Nothing that happens to a circuit or link changes a sample. A member is replaced only when the authorities
 delist it or its term ends, and then at a bounded rate.
 """
 

@@ -1,7 +1,7 @@
-"""Which of a user's six entry relays are in use: the first three that seem to work.
+"""Which of a user's six guards are in use: the first three that seem to work.
 
-A failed link proves nothing by itself, for it may be our own network that is down. So the entry is only a
-suspect until some other relay or directory answers. Then it rests, and the next in line stands in.
+A failed link proves nothing by itself, for it may be our own network that is down. So the guard is only a
+suspect until some other relay or authority answers. Then it rests, and the next in line stands in.
 """
 
 from lanternfish.directory.relays import Relay
@@ -20,7 +20,7 @@ class Guards:
         self._rests: dict[bytes, tuple[float, float]] = {}  # until when, and for how long
 
     def update(self, members: list[Relay]) -> None:
-        """A relay that the directories delist and list again has a clean record."""
+        """A relay that the authorities delist and list again has a clean record."""
         self._members = members
         ids = {relay.id for relay in members}
         self._suspects = {id: since for id, since in self._suspects.items() if id in ids}

@@ -1,6 +1,6 @@
 """Chooses the relays of a user's circuits in one role, downloading or seeding.
 
-The first hop is always one of the role's entry relays. A seeder's second hop comes from a small lasting set
+The first hop is always one of the role's guards. A seeder's second hop comes from a small lasting set
 too, because the downloader chooses the third and could otherwise wait for a middle of its own. No two hops
 that we choose share a relay, a family or a subnet.
 """
@@ -30,10 +30,10 @@ MAX_SHUNNED = 1024  # then the oldest is forgiven
 LAST_RESORT = 1e-6  # the appeal of a shunned relay: in a tiny network it may be the only way
 
 # A relay drawn by the list's weights gives way to any of these few that promises clearly more. They are drawn
-# by plain capacity, so that one which has less entry duty than the list suggests is found out.
+# by plain capacity, so that one which has less guard duty than the list suggests is found out.
 CHALLENGERS = 3
 MARGIN = 1.1
-# Cells a second. One channel needs no more, and to prefer more would leave a quiet network to its fastest.
+# Cells a second. One connection needs no more, and to prefer more would leave a quiet network to its fastest.
 AMPLE_FAIR_RATE = 1500.0
 SHUFFLE = 1.25  # within a sample, the best placed relay is taken unless another comes this close
 
@@ -49,7 +49,7 @@ class PathSelector:
         self.side = side
         self._random, self._directory_client = host.random, directory_client
         interval = directory_client.periods.new_guard
-        # Only some relays can be reached without IPv4, so such a network has entry relays of its own.
+        # Only some relays can be reached without IPv4, so such a network has guards of its own.
         self._ipv6_only = not host.has_ipv4
         name = f"entries-{side.value}" + "-ipv6" * self._ipv6_only
         self._guard_sample = GuardSample(host, name, GUARDS, GUARD_TERM, interval)
@@ -108,7 +108,7 @@ class PathSelector:
         trim(self._shunned, MAX_SHUNNED)
 
     def doubt(self, relay: Relay, now: float) -> None:
-        """It may be what spoilt a circuit. This shifts circuits among the entries, and adds none."""
+        """It may be what spoilt a circuit. This shifts circuits among the guards, and adds none."""
         self._load.doubt(relay, now)
 
     def guard_failed(self, relay: Relay, now: float) -> None:

@@ -1,4 +1,4 @@
-"""Fetches one document from one mirror, in parts, asking again for those that were lost."""
+"""Fetches one document from one cache, in parts, asking again for those that were lost."""
 
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import FIRST_PARTS, MAX_PARTS_ASKED, NO_NAME, Ask, Heading, Part
@@ -22,7 +22,7 @@ class DirectoryRequest:
         self._parts: dict[int, bytes] = {}
         self._last_asked = -1
         self._silent_asks = 0
-        self.serial = 0  # of the list on offer, by the mirror's own account
+        self.serial = 0  # of the list on offer, by the cache's own account
         self.due = 0.0  # when to ask again
 
     @property
@@ -39,7 +39,7 @@ class DirectoryRequest:
 
     @property
     def kept_waiting(self) -> bool:
-        """By a directory that is too busy even to say so."""
+        """By an authority that is too busy even to say so."""
         return self._gently and self.link is not None and self.link.kept_waiting
 
     def ask(self, now: float, copies: int = 1) -> None:

@@ -1,6 +1,6 @@
 """How likely each relay is to be chosen: what the list says about it, and what we have seen of its load.
 
-Relays' uplinks are what a busy network runs out of, so all of them should fill at the same pace. Entry duty
+Relays' uplinks are what a busy network runs out of, so all of them should fill at the same pace. Guard duty
 falls on the faster relays, and the other positions get whatever capacity that leaves.
 """
 
@@ -15,9 +15,9 @@ from lanternfish.host import trim
 from lanternfish.wire import sizes
 
 GUARD_DUTY = 1 / 5  # of all relayed bytes, for each side: a hidden seeder's path has five relays
-GUARD_CAPACITY = 0.8  # entries are the fastest relays that together hold this much of their side's capacity
+GUARD_CAPACITY = 0.8  # guards are the fastest relays that together hold this much of their side's capacity
 MIN_GUARD_CANDIDATES = 6
-MIN_SPARE = 0.1  # of its capacity, a relay's weight in other positions however much entry duty it has
+MIN_SPARE = 0.1  # of its capacity, a relay's weight in other positions however much guard duty it has
 
 DRAWS_BEFORE_SCAN = 24
 
@@ -98,7 +98,7 @@ def _guard_candidates(relays: list[Relay]) -> list[Relay]:
 
 
 def _guard_duty(candidates: list[Relay], duty: float) -> dict[bytes, float]:
-    """Capacity counts twice: in being drawn, and in the share of circuits beside two other entries."""
+    """Capacity counts twice: in being drawn, and in the share of circuits beside two other guards."""
     if not candidates:
         return {}
     typical = sum(relay.capacity**2 for relay in candidates) / sum(relay.capacity for relay in candidates)
@@ -110,7 +110,7 @@ def _guard_duty(candidates: list[Relay], duty: float) -> dict[bytes, float]:
 class Load:
     """The part that is one user's own: the cells a second that each relay would give a new circuit.
 
-    A channel runs at the pace of its narrowest relay, so capacity is left over unless all give the same.
+    A connection runs at the pace of its narrowest relay, so capacity is left over unless all give the same.
     """
 
     def __init__(self) -> None:

@@ -1,6 +1,6 @@
 """Serves the relay list to neighbours: as a difference from theirs if we still know it, otherwise whole.
 
-Askers keep track of what they lack, so a mirror holds nothing for them but a cache of recent documents.
+Askers keep track of what they lack, so a cache holds nothing for them but a cache of recent documents.
 """
 
 from lanternfish.directory.client.client import MAX_WAIT_FOR_A_TURN, DirectoryClient
@@ -23,9 +23,9 @@ from lanternfish.host import Host, budget, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Reader
 
-# Both tables forget their oldest. Editions share their records, so each costs 8 bytes a relay.
+# Both tables forget their oldest. Consensuses share their records, so each costs 8 bytes a relay.
 KEPT_CONSENSUSES = 48
-KEPT_DOCUMENTS = KEPT_CONSENSUSES + 16  # more than strangers can make us build for one edition
+KEPT_DOCUMENTS = KEPT_CONSENSUSES + 16  # more than strangers can make us build for one consensus
 KEPT_PARTS = budget.LIST_BYTES.entries // PART_SIZE  # of all documents. The largest has fewer
 
 BUSY_ABOVE = 0.15  # of queue in the uplink. Well below an asker's patience, or it would ask for all twice
@@ -35,7 +35,7 @@ class DirectoryCache:
     def __init__(
         self, host: Host, links: Links, directory_client: DirectoryClient, *, rationed: bool = False
     ) -> None:
-        """A `rationed` mirror finishes the transfers that it has begun before it takes on more."""
+        """A `rationed` cache finishes the transfers that it has begun before it takes on more."""
         self._host, self._links, self._directory_client, self._rationed = (
             host,
             links,
@@ -44,7 +44,7 @@ class DirectoryCache:
         )
         self._history: dict[bytes, Records] = {}  # by the header's digest
         self._documents: dict[bytes, tuple[int, list[bytes]]] = {}  # serial and parts, by name
-        self._names: dict[tuple[bytes | None, int], bytes] = {}  # of the newest edition's documents
+        self._names: dict[tuple[bytes | None, int], bytes] = {}  # of the newest consensus's documents
         self._booked_until = self._began_at = 0.0
         self._keep(directory_client.consensus, 0)
         directory_client.on_consensus.append(self._keep)
@@ -67,7 +67,7 @@ class DirectoryCache:
             return
         if not self._directory_client.caught_up:
             return  # what we read from disk may be old
-        # A transfer under way keeps its document, or a slow one would start again with every edition.
+        # A transfer under way keeps its document, or a slow one would start again with every consensus.
         name = ask.name if ask.name in self._documents else self._prepare(consensus, ask)
         serial, parts = self._documents[name]
         begins = len(parts) > FIRST_PARTS and (ask.name != name or FIRST_PARTS in ask.parts)
@@ -79,7 +79,7 @@ class DirectoryCache:
             self._began_at = now
         numbers = ask.parts if ask.name in (name, NO_NAME) else (0,)
         if begins and ask.name != name:
-            numbers = numbers[-1:]  # enough to make the offer: the asker takes the rest from one mirror only
+            numbers = numbers[-1:]  # enough to make the offer: the asker takes the rest from one cache only
         for number in numbers:
             if number < len(parts):
                 part = Part(echo, serial, name, len(parts), number, parts[number])

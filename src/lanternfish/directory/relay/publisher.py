@@ -1,4 +1,4 @@
-"""A relay's dealings with the directories: it knocks, answers their probes, and says when it is listed."""
+"""A relay's dealings with the authorities: it knocks, answers their probes, and says when it is listed."""
 
 import math
 from dataclasses import dataclass, field, replace
@@ -19,18 +19,18 @@ from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
-NEGLECTED_AFTER = 3  # probe intervals: the directory has probably forgotten us
+NEGLECTED_AFTER = 3  # probe intervals: the authority has probably forgotten us
 FIRST_KNOCK_PAUSE = 1.0  # doubles, up to this many probe intervals:
 MAX_KNOCK_PAUSE = 5
-SETTLING = 3.0  # once listed, time for the other directories and relays to get the same list
+SETTLING = 3.0  # once listed, time for the other authorities and relays to get the same list
 LISTING_REPORT_DELAY = 15.0  # before telling the operator what we are waiting for
-MAX_TRAINS = 3 * ATTEMPTS  # for one directory in a `regauge` period, so that a hostile one costs us little
+MAX_TRAINS = 3 * ATTEMPTS  # for one authority in a `remeasure` period, so that a hostile one costs us little
 NO_ANSWER = "no directory answers: check the network file, and that UDP can leave this machine"
 
 
 @dataclass(slots=True)
 class Contact:
-    """How things stand with one directory."""
+    """How things stand with one authority."""
 
     knock_link: Link | None = None
     probe_link: Link | None = None
@@ -194,7 +194,7 @@ class RelayPublisher:
         )
         if member and contact:
             contact.probe_link, contact.probed_at = link, now
-            # Rationed, or one directory could keep us asking itself and never the others.
+            # Rationed, or one authority could keep us asking itself and never the others.
             if (
                 serial > self._directory_client.consensus.serial
                 and now > contact.hinted_at + self._periods.probe / 2
@@ -215,7 +215,7 @@ class RelayPublisher:
     def _authenticate(
         self, link: Link, reader: Reader, now: float
     ) -> tuple[AuthorityInfo, Contact] | tuple[None, None]:
-        """A probe is answered in any case: it may come from a directory that we have yet to hear of."""
+        """A probe is answered in any case: it may come from an authority that we have yet to hear of."""
         seat, signature, members = reader.uint(1), reader.take(SIGNATURE_SIZE), self._members()
         if seat >= len(members):
             return None, None

@@ -1,4 +1,7 @@
-"""Circuits to meeting relays, built before they are needed. A new channel then costs one introduction."""
+"""Circuits to rendezvous points, built before they are needed.
+
+A new connection then costs one introduction.
+"""
 
 from collections.abc import Callable
 

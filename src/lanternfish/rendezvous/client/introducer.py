@@ -1,4 +1,6 @@
-"""Takes one introduction to a seeder's mailboxes, in the CREATE of circuits that close on the reply."""
+"""Takes one introduction to a seeder's introduction circuits, in the CREATE of circuits that close on the
+reply.
+"""
 
 import math
 from collections.abc import Callable
@@ -16,7 +18,7 @@ from lanternfish.wire.reader import sized
 COPIES = 2  # the last leg, from the introduction point to the seeder, is one cell that nobody repeats
 ACCEPTANCE_LASTS = 2.0  # after that it was evidently lost, or pushed out
 MIN_BID = 16
-# Under a second of one core, and more than ten cores can pay for all of a mailbox's turns.
+# Under a second of one core, and more than ten cores can pay for all of an introduction circuit's turns.
 MAX_BID = 2**13
 
 
@@ -32,7 +34,7 @@ class Introducer:
         self._host = host
         self._circuits = circuits
         self._introduction = introduction
-        self._on_undeliverable = on_undeliverable  # every mailbox is gone
+        self._on_undeliverable = on_undeliverable  # every introduction circuit is gone
         self._intro_circuits = host.random.sample(
             list(dict.fromkeys(descriptor.intro_circuits)), len(set(descriptor.intro_circuits))
         )
@@ -41,7 +43,7 @@ class Introducer:
         self._bid = 0
 
     def send(self, now: float, copies: int = COPIES) -> None:
-        """The mailboxes take turns."""
+        """The introduction circuits take turns."""
         for intro_circuit in [
             intro_circuit for intro_circuit in self._intro_circuits if intro_circuit not in self._attempts
         ]:
@@ -51,7 +53,9 @@ class Introducer:
             self._on_undeliverable(now)
 
     def follow(self, descriptor: SeederDescriptor, now: float) -> None:
-        """A newer record: the seeder has other mailboxes, or is back at those that it had left."""
+        """A newer descriptor: the seeder has other introduction circuits, or is back at those that it had
+        left.
+        """
         added = [
             intro_circuit
             for intro_circuit in dict.fromkeys(descriptor.intro_circuits)
@@ -78,7 +82,7 @@ class Introducer:
         self._intro_circuits.remove(intro_circuit)
         relay = paths.listed(intro_circuit.relay_id)
         path = None if relay is None else paths.choose(now, last=relay, busy=self._circuits.busy)
-        if path is None:  # it has left the list, or is our only entry relay
+        if path is None:  # it has left the list, or is our only guard
             return False
         self._intro_circuits.append(intro_circuit)
         self._attempts[intro_circuit] = self._circuits.build(
@@ -108,7 +112,8 @@ class Introducer:
             self._outbid(intro_circuit, price, now)
 
     def _outbid(self, intro_circuit: IntroCircuitAddress, price: Price, now: float) -> None:
-        # An honest crowd fills mailboxes too, and must not bid itself up for the sake of second copies.
+        # An honest crowd fills introduction circuits too, and must not bid itself up for the sake of second
+        # copies.
         if self._attempts or now < self._accepted_at + ACCEPTANCE_LASTS:
             return
         self._bid = min(MAX_BID, max(MIN_BID, 2 * price.score, 2 * self._bid))

@@ -1,4 +1,4 @@
-"""A downloader's search for seeders: it reads a collection's announcements at three ring relays at once."""
+"""A downloader's search for seeders: it reads a collection's descriptors at three ring relays at once."""
 
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
@@ -31,18 +31,18 @@ HOT_PAUSE = 20.0
 CALM_HOT_PAUSE = 80.0
 HOT_MEMORY = 300.0
 
-MAX_PEERS = 2048  # remembered, to report each record once; the longest unchanged is forgotten
-# What one ring relay may tell us, so that it cannot bury the others' records under its own inventions.
+MAX_PEERS = 2048  # remembered, to report each descriptor once; the longest unchanged is forgotten
+# What one ring relay may tell us, so that it cannot bury the others' descriptors under its own inventions.
 DESCRIPTOR_BURST = 80.0
 DESCRIPTORS_PER_SECOND = (
-    1.0  # twice as many during an alarm, when an origin's record may be behind a whole topic's
+    1.0  # twice as many during an alarm, when an origin's descriptor may be behind a whole topic's
 )
 
 R = TypeVar("R", bound=Descriptor)
 
 
 class Lookup(Generic[R]):
-    """Reports each record that `decode` accepts, unless it knows a later version from the same signer."""
+    """Reports each descriptor that `decode` accepts, unless it knows a later version from the same signer."""
 
     def __init__(
         self,
@@ -110,7 +110,9 @@ class Lookup(Generic[R]):
         return "the seeders that were announced do not answer" if self._versions else "nobody is seeding this"
 
     def forget(self, key: bytes) -> None:
-        """The signer's next record is reported whatever its version, for its clock may have been set back."""
+        """The signer's next descriptor is reported whatever its version, for its clock may have been set
+        back.
+        """
         if self._versions.pop(key, None) is not None:
             self._descriptors = {
                 descriptor: signer for descriptor, signer in self._descriptors.items() if signer != key
@@ -190,7 +192,7 @@ class _Reader:
         self._lookup = lookup
         self._topic = lookup._topic(now)
         self._circuit: Circuit | None = None
-        self._cursor = 0  # we have every record up to this serial number
+        self._cursor = 0  # we have every descriptor up to this serial number
         self._unanswered = 0
         self._found = False
         self._rationed = False  # the relay's allowance ran out at the cursor
@@ -271,7 +273,7 @@ class _Reader:
             self._leave(RETRY_PAUSE, now)
             return
         lookup.answered, self._unanswered, self._polled_at = True, 0, now
-        # A short allowance goes to the oldest records, or a stream of new ones would hide those for good.
+        # A short allowance goes to the oldest descriptors, or a stream of new ones would hide those for good.
         in_turn = page.after <= self._cursor
         whole = (in_turn or not self._rationed) and self._take(page, now)
         if self._circuit is None:

@@ -1,4 +1,4 @@
-"""Meeting circuits that a long-running node keeps ready, for whichever download starts next."""
+"""Rendezvous circuits that a long-running node keeps ready, for whichever download starts next."""
 
 from lanternfish.host import Host
 from lanternfish.onion import Circuits

@@ -1,4 +1,6 @@
-"""A downloader's circuit to a meeting relay, built ahead of need, and the invitation of one seeder to it."""
+"""A downloader's circuit to a rendezvous point, built ahead of need, and the invitation of one seeder
+to it.
+"""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -33,7 +35,7 @@ class _Invited:
 
 
 class RendezvousCircuit:
-    """`on_failed` comes at most once, and never after a channel has opened."""
+    """`on_failed` comes at most once, and never after a connection has opened."""
 
     def __init__(
         self,
@@ -78,7 +80,7 @@ class RendezvousCircuit:
         return self._invited is not None and self._deadline.armed
 
     def suits(self, descriptor: SeederDescriptor) -> bool:
-        """A public seeder is next to the meeting relay, which therefore has to be on its side."""
+        """A public seeder is next to the rendezvous point, which therefore has to be on its side."""
         return self._circuit is not None and (
             not descriptor.public or self.circuit.path[-1].side is Side.SEED
         )
@@ -96,7 +98,10 @@ class RendezvousCircuit:
         via: Callable[[bytes, float], object] | None = None,
         on_open: Callable[[Connection, float], object],
     ) -> None:
-        """Through the peer's mailboxes, or `via` a channel to it. It may come before `on_ready`."""
+        """Through the peer's introduction circuits, or `via` a connection to it.
+
+        It may come before `on_ready`.
+        """
         assert self._invited is None and len(hello) <= MAX_HELLO
         day = day_of(uri, self._host.unix_time(now))
         invitation = Invitation(day, self.circuit.path[-1].id, self._cookie, hello).encode()
@@ -117,16 +122,21 @@ class RendezvousCircuit:
             self._retry.set(now + RETRY_AFTER)
             introducer.send(now)
         else:
-            self._retry.set(now + 2 * RETRY_AFTER)  # a channel repairs its own losses, unless it is dead
+            self._retry.set(now + 2 * RETRY_AFTER)  # a connection repairs its own losses, unless it is dead
             via(introduction, now)
 
     def post(self, now: float) -> None:
-        """Sends the invitation through the mailboxes as well, for the channel that took it may be failing."""
+        """Sends the invitation through the introduction circuits as well, for the connection that took it may
+        be failing.
+        """
         if self.is_pending:
             self._retry.set(now)
 
     def follow(self, descriptor: SeederDescriptor, now: float) -> None:
-        """The invited peer has a newer record. It may have restarted, and have other mailboxes."""
+        """The invited peer has a newer descriptor.
+
+        It may have restarted, and have other introduction circuits.
+        """
         if self._invited is not None and self.is_pending:
             self._invited.introducer.follow(descriptor, now)
 

@@ -1,6 +1,6 @@
-"""A ring relay's announcements. It can read none of them, and keeps them in memory only.
+"""A ring relay's descriptors. It can read none of them, and keeps them in memory only.
 
-Seeders repeat their announcements, so a relay that comes back empty fills up again. Until then it is one
+Seeders repeat their descriptors, so a relay that comes back empty fills up again. Until then it is one
 replica of four, and an empty answer never means that there are no seeders.
 """
 
@@ -38,7 +38,7 @@ PAGES_PER_POLL = 4
 PAGES_PER_SECOND = 100.0  # for all readers together: about 1 Mbit/s
 PAGE_BURST = 64
 NEWS_INTERVAL = 0.5  # open readers are told of changes unasked, this often at most
-MAX_READERS_TOLD = 64  # beyond this they have to poll, or one announcement would cost us too many cells
+MAX_READERS_TOLD = 64  # beyond this they have to poll, or one descriptor would cost us too many cells
 FOLLOW_UP_DELAY = 0.02  # lets the reply that opens the circuit get ahead
 
 # A topic is hot above either figure. Its readers are then sent on to a wider part of the ring.
@@ -136,7 +136,7 @@ class DescriptorStore:
         circuit_end.on_cell = reader.on_cell
         circuit_end.on_close = partial(self._reader_left, position, reader)
         if board.is_hot(now):
-            # Everybody getting the same first records would send everybody to the same seeders.
+            # Everybody getting the same first descriptors would send everybody to the same seeders.
             descriptors = [slot.sealed for slot in board.slots.values()]
             sample = self._host.random.sample(descriptors, min(len(descriptors), DESCRIPTORS_PER_REPLY))
             return Page(0, 0, board.latest, True, tuple(sample)).encode()

@@ -1,7 +1,9 @@
-"""A relay's mailboxes. It passes introductions, which it cannot read, down circuits that seeders hold open.
+"""A relay's introduction circuits. It passes introductions, which it cannot read, down circuits that seeders
+hold open.
 
-A mailbox's circuit may get as little as two cells a second, so introductions wait here and leave many to a
-cell. That also limits what a flood can make a seeder do. There are no more mailboxes than circuits.
+An introduction circuit may get as little as two cells a second, so introductions wait here and leave many to
+a cell. That also limits what a flood can make a seeder do. There are no more introduction circuits than
+circuits.
 """
 
 from bisect import insort
@@ -19,9 +21,10 @@ from lanternfish.wire.reader import sized
 CELLS_PER_SECOND = 4.0
 CELL_BURST = 4.0
 
-# At either limit, a newcomer displaces the mailbox's lowest bid if it bids more, and is refused otherwise.
+# At either limit, a newcomer displaces the introduction circuit's lowest bid if it bids more, and is refused
+# otherwise.
 MAX_WAITING_PER_INTRO_CIRCUIT = 48
-# A mailbox may always hold one, or filling other mailboxes would shut it.
+# An introduction circuit may always hold one, or filling other introduction circuits would shut it.
 MAX_WAITING = budget.INTRODUCTIONS.entries
 SPENT_PROOFS_KEPT = budget.SPENT_PROOFS.entries  # the oldest are forgotten
 

@@ -1,4 +1,7 @@
-"""A relay's meetings: it joins two circuits that know the same cookie. Each waiting one is a circuit."""
+"""A relay's rendezvous points: it joins two circuits that know the same cookie.
+
+Each waiting one is a circuit.
+"""
 
 from functools import partial
 

@@ -1,4 +1,4 @@
-"""Keeps a seeder's records at their ring relays.
+"""Keeps a seeder's descriptors at their ring relays.
 
 Every announcement has a circuit of its own, which carries it in the CREATE and closes on the reply. So a ring
 relay cannot tell that two collections have the same seeder, and a seeder at rest holds nothing open there.
@@ -53,7 +53,7 @@ OUTBID_BACKOFF = 1200.0
 
 
 class Announcer:
-    """What all of a seeder's notices share: the way to the ring, and the budget."""
+    """What all of a seeder's descriptors share: the way to the ring, and the budget."""
 
     def __init__(
         self, host: Host, circuits: Circuits, directory_client: DirectoryClient, public: bool
@@ -90,7 +90,7 @@ class Announcer:
 
 
 class PublishedDescriptor:
-    """One collection's record, wherever it belongs."""
+    """One collection's descriptor, wherever it belongs."""
 
     def __init__(
         self,
@@ -111,7 +111,7 @@ class PublishedDescriptor:
         self._vigilant = vigilant
         self._patient_until = -math.inf
         self._descriptor: Descriptor | None = None
-        self._topics: dict[Topic, bytes] = {}  # each with the record sealed for it
+        self._topics: dict[Topic, bytes] = {}  # each with the descriptor sealed for it
         self._placements: dict[tuple[Topic, bytes], _Placement] = {}
         self._timer = announcer.host.timer(self._check_days)
 
@@ -233,7 +233,7 @@ class _Placement:
         return self._target > TOKEN_BID
 
     def renew(self, now: float) -> None:
-        """One under way is left to finish, so that the old record cannot arrive after the new."""
+        """One under way is left to finish, so that the old descriptor cannot arrive after the new."""
         if self._rest.armed:
             self._rest.set(now)
 
@@ -262,7 +262,7 @@ class _Placement:
         assert self._proof is not None
         announcer = self._announcer
         path = announcer.path_to(self.relay, now)
-        if path is None:  # it may be our only entry relay
+        if path is None:  # it may be our only guard
             self._fail(True, now)
             return False
         self._sent = self._published.sealed(self.topic)

@@ -1,4 +1,4 @@
-"""A seeder's mailboxes: circuits that it holds open to three introduction points, and keeps in repair."""
+"""A seeder's introduction circuits, which it holds open to three introduction points and keeps in repair."""
 
 from collections.abc import Callable
 
@@ -31,8 +31,8 @@ class IntroCircuits:
         self._circuits = circuits
         self._public = public
         self._on_introduction = on_introduction
-        self._on_change = on_change  # a mailbox has opened or moved
-        self.spells = 0  # how often a mailbox has opened while no other was open
+        self._on_change = on_change  # an introduction circuit has opened or moved
+        self.spells = 0  # how often an introduction circuit has opened while no other was open
         self._members = [_OwnIntroCircuit(self, now) for _ in range(INTRO_CIRCUITS)]
 
     @property
@@ -76,7 +76,9 @@ class IntroCircuits:
 
 
 class _OwnIntroCircuit:
-    """One mailbox as its seeder keeps it: the introduction point, the claim, and the circuit to it."""
+    """One introduction circuit as its seeder keeps it: the introduction point, the claim, and the circuit
+    to it.
+    """
 
     def __init__(self, owner: IntroCircuits, now: float) -> None:
         self.relay: Relay | None = None

@@ -1,4 +1,4 @@
-"""A seeder's way to one meeting, from the introduction until the downloader is heard there."""
+"""A seeder's way to one rendezvous point, from the introduction until the downloader is heard there."""
 
 from collections.abc import Callable
 from functools import partial
@@ -15,7 +15,7 @@ from lanternfish.wire.reader import sized
 BUILDS = 3
 
 # A build that has taken this long is probably stuck at a relay that is dying or throttled. Its verdict would
-# take seconds more, so another route is tried beside it. The meeting takes whichever comes first.
+# take seconds more, so another route is tried beside it. The rendezvous point takes whichever comes first.
 SECOND_ROUTE_AFTER = 1.5
 BUSY_PAUSE = 1.0
 GREETING_REPEATS = 6  # then the swarm's own patience decides

@@ -18,10 +18,11 @@ from lanternfish.rendezvous.service.join import Join
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
 
-# Collections that share mailboxes can be seen to have one seeder, but every set costs traffic at rest.
+# Collections that share introduction circuits can be seen to have one seeder, but every set costs traffic at
+# rest.
 MAX_INTRO_CIRCUIT_SETS = 4
 INTRODUCTIONS_REMEMBERED = 32_768  # against replays; the oldest are forgotten
-MAX_JOINS = 1024  # circuits still on their way to a meeting; further introductions are ignored
+MAX_JOINS = 1024  # circuits still on their way to a rendezvous point; further introductions are ignored
 
 Admit = Callable[[bytes, float], bytes | None]
 
@@ -69,7 +70,8 @@ class Listener:
 
     def _open_intro_circuits(self, now: float) -> IntroCircuits:
         def deliver(introduction: bytes, now: float) -> None:
-            # Answering for a collection of other mailboxes would show that the two have one seeder.
+            # Answering for a collection of other introduction circuits would show that the two have one
+            # seeder.
             offer = self._offers.get(introduction[:LABEL_SIZE])
             if offer is not None and offer._intro_circuits is intro_circuits:
                 offer.introduce(introduction, now)
@@ -170,7 +172,8 @@ class Offer:
     ) -> None:
         self._seeder_keys = SeederKeys(listener._secret, uri)
         self.key = self._seeder_keys.key
-        self.descriptor: SeederDescriptor | None = None  # our own record, once it names a mailbox
+        # Our own descriptor, once it names an introduction circuit.
+        self.descriptor: SeederDescriptor | None = None
         self._listener = listener
         self._intro_circuits = intro_circuits
         self._uri = uri
@@ -197,7 +200,7 @@ class Offer:
         return None if self._published.is_stored else "too few relays have taken the announcement"
 
     def introduce(self, introduction: bytes, now: float) -> None:
-        """For an introduction that came over a channel."""
+        """For an introduction that came over a connection."""
         if not self._closed and (refusal := self._listener._answer(self, introduction, now)):
             self._listener._host.drops[refusal] += 1
 
@@ -207,7 +210,7 @@ class Offer:
             self._timer.set(now)
 
     def close(self, now: float) -> None:
-        """Channels that are open stay so. The announcements lapse by themselves."""
+        """Connections that are open stay so. The announcements lapse by themselves."""
         if not self._closed:
             self._closed = True
             self._timer.cancel()
@@ -216,7 +219,7 @@ class Offer:
 
     def _update(self, now: float) -> None:
         intro_circuits, listener = self._intro_circuits.current, self._listener
-        # After an outage the record may say nothing new, but it tells waiting downloaders to try again.
+        # After an outage the descriptor may say nothing new, but it tells waiting downloaders to try again.
         state = intro_circuits, self._complete, max(1, self._intro_circuits.spells)
         if intro_circuits and state != self._announced:
             self._announced = state

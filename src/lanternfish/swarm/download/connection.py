@@ -1,4 +1,4 @@
-"""The downloader's end of one channel: what it has been asked for, and how well it delivers."""
+"""The downloader's end of one connection: what it has been asked for, and how well it delivers."""
 
 import math
 from collections.abc import Callable
@@ -21,29 +21,30 @@ MIN_RATE = 0.25
 # About what arrives while a request waits for an acknowledgement to carry it.
 CHUNKS_PER_ACK = 16
 
-# What a new channel is expected to deliver at most, whatever its relays hint.
+# What a new connection is expected to deliver at most, whatever its relays hint.
 HOPEFUL_RATE = 100.0
 HOPE_WEIGHT = 0.5  # it weighs as much as this much measuring
 
 # Measuring starts a round trip after the first request. That figure is the seeder's word, so it has a limit.
 MAX_GRACE = 5.0
 
-# A first guess at a channel's round trip, as a multiple of that of our own half.
+# A first guess at a connection's round trip, as a multiple of that of our own half.
 PUBLIC_RTT, HIDDEN_RTT = 1.4, 2
-HORIZON_RTTS, HORIZON_SLACK = 2.2, 0.3  # see `Feed.horizon`
+HORIZON_RTTS, HORIZON_SLACK = 2.2, 0.3  # see `DownloadConnection.horizon`
 # The pause that loss alone may explain, beyond a round trip: these seconds, and the time of these chunks.
 SILENCE_SLACK, MAX_RUN_LOST = 0.6, 12
-# An idle channel carries a keepalive every ten seconds, and loses one in three on a bad path.
+# An idle connection carries a keepalive every ten seconds, and loses one in three on a bad path.
 IDLE_SILENCE = 45.0
 
-# A relay whose line has slowed lets a trickle through, so its channels are never silent. They lose more than
-# any sound path does, and fall to a part of their usual rate.
+# A relay whose line has slowed lets a trickle through, so its connections are never silent. They lose more
+# than any sound path does, and fall to a part of their usual rate.
 CHOKED_LOSS = 0.5
 CHOKED_RATE = 0.4
 USUAL_RATE_LIFE = 8.0  # a past rate fades by a factor of e in this time
-SUSPECT_SILENCE = 0.5  # see `Feed.silence`. A false alarm costs one channel too many for a while
+# See `DownloadConnection.silence`. A false alarm costs one connection too many for a while.
+SUSPECT_SILENCE = 0.5
 
-LIVELY = 0.7  # a channel heard this recently may carry an invitation
+LIVELY = 0.7  # a connection heard this recently may carry an invitation
 STARVED_AFTER = 1.0
 
 # In our own uplink, so that our seeding does not hold up our downloading.
@@ -59,14 +60,14 @@ class PeerState:
     taken: int = 0  # parcels that it is sending to others who seed
     connections: list["DownloadConnection"] = field(default_factory=list)
     invitations: int = 0
-    doubtful: int = 0  # of its feeds and invitations, those that are too late to count on
+    doubtful: int = 0  # of its connections and invitations, those that are too late to count on
     failures: int = 0  # since it last answered
     rest_until: float = 0
     scouted_at: float = -math.inf
-    worth: float | None = None  # the rate that a channel to it last gave
+    worth: float | None = None  # the rate that a connection to it last gave
     banned: bool = False
     irreplaceable: bool = False  # it has pieces that the rest of the swarm lacks
-    full_until: float = 0  # its own uplink is what holds our channels back
+    full_until: float = 0  # its own uplink is what holds our connections back
 
     @property
     def established(self) -> int:
@@ -112,7 +113,7 @@ class DownloadConnection:
         self.measured_for: float = 0
         self.doubted = False  # its relays have been held to account for its present trouble
         self.retires_at: float | None = None  # if set, it only finishes what it has been asked for
-        self.fed_at = now  # when its supplier last had work for it
+        self.fed_at = now  # when its peer last had work for it
         self._counted, self._counted_at = 0, now
         self._rate_when_heard = self.rate
         self._expected_since = now
@@ -141,7 +142,7 @@ class DownloadConnection:
         return HORIZON_RTTS * self.receiver.rtt + HORIZON_SLACK + CHUNKS_PER_ACK / self.rate
 
     def starved(self, now: float) -> bool:
-        """Its supplier has nothing that we need."""
+        """Its peer has nothing that we need."""
         return now > self.fed_at + STARVED_AFTER
 
     def retire(self, now: float) -> None:

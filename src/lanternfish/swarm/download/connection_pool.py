@@ -1,4 +1,7 @@
-"""The channels of one download: opens them, watches them, and replaces them. `roster` says with whom."""
+"""The connections of one download: opens them, watches them, and replaces them.
+
+`peer_list` says with whom.
+"""
 
 from functools import partial
 from typing import Protocol
@@ -24,20 +27,20 @@ from lanternfish.wire import Malformed, Reader
 MAX_INVITATIONS = 16
 SPARE_CIRCUITS = 2
 
-# Channels to peers that have nothing for us just now cost next to nothing, so they do not count towards
-# the size of the fleet. This many of them may be kept on top of it.
+# Connections to peers that have nothing for us just now cost next to nothing, so they do not count towards
+# the size of the connection pool. This many of them may be kept on top of it.
 MAX_STARVED = 8
 
-# A channel is given up once it has been silent for this many times what loss would explain.
+# A connection is given up once it has been silent for this many times what loss would explain.
 DEAD_SILENCE = 2.0
 
-# Slow channels are replaced one by one. But a relay that has slowed to a crawl spoils several at once.
+# Slow connections are replaced one by one. But a relay that has slowed to a crawl spoils several at once.
 REPLACE_INTERVAL = 1.5
 CRAWLING = 0.08
 
 
 LATE = 3.5  # for an invitation, of which 95% are answered in 2.1 s
-MAX_DOUBTFUL = 6  # channels to one peer that are being replaced before they have failed
+MAX_DOUBTFUL = 6  # connections to one peer that are being replaced before they have failed
 
 FAILURES_WHEN_OUTDATED = 4  # then any record of the peer's is as likely to work as the one we have
 
@@ -51,7 +54,7 @@ _CHUNK = int(Down.CHUNK)  # looked up once, not for every chunk
 
 
 class PoolOwner(Protocol):
-    """What a fleet works for."""
+    """What a connection pool works for."""
 
     def wants_manifest(self) -> bool: ...
 
@@ -63,7 +66,7 @@ class PoolOwner(Protocol):
     ) -> None: ...
 
     def on_holdings(self, connection: DownloadConnection, now: float) -> None:
-        """The feed is new, or its supplier's holdings have changed."""
+        """The connection is new, or its peer's holdings have changed."""
 
     def on_lost(self, connection: DownloadConnection, now: float) -> None: ...
 
@@ -81,7 +84,7 @@ class ConnectionPool:
         downlink: Downlink | None = None,
     ) -> None:
         self.connections: list[DownloadConnection] = []
-        self.size = 1  # how many feeds should be at work
+        self.size = 1  # how many connections should be at work
         self.seeds = False  # whether what it fetches will be passed on
         self._host = host
         self._paths = circuits.paths
@@ -117,7 +120,10 @@ class ConnectionPool:
         self._peer_list.own_key = key
 
     def resize(self, pieces: int | None, pieces_left: int, now: float) -> None:
-        """Chooses `size`. A fleet that is never resized keeps exactly the size that it was given."""
+        """Chooses `size`.
+
+        A connection pool that is never resized keeps exactly the size that it was given.
+        """
         self._peer_list.fixed = False
         self.size = sizing.pool_size(
             pieces, pieces_left, self._peer_list.others_downloading, self._circuit_pool.rivals
@@ -207,7 +213,7 @@ class ConnectionPool:
             peer.doubtful = min(late.count(peer), MAX_DOUBTFUL) if has_answered else 0
 
     def _doubt_path(self, bad: DownloadConnection, now: float) -> None:
-        """The fault may be in the seeder's half. It is not at a relay that carries a sound channel."""
+        """The fault may be in the seeder's half. It is not at a relay that carries a sound connection."""
         sound = [
             connection
             for connection in self.connections
@@ -278,7 +284,8 @@ class ConnectionPool:
     def _send_invitation(self, rendezvous: RendezvousCircuit, peer: PeerState, now: float) -> None:
         hello = Hello(
             token=derive(self._secret, peer.descriptor.key, messages.TOKEN),
-            # A fixed fleet opens all at once, and each circuit was told what just one more would get.
+            # A fixed connection pool opens all at once, and each circuit was told what just one more would
+            # get.
             fair_rate=messages.coarse(
                 rendezvous.circuit.fair_rate / (self.size if self._peer_list.fixed else 1)
             ),
@@ -287,7 +294,7 @@ class ConnectionPool:
             wants_manifest=self._owner.wants_manifest(),
             seeds=self.seeds,
         )
-        # Through an open channel if there is a lively one, which spares the peer's introduction points.
+        # Through an open connection if there is a lively one, which spares the peer's introduction points.
         lively = [
             connection for connection in peer.connections if connection.lively(now) and not peer.failures
         ]

@@ -5,20 +5,25 @@ from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.messages import Up
 
-# When what is missing would take all feeds together this long, the fastest few are each asked for all of it.
+# When what is missing would take all connections together this long, the fastest few are each asked for all
+# of it.
 LAST_GASP = 0.15
 LAST_GASP_CHUNKS = 4
 LAST_GASP_CONNECTIONS = 3
 
-# The first parcels that a player waits for are asked of several feeds at once, so that hardly a chunk needs
-# repair, which takes round trips. Each feed gives this much of its time to that (journal/web-page.md).
+# The first parcels that a player waits for are asked of several connections at once, so that hardly a chunk
+# needs repair, which takes round trips. Each connection gives this much of its time to that
+# (journal/web-page.md).
 RUSH_PARCELS = 2
 RUSH_COPIES = 4
 RUSH_TIME = 1.5
 
 
 def end_game(table: RequestTable, connections: list[DownloadConnection], copies: bool, now: float) -> None:
-    """Everything has been started. What matters now is when the last chunk arrives. Fastest feed first."""
+    """Everything has been started.
+
+    What matters now is when the last chunk arrives. Fastest connection first.
+    """
     missing = sum(partial_piece.missing.bit_count() for partial_piece in table.open.values())
     last_gasp = missing <= LAST_GASP_CHUNKS + LAST_GASP * sum(connection.rate for connection in connections)
     for rank, connection in enumerate(connections):

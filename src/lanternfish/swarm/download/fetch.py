@@ -1,4 +1,4 @@
-"""Gets parcels from the swarm: joins a fleet to a schedule, and has what arrives checked.
+"""Gets parcels from the swarm: joins a connection pool to a schedule, and has what arrives checked.
 
 Nothing leaves here unless it matches the link.
 """
@@ -129,7 +129,7 @@ class Fetch:
             self.pool.review(now)
         if self._turn and self._manifest_parts is not None:
             self._give_turns(now)
-        # Every channel brings a small manifest anyway, and more copies would use up its relays' credit.
+        # Every connection brings a small manifest anyway, and more copies would use up its relays' credit.
         self._scheduler.endgame_allowed = not self.wants_manifest()
         self._scheduler.assign(self.pool.connections, now)
 

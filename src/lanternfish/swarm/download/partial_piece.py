@@ -45,7 +45,7 @@ class PartialPiece:
         return b"".join(self.chunks)
 
     def reject(self, wrong: list[range]) -> list[PeerState]:
-        """Forgets the chunks under these wrong bytes. Returns the suppliers who are certainly to blame.
+        """Forgets the chunks under these wrong bytes. Returns the peers who are certainly to blame.
 
         Where several sent parts of one block, its chunks are kept until the truth is known.
         """

@@ -1,4 +1,4 @@
-"""The peers that one download knows of: which to invite next, and which channel to give up."""
+"""The peers that one download knows of: which to invite next, and which connection to give up."""
 
 import math
 from random import Random
@@ -18,28 +18,29 @@ REST_AFTER_STARVING = 15.0
 STARVED_FOR_TOO_LONG = 12.0
 LATELY = 1.0  # a peer that delivered this recently is alive
 
-# Channels to one peer are added by halves, once the last ones have been measured for this long.
+# Connections to one peer are added by halves, once the last ones have been measured for this long.
 PROVEN_AFTER = 2.5
 
-# A channel that has had time to show its pace, and is this far below the mean, makes way for another.
+# A connection that has had time to show its pace, and is this far below the mean, makes way for another.
 TRIAL_TIME = 8.0
 LAGGARD = 0.4
 
-# Channels beyond the number wanted that are let be, since that number wavers.
+# Connections beyond the number wanted that are let be, since that number wavers.
 SURPLUS = 1
-KEPT_WHILE_EXPLORING = 2  # a peer's channels beyond these make way for peers not yet tried
+KEPT_WHILE_EXPLORING = 2  # a peer's connections beyond these make way for peers not yet tried
 
-# What one more channel to a peer promises, as factors of what a channel usually brings.
+# What one more connection to a peer promises, as factors of what a connection usually brings.
 COMPLETE_BONUS = 1.5  # for an untried peer that has every piece
 PUBLIC_BONUS = 2.0  # its cells cross three relays instead of five
 LUCK = 0.7, 1.3  # so that downloaders who know the same do not all choose the same
-CROWDING = 1.5  # the power of its number of channels by which the promise falls
+CROWDING = 1.5  # the power of its number of connections by which the promise falls
 
 
 class PeerList:
     def __init__(self, random: Random) -> None:
         self.peers: dict[bytes, PeerState] = {}
-        self.fixed = True  # the number of channels is not ours to choose, and only broken ones are replaced
+        # The number of connections is not ours to choose, and only broken ones are replaced.
+        self.fixed = True
         self.own_key = b""
         self._random = random
         self._answering = 0
@@ -105,7 +106,7 @@ class PeerList:
     def to_replace(
         self, connections: list[DownloadConnection], size: int, full: bool, now: float
     ) -> DownloadConnection | None:
-        """A feed whose place would be better used by another, if there is one."""
+        """A connection whose place would be better used by another, if there is one."""
         waiting = [s for s in self.peers.values() if not s.established and self.room(s, False, now)]
         starved = [
             connection
@@ -138,7 +139,7 @@ class PeerList:
         return sizing.connections_to_one(peer.rate, self._answering, self._rivals, now < peer.full_until)
 
     def _promise(self, peer: PeerState, typical: float) -> float:
-        """What one more channel to this supplier should bring, with some luck mixed in."""
+        """What one more connection to this peer should bring, with some luck mixed in."""
         if peer.connections:
             worth = sum(connection.rate for connection in peer.connections) / len(peer.connections)
         elif peer.worth is None:

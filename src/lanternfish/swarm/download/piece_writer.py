@@ -55,7 +55,7 @@ class PieceWriter:
         self._wanted = wanted
         self._lacking = wanted - held
         self._owner = owner
-        self._checked: dict[int, bytes] = {}  # bounded by the worktable, which counts these as in memory
+        self._checked: dict[int, bytes] = {}  # bounded by the request table, which counts these as in memory
         self._suspected: list[int] = []
         self._audited = False
         self._fresh_until = -math.inf  # of the last reading back; infinite while that is under way

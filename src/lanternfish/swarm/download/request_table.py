@@ -1,6 +1,7 @@
 """The parcels that are under way, and who has been asked for which of their chunks.
 
-It keeps the books and makes no choices. Every chunk that a feed has been asked for belongs to an open parcel.
+It keeps the books and makes no choices. Every chunk that a connection has been asked for belongs to an open
+parcel.
 """
 
 from collections.abc import Callable
@@ -93,7 +94,7 @@ class RequestTable:
         self.open[partial_piece.number] = self.with_free[partial_piece.number] = partial_piece
 
     def cover_for(self, connection: DownloadConnection) -> None:
-        """The feed may yet deliver, but nothing waits for it any longer."""
+        """The connection may yet deliver, but nothing waits for it any longer."""
         for number, chunks in connection.asked.items():
             self._set_free(self.open[number], chunks, connection)
 
@@ -108,7 +109,7 @@ class RequestTable:
             self.picker.unstarted |= 1 << number
 
     def release(self, connection: DownloadConnection, parcels: int = -1) -> None:
-        """Takes back what was asked of a feed, of these parcels or of all."""
+        """Takes back what was asked of a connection, of these parcels or of all."""
         for number, chunks in list(connection.asked.items()):
             if parcels >> number & 1:
                 self.take_back(connection, number, chunks)

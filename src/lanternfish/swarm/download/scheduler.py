@@ -1,7 +1,8 @@
-"""Which feed is asked for which chunks.
+"""Which connection is asked for which chunks.
 
-Each feed holds a few round trips of work at its own rate, so work flows to the fast ones without anybody
-ranking them, and is taken back from one that slows down. journal/scheduling.md tells how this came about.
+Each connection holds a few round trips of work at its own rate, so work flows to the fast ones without
+anybody ranking them, and is taken back from one that slows down. journal/scheduling.md tells how this came
+about.
 """
 
 from lanternfish.swarm import bits
@@ -10,20 +11,20 @@ from lanternfish.swarm.download.connection import CHUNKS_PER_ACK, DownloadConnec
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.request_table import RequestTable
 
-# A feed that can fetch a parcel in this long takes it whole. Slower ones share parcels, so that pieces
+# A connection that can fetch a parcel in this long takes it whole. Slower ones share parcels, so that pieces
 # still get finished, verified and passed on.
 BITE_TIME = 2.0
 MIN_BITE = 4
 
-# A young channel's rate multiplies each round trip, faster than we can measure it.
+# A young connection's rate multiplies each round trip, faster than we can measure it.
 YOUTH_IN_ROUND_TRIPS = 6
 YOUTH_DEPTH = 2.0
 
-# In multiples of a feed's horizon: a backlog that is cut back, and a request that is given up.
+# In multiples of a connection's horizon: a backlog that is cut back, and a request that is given up.
 OVERLOADED = 2.0
 OVERDUE = 3.0
 
-# A slow channel acknowledges only every several seconds, and repairs a loss no sooner. That is too long to
+# A slow connection acknowledges only every several seconds, and repairs a loss no sooner. That is too long to
 # wait for the last few chunks of a parcel.
 STRAGGLERS = 6
 
@@ -35,16 +36,16 @@ class Scheduler:
         self._table = table
 
     def assign(self, connections: list[DownloadConnection], now: float) -> None:
-        """Brings every feed's work up or down to what suits it now."""
+        """Brings every connection's work up or down to what suits it now."""
         healthy = []
         for connection in connections:
             if connection.outstanding and connection.silence(now) > 1:
                 self._table.cover_for(connection)
-                connection.fed_at = now  # it lacks no work, and must not keep others to its supplier away
+                connection.fed_at = now  # it lacks no work, and must not keep others to its peer away
             elif self._table.only in (None, connection.peer):
                 healthy.append(connection)
         if healthy:
-            # Until a feed has delivered something, its rate is only a hope.
+            # Until a connection has delivered something, its rate is only a hope.
             self._share_out(
                 sorted(healthy, key=lambda connection: (not connection.delivered, -connection.rate)), now
             )
@@ -70,7 +71,7 @@ class Scheduler:
         for number, due_at in list(connection.due_at.items()):
             if now > due_at + timeout:
                 self._table.take_back(connection, number, connection.asked[number])
-                connection.demote()  # or a supplier that withholds a few chunks would be handed them again
+                connection.demote()  # or a peer that withholds a few chunks would be handed them again
         depth = _depth(connection, now)
         if connection.outstanding > _depth(connection, now, OVERLOADED) + connection.rate * BITE_TIME:
             for number, chunks in reversed(list(connection.asked.items())):
@@ -82,10 +83,11 @@ class Scheduler:
         while connection.outstanding < depth and not connection.retires_at and table.throttle.left(now) > 0:
             if (partial_piece := self._work_for(connection)) is None:
                 if table.has_room:
-                    return  # its supplier has nothing that we need
+                    return  # its peer has nothing that we need
                 break
             chunks = partial_piece.free & ~connection.asked.get(partial_piece.number, 0)
-            if not partial_piece.tainted:  # a tainted one goes to one feed, so that a second failure names it
+            # A tainted one goes to one connection, so that a second failure names it.
+            if not partial_piece.tainted:
                 bite = max(MIN_BITE, depth - connection.outstanding, connection.rate * BITE_TIME)
                 chunks = bits.head(chunks, int(bite))
             table.ask(connection, partial_piece, chunks, now)
@@ -112,7 +114,9 @@ class Scheduler:
         return None
 
     def _try_out(self, connection: DownloadConnection, now: float) -> None:
-        """Lets a new feed show that it delivers, even if others that have not done so hold all the work."""
+        """Lets a new connection show that it delivers, even if others that have not done so hold all the
+        work.
+        """
         if connection.delivered or connection.outstanding:
             return
         for number, partial_piece in self._table.open.items():

@@ -1,4 +1,4 @@
-"""How many channels a download keeps at work. journal/fleet-size.md has the measurements.
+"""How many connections a download keeps at work. journal/fleet-size.md has the measurements.
 
 Relays are fair to circuits, so when they are full, this number is a download's share of the network. If
 every download took the same, a flash crowd for one collection would take the network from everybody else,
@@ -27,14 +27,14 @@ QUIET_RIVALS = 4.0
 QUIET_CIRCUITS = 36  # divided among those rivals
 MAX_CIRCUITS_WHEN_QUIET = 24
 
-# Chunks a second. Thin channels need more acknowledgements, and finish pieces later. That is worth paying
-# to get round a slow relay, but not where the limit is a line that all the channels share.
+# Chunks a second. Thin connections need more acknowledgements, and finish pieces later. That is worth paying
+# to get round a slow relay, but not where the limit is a line that all the connections share.
 THIN_CONNECTION = 25.0
 THICK_CONNECTION = 250.0
 
 
 def first_circuits(rivals: float) -> int:
-    """Most fetches are small, and over before more channels could be added."""
+    """Most fetches are small, and over before more connections could be added."""
     return FIRST_CIRCUITS if rivals < QUIET_RIVALS else FIRST_CIRCUITS_WHEN_BUSY
 
 

@@ -1,7 +1,7 @@
 """What a download does while nothing arrives: it tries every peer it knows, many at a time and each in turn.
 
-A fleet invites a few peers and prefers the promising. But most of those announced may have left, or be an
-attacker's inventions, and nothing tells them from a real seeder except asking.
+A connection pool invites a few peers and prefers the promising. But most of those announced may have left, or
+be an attacker's inventions, and nothing tells them from a real seeder except asking.
 """
 
 from collections.abc import Callable, Iterable
@@ -17,8 +17,8 @@ FLOWING_CHUNKS = 16
 
 # A silent peer takes ten seconds to give up on, and three ring relays can name some 200.
 MAX_SCOUTS = 80
-SCOUTS_PER_SECOND = 16  # three circuits each, which the entry relays allow
-TRIAL_TIME = 4.0  # for a channel that opens but brings nothing
+SCOUTS_PER_SECOND = 16  # three circuits each, which the guards allow
+TRIAL_TIME = 4.0  # for a connection that opens but brings nothing
 FIRST_REST, MAX_REST = 3.0, 60.0
 
 

@@ -1,4 +1,4 @@
-"""The seeder's end of one channel: turns requests into chunks, and tells of changes in what it holds."""
+"""The seeder's end of one connection: turns requests into chunks, and tells of changes in what it holds."""
 
 import math
 from collections import deque
@@ -15,7 +15,7 @@ from lanternfish.transport import Sender
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.sizes import CHUNK
 
-# An honest downloader has far fewer requests open; one that goes beyond loses the channel.
+# An honest downloader has far fewer requests open; one that goes beyond loses the connection.
 MAX_WANTED_PARCELS = 1024
 
 # Chunks are cut this far ahead of the pace, so that the sender never waits for the disk.
@@ -147,7 +147,7 @@ class UploadConnection:
                 case Up.WATCH if not self._watched:
                     self._watched = self._news_due = True
                 case Up.WATCH if not self._news_due:
-                    self._told &= ~self._piece_reader.held  # other channels may have said otherwise
+                    self._told &= ~self._piece_reader.held  # other connections may have said otherwise
                 case Up.ENDGAME:
                     self._sender.copies = ENDGAME_COPIES
                 case Up.INTRODUCE:
@@ -218,10 +218,10 @@ class UploadConnection:
 
     def _cut(self, number: int, parcel: bytes) -> None:
         real = bits.first(messages.chunk_count(len(parcel)))
-        # A slow channel takes only a little, or hundreds of them would each pin a whole parcel.
+        # A slow connection takes only a little, or hundreds of them would each pin a whole parcel.
         chunks = bits.head(self._wanted.get(number, 0) & real, 4 * self._low)
         self._strike(number, chunks | ~real)
-        if self._seeds:  # not when it is asked for: a new channel cancels most of its first requests
+        if self._seeds:  # not when it is asked for: a new connection cancels most of its first requests
             self._piece_reader.taken |= 1 << number
             self._knows_taken |= 1 << number
         self._ready.extend(messages.chunk_messages(number, parcel, chunks))

@@ -10,7 +10,7 @@ from lanternfish.swarm import bits
 from lanternfish.swarm.messages import manifest_parts
 from lanternfish.wire.sizes import MAX_PARCEL
 
-# Slow channels take a parcel a few chunks at a time, and a swarm asks for the same new ones.
+# Slow connections take a parcel a few chunks at a time, and a swarm asks for the same new ones.
 # The least recently used goes first. One cache serves all of a node's collections.
 MAX_CACHED_PARCELS = 96
 
@@ -39,7 +39,7 @@ class PieceReader:
         self.held = pieces << self.parts | bits.first(self.parts)
         self.is_origin = self.held == self.everything
         self.taken = 0  # sent, at least in part, to downloaders who seed
-        self._waiting: dict[int, list[Loaded]] = {}  # each outlet waits for one parcel at most
+        self._waiting: dict[int, list[Loaded]] = {}  # each upload connection waits for one parcel at most
         self._unreadable = 0
         self._retry = host.timer(self._offer_unreadable)
         self.recovered = 0  # pieces that were found damaged, and later sound

@@ -18,20 +18,22 @@ from lanternfish.swarm.wait import Wait
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK
 
-# Over all of a node's collections. At the limit, a newcomer takes the place of an idle channel or of one
+# Over all of a node's collections. At the limit, a newcomer takes the place of an idle connection or of one
 # of the greediest downloader's; failing that it is refused.
 MAX_CONNECTIONS = 512
 IDLE_ENOUGH_TO_EVICT = 20.0
 
-# Chunks kept for repeating: 100 MB, or 400 Mbit/s for two seconds. Beyond it the fullest channel is closed.
+# Chunks kept for repeating: 100 MB, or 400 Mbit/s for two seconds. Beyond it the fullest connection is
+# closed.
 MAX_IN_FLIGHT = 80_000
 
 # Copies of what is in flight come after chunks that have not been sent at all.
 COPY_WEIGHT = 0.3
 
-# A lost cell has used our uplink for nothing, so a downloader's share goes to those of its channels
+# A lost cell has used our uplink for nothing, so a downloader's share goes to those of its connections
 # that deliver nearly as well as its best. Not to the best alone: its path may be slow, and what it leaves
-# goes to strangers. Below that, a channel's weight falls with this power of the chance that its cells arrive.
+# goes to strangers. Below that, a connection's weight falls with this power of the chance that its cells
+# arrive.
 GOOD_ENOUGH = 0.97
 CHOOSINESS = 16
 MIN_MERIT = 0.05
@@ -94,7 +96,7 @@ class Seeder:
             self._timer.set(now + REVIEW_INTERVAL)
 
     def _weigh(self, now: float) -> None:
-        """The uplink is fair between lanes. Weights make it fair between downloaders instead."""
+        """The uplink is fair between flow queues. Weights make it fair between downloaders instead."""
         by_token: dict[bytes, list[UploadConnection]] = {}
         for connection in self._connections:
             by_token.setdefault(connection.token, []).append(connection)

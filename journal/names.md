@@ -1,0 +1,60 @@
+# Names
+
+**The problem.** The code had a vocabulary of its own: entries, editions, meetings, mailboxes, feeds, outlets,
+fleets. Nearly each stood for something that Tor, QUIC or BitTorrent had already named, so a reader who knew
+the field had to learn it twice. "Guard", "consensus" and "authority" were in no document. "Link" and "share"
+each had three meanings. `directory`, `rendezvous` and `swarm` mixed the code of several roles in one flat
+folder, so the names of files did not say what runs on whose machine.
+
+**The choice.** The field's word wherever there is one, and otherwise a plain description. Packages are divided
+by role, and the import linter holds the roles apart. The lab is no longer installed. Entries in this journal
+from before the change keep their old words, and this table translates them.
+
+| before | now | whose word |
+|---|---|---|
+| entry | guard | Tor |
+| edition of the relay list | consensus | Tor |
+| directory, office | authority | Tor |
+| council, sitting | voting, voting round | Tor |
+| census, roll, speed gauge | reachability tester, known relays, bandwidth scanner | Tor |
+| follower, mirror, registrar | directory client, directory cache, relay publisher | Tor |
+| meeting | rendezvous point, or the rendezvous circuit to it | Tor |
+| mailbox, courier | introduction circuit, introducer | Tor |
+| a seeder's record | descriptor | Tor |
+| spares, reserve | circuit pool, preemptive circuits | Tor |
+| channel | connection | QUIC |
+| feed, outlet | download connection, upload connection | |
+| supplier, roster, fleet | peer state, peer list, connection pool | BitTorrent |
+| worktable, assembly, hurry | request table, partial piece, endgame | BitTorrent |
+| share link | share URI | BitTorrent's magnet URI |
+| intent | resume data | libtorrent |
+| lane, share | flow queue, fair rate | fair queueing |
+| allowance | token bucket; in an acknowledgement, `max_rate` | |
+| governor, witness | uplink estimator, neighbour | |
+| scouts, alarm | stall recovery, flood alarm | |
+| keeper, stock, shelf | piece writer, piece reader, shared path | |
+| party | netblock | |
+
+**What kept its spelling.** Bytes on the wire, labels in key derivation (`"lanternfish channel"`), keys of stored
+values (`"herald secret"`), and every command, flag, event and JSON field. Changing those would cost users their
+keys or their scripts, and gain them nothing. "Announce" stays, because it is BitTorrent's word for the act.
+Parcel, chunk and side name things that are our own.
+
+**How we know that nothing else changed.** `python -m lab fingerprint` hashes the bytes, sender, destination and
+time of every datagram in a simulated run. It gave the same hashes before and after:
+
+    python -m lab fingerprint yardstick/workloads/smoke.json
+    python -m lab fingerprint yardstick/workloads/single-hidden.json --scale 0.25
+    python -m lab fingerprint yardstick/workloads/storm.json --scale 0.03
+
+The simulator runs neither the commands nor the daemon. For those, the tests passed, and the package's string
+literals were compared: only quoted type names differ.
+
+**What went wrong.** The renaming was done by a script, token by token, which refused to give two names in one
+scope the same spelling. It could not see names that are also text. Click names a command after its function, so
+the first attempt turned `lanternfish directory` into `lanternfish authority`, and a test caught it. The fields
+of `ResumeData`, of a catalogue's `Item` and of the API's parameters are stored or sent by name, so they are still
+called `link`.
+
+**Left as it is.** The three roles of `directory` are layered and not independent, because an authority is also
+a cache and a cache is also a client. Likewise `swarm/download` imports `swarm/upload`, because a download seeds.
