@@ -23,7 +23,7 @@ def test_the_vectors_of_the_protocol_document():
     assert public_word(bytes(32))[:24] == "poumlasywp2jrx54d47hh2s6"
     assert relay_id(bytes(range(32))).hex() == "237fa1d94f90c2a86ccf235a0b16666d"
     relay = Relay(bytes(range(32)), ("192.0.2.1", 7400), Side.SEED, 2_500_000, place=b"\xaa\xbb\xcc\xdd")
-    assert encode_relay(relay).hex() == bytes(range(32)).hex() + "03002625a0aabbccddc00002011ce8"
+    assert encode_relay(relay).hex() == bytes(range(32)).hex() + "03002625a0aabbccdd0101c00002011ce800"
 
 
 def test_a_network_survives_its_file_and_the_wire_in_any_order():
@@ -83,7 +83,7 @@ def test_a_difference_turns_one_list_into_the_other(old, new):
 def test_a_difference_costs_only_what_changed():
     old = [made_up(number) for number in range(500)]
     new = [replace(old[0], capacity=1), *old[2:], made_up(500)]
-    assert len(difference(records_of(old), records_of(new))) == 6 + 7 + 2 + 47
+    assert len(difference(records_of(old), records_of(new))) == 6 + 7 + 2 + 50
 
 
 def test_a_list_needs_a_majority_of_our_own_authorities():

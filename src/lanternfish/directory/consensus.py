@@ -19,11 +19,13 @@ from lanternfish.directory.records import (
     digest_records,
 )
 from lanternfish.directory.relays import Relay
-from lanternfish.wire import Malformed, Reader
+from lanternfish.directory.versions import NO_ADVICE, Advice
+from lanternfish.wire import NO_EXTENSIONS, Extensions, Malformed, Reader
 
 DIGEST_SIZE = 32
 DRAW_SIZE = 16
 NO_COMMITMENT = bytes(DRAW_SIZE)
+MAX_HEADER_EXTENSIONS_SIZE = 1024
 MAX_HANDOVERS = 64  # beyond this the oldest is forgotten, and network files from before it stop working
 
 
@@ -52,16 +54,21 @@ class Header:
     successor: Network | None  # who signs from the next list on, if others
     commitments: tuple[bytes, ...]  # by seat, to the randomness that will place the next list's newcomers
     records_digest: bytes
+    advice: Advice = NO_ADVICE
+    extensions: Extensions = NO_EXTENSIONS
 
     @classmethod
     def read(cls, reader: Reader) -> "Header":
         serial, network, successor = reader.uint(8), Network.read(reader), read_successor(reader)
         commitments = tuple(reader.take(DRAW_SIZE) for _ in (successor or network).authorities)
-        return cls(serial, network, successor, commitments, reader.take(DIGEST_SIZE))
+        records_digest, advice = reader.take(DIGEST_SIZE), Advice.read(reader)
+        extensions = Extensions.read(reader, MAX_HEADER_EXTENSIONS_SIZE)
+        return cls(serial, network, successor, commitments, records_digest, advice, extensions)
 
     def encode(self) -> bytes:
         signers = self.network.encode() + encode_successor(self.successor)
-        return self.serial.to_bytes(8) + signers + b"".join(self.commitments) + self.records_digest
+        start = self.serial.to_bytes(8) + signers + b"".join(self.commitments) + self.records_digest
+        return start + self.advice.encode() + self.extensions.encode()
 
     @cached_property
     def digest(self) -> bytes:

@@ -6,7 +6,7 @@ from enum import Enum
 
 from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, verify
 from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
-from lanternfish.directory.records import FAMILY_SIZE, decode_relay, encode_relay
+from lanternfish.directory.records import FAMILY_SIZE, MAX_CLAIMS_SIZE, claims, decode_relay, encode_relay
 from lanternfish.directory.relays import Relay
 from lanternfish.wire import Address, Malformed, Reader
 from lanternfish.wire.reader import sized
@@ -60,7 +60,9 @@ def describe(relay: Relay, family_phrase: str | None) -> bytes:
 
 
 def read_description(reader: Reader) -> Relay:
-    relay = decode_relay(reader.sized())
+    relay = claims(decode_relay(reader.sized()))
+    if relay.extensions.size > MAX_CLAIMS_SIZE:
+        raise Malformed("claims too much room in the list")
     if relay.family:
         public, signature = reader.take(KEY_SIZE), reader.take(SIGNATURE_SIZE)
         if family_name(public) != relay.family or not verify(public, _membership(relay), signature):

@@ -1,22 +1,30 @@
 """A relay as bytes, and the difference between two lists of such records.
 
 A record starts with the relay's key, so a list is simply its records in sorted order. Differences work on
-the bytes alone: following the list costs nothing for the relays that did not change.
+the bytes alone: following the list costs nothing for the relays that did not change. Flags and
+extensions that this version does not know are kept as they are, since the signatures cover them too.
 """
 
 import hashlib
 from collections.abc import Sequence
+from dataclasses import replace
 
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
 from lanternfish.directory.relays import PLACE_SIZE, Relay, Side
-from lanternfish.wire import Malformed, Reader
+from lanternfish.directory.versions import PROTOCOLS, Protocols
+from lanternfish.wire import Extensions, Malformed, Reader
 
 MAX_RELAYS = 12_000
 FAMILY_SIZE = 8
 MAX_CAPACITY = 2**32 - 1
 
+FIRST_VERDICT = 128  # extensions of lower types are the relay's own claims, and the rest are the authorities'
+MAX_CLAIMS_SIZE = 76  # so that 3,000 relays which all use it up still make a list of under 400 KB
+MAX_EXTENSIONS_SIZE = 112
+
 SEED, STABLE, IPV6, SECOND_ADDRESS, FAMILY = (1 << bit for bit in range(5))
+UNKNOWN_FLAGS = (32, 64, 128)  # free for later versions, which must not let them change a record's layout
 RATING = slice(KEY_SIZE, KEY_SIZE + 5)  # the flags and the capacity: all that changes often
 
 Records = tuple[bytes, ...]
@@ -29,28 +37,55 @@ def encode_relay(relay: Relay) -> bytes:
         | IPV6 * is_ipv6(relay.address)
         | SECOND_ADDRESS * (relay.address6 is not None)
         | FAMILY * bool(relay.family)
+        | relay.unknown_flags
     )
     rating = bytes([flags]) + relay.capacity.to_bytes(4)
     addresses = b"".join(map(pack_address, relay.addresses))
-    return relay.key + rating + relay.place.ljust(PLACE_SIZE, b"\0") + addresses + relay.family
+    start = relay.key + rating + relay.place.ljust(PLACE_SIZE, b"\0") + relay.protocols.encode()
+    return start + addresses + relay.family + relay.extensions.encode()
 
 
 def decode_relay(record: bytes) -> Relay:
     reader = Reader(record)
     key, flags, capacity = reader.take(KEY_SIZE), reader.uint(1), reader.uint(4)
-    if len(record) != _size(flags) or not capacity:
-        raise Malformed("not a relay")
-    place, address = reader.take(PLACE_SIZE), read_address(reader, bool(flags & IPV6))
+    place, protocols = reader.take(PLACE_SIZE), Protocols.read(reader)
+    address = read_address(reader, bool(flags & IPV6))
     address6 = read_address(reader, True) if flags & SECOND_ADDRESS else None
-    side = Side.SEED if flags & SEED else Side.DOWNLOAD
-    return Relay(key, address, side, capacity, reader.rest(), place, bool(flags & STABLE), address6)
+    family = reader.take(FAMILY_SIZE if flags & FAMILY else 0)
+    extensions = Extensions.read(reader, MAX_EXTENSIONS_SIZE)
+    if reader.remaining or not capacity or (flags & IPV6 and address6):
+        raise Malformed("not a relay")
+    return Relay(
+        key=key,
+        address=address,
+        side=Side.SEED if flags & SEED else Side.DOWNLOAD,
+        capacity=capacity,
+        family=family,
+        place=place,
+        stable=bool(flags & STABLE),
+        address6=address6,
+        protocols=protocols,
+        unknown_flags=flags & sum(UNKNOWN_FLAGS),
+        extensions=extensions,
+    )
 
 
-def _size(flags: int) -> int:
-    if flags >= 2 * FAMILY or (flags & IPV6 and flags & SECOND_ADDRESS):
-        raise Malformed("unknown flags")
+def claims(relay: Relay) -> Relay:
+    """Without the flags and extensions that only authorities may give.
+
+    An authority repeats a relay's claims whether it understands them or not. It must not repeat the rest,
+    or a relay could award itself whatever a later version makes of them.
+    """
+    claimed = {kind: value for kind, value in relay.extensions.items() if kind < FIRST_VERDICT}
+    return replace(relay, unknown_flags=0, extensions=Extensions(claimed))
+
+
+def _take_record(reader: Reader) -> bytes:
+    start = reader.take(KEY_SIZE + 1)
+    flags = start[-1]
     addresses = (18 if flags & IPV6 else 6) + (18 if flags & SECOND_ADDRESS else 0)
-    return RATING.stop + PLACE_SIZE + addresses + (FAMILY_SIZE if flags & FAMILY else 0)
+    fixed = RATING.stop + PLACE_SIZE + len(PROTOCOLS) + addresses + (FAMILY_SIZE if flags & FAMILY else 0)
+    return start + reader.take(fixed - len(start)) + Extensions.read(reader, MAX_EXTENSIONS_SIZE).encode()
 
 
 def by_key(records: Sequence[bytes]) -> dict[bytes, bytes]:
@@ -87,9 +122,7 @@ def apply_difference(old: Records, reader: Reader) -> Records:
     except KeyError:
         raise Malformed("no such relay") from None
     records = list(kept.values())
-    for _ in range(reader.uint(2)):
-        start = reader.take(KEY_SIZE + 1)
-        records.append(start + reader.take(_size(start[-1]) - len(start)))
+    records += [_take_record(reader) for _ in range(reader.uint(2))]
     if len(records) > MAX_RELAYS or len(by_key(records)) < len(records):
         raise Malformed("too many relays, or one twice")
     return tuple(sorted(records))

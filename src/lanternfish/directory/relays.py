@@ -7,7 +7,8 @@ from dataclasses import dataclass, field
 from enum import Enum
 from functools import cached_property
 
-from lanternfish.wire import Address
+from lanternfish.directory.versions import PROTOCOLS, Protocols
+from lanternfish.wire import NO_EXTENSIONS, Address, Extensions
 
 ID_SIZE = 16
 PLACE_SIZE = 4
@@ -32,6 +33,9 @@ class Relay:
     place: bytes = field(default=b"", repr=False)  # on the ring, drawn by the authorities
     stable: bool = True  # has been up for long enough to be a guard
     address6: Address | None = field(default=None, repr=False)  # a second one, for users without IPv4
+    protocols: Protocols = PROTOCOLS
+    unknown_flags: int = 0  # those of later versions, at their places in the record's byte
+    extensions: Extensions = field(default=NO_EXTENSIONS, repr=False)
     id: bytes = field(init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:

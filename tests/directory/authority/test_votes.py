@@ -11,7 +11,8 @@ from lanternfish.directory import Side
 from lanternfish.directory.authority.gossip import FRAGMENT_SIZE, MAX_FRAGMENTS
 from lanternfish.directory.authority.votes import MAX_CHANGES, Vote, commit, limit_changes, merge
 from lanternfish.directory.consensus import Signed
-from lanternfish.directory.records import decode_relay
+from lanternfish.directory.records import MAX_EXTENSIONS_SIZE, decode_relay
+from lanternfish.wire import Extensions
 
 REVEALS = [secret(f"reveal {seat}")[:16] for seat in range(3)]
 
@@ -104,10 +105,18 @@ def test_newcomers_wait_when_only_a_cheat_knows_the_draw():
 
 def test_the_largest_vote_fits_its_messages():
     base = base_of([])
-    relays = [made_up(n, family=bytes(8), address6=("2600::1", 7)) for n in range(MAX_CHANGES + 100)]
+    largest = {"family": bytes(8), "address6": ("2600::1", 7)}
+    extensions = Extensions({1: bytes(MAX_EXTENSIONS_SIZE - 2)})
+    relays = [made_up(n, extensions=extensions, **largest) for n in range(MAX_CHANGES + 100)]
     records = limit_changes(base.records, records_of(relays))
     assert len(records) == MAX_CHANGES
-    vote = Vote(records, bytes(16), bytes(16), network_of("abcdefghi"))
+    vote = Vote(
+        records,
+        bytes(16),
+        bytes(16),
+        network_of("abcdefghi"),
+        extensions=Extensions(dict.fromkeys((1, 2, 3, 4), bytes(254))),
+    )
     assert Vote.decode(vote.encode(base), base) == vote
     assert len(vote.encode(base)) <= MAX_FRAGMENTS * FRAGMENT_SIZE
 

@@ -24,7 +24,7 @@ from lanternfish.directory.enrolment import (
 )
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.messages import Heading, listen
-from lanternfish.directory.records import Records, encode_relay
+from lanternfish.directory.records import Records, claims, encode_relay
 from lanternfish.directory.relays import Relay, relay_id
 from lanternfish.host import Host, Timer, trim
 from lanternfish.link import Link, Links
@@ -114,7 +114,7 @@ class ReachabilityTester:
                 watch = self._watch(relay.key, relay.address, now)
                 watch.timer.set(now + self._host.random.uniform(0, self._interval()))
                 watch.address6, watch.misses6 = relay.address6, 0 if relay.address6 else IPV6_MISSES
-                self._known_relays.enter(relay)
+                self._known_relays.enter(claims(relay))
                 self._rate(watch, relay, now)
 
     def _watch(self, key: bytes, address: Address, now: float) -> Watch:

@@ -3,6 +3,9 @@
 Every seat has an opinion on every relay: its vote, or else the previous list, which an absent authority is
 taken to repeat. Facts need a majority of all seats and numbers are their median. So whatever a minority
 says, or fails to say, the outcome lies between the opinions of honest authorities.
+
+Flags and extensions are merged without regard to their meaning, so authorities of different versions still
+make the same list.
 """
 
 import hashlib
@@ -16,6 +19,7 @@ from lanternfish.directory.addresses import machine
 from lanternfish.directory.consensus import (
     DIGEST_SIZE,
     DRAW_SIZE,
+    MAX_HEADER_EXTENSIONS_SIZE,
     NO_COMMITMENT,
     Consensus,
     Header,
@@ -24,7 +28,9 @@ from lanternfish.directory.consensus import (
 )
 from lanternfish.directory.network import Network
 from lanternfish.directory.records import (
+    MAX_EXTENSIONS_SIZE,
     MAX_RELAYS,
+    UNKNOWN_FLAGS,
     Records,
     apply_difference,
     by_key,
@@ -34,7 +40,8 @@ from lanternfish.directory.records import (
     encode_relay,
 )
 from lanternfish.directory.relays import PLACE_SIZE, Relay, Side
-from lanternfish.wire import Malformed, Reader
+from lanternfish.directory.versions import NO_ADVICE, Advice
+from lanternfish.wire import NO_EXTENSIONS, Extensions, Malformed, Reader
 
 MAX_CHANGES = 480  # in one vote, to keep it small. The rest wait for the next
 
@@ -47,10 +54,13 @@ class Vote:
     reveal: bytes  # the randomness that it committed to in the previous list
     commitment: bytes
     successor: Network | None = None
+    advice: Advice = NO_ADVICE
+    extensions: Extensions = NO_EXTENSIONS  # for the header
 
     def encode(self, base: Consensus) -> bytes:
         start = base.serial.to_bytes(8) + base.header.digest + self.reveal + self.commitment
-        return start + encode_successor(self.successor) + difference(base.records, self.records)
+        wishes = encode_successor(self.successor) + self.advice.encode() + self.extensions.encode()
+        return start + wishes + difference(base.records, self.records)
 
     @classmethod
     def decode(cls, encoded: bytes, base: Consensus) -> "Vote":
@@ -58,10 +68,11 @@ class Vote:
         if (reader.uint(8), reader.take(DIGEST_SIZE)) != base.rank:
             raise Malformed("builds on another list")
         reveal, commitment, successor = reader.take(DRAW_SIZE), reader.take(DRAW_SIZE), read_successor(reader)
+        advice, extensions = Advice.read(reader), Extensions.read(reader, MAX_HEADER_EXTENSIONS_SIZE)
         records = apply_difference(base.records, reader)
         for record in set(records).difference(base.records):
             decode_relay(record)
-        return cls(records, reveal, commitment, successor)
+        return cls(records, reveal, commitment, successor, advice, extensions)
 
 
 def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
@@ -119,7 +130,16 @@ def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Head
         commitments = (NO_COMMITMENT,) * len(successor.authorities)
     else:
         commitments = tuple(votes[seat].commitment if seat in votes else NO_COMMITMENT for seat in seats)
-    return Header(serial, network, successor, commitments, digest_records(records)), records
+    wishes: list[Vote | Header] = [votes.get(seat, base.header) for seat in seats]
+    advice = Advice(
+        recommended=median_low(wish.advice.recommended for wish in wishes),
+        required=median_low(wish.advice.required for wish in wishes),
+    )
+    extensions = _merge_extensions(
+        base.header.extensions, [wish.extensions for wish in wishes], network, MAX_HEADER_EXTENSIONS_SIZE
+    )
+    header = Header(serial, network, successor, commitments, digest_records(records), advice, extensions)
+    return header, records
 
 
 def _draw(base: Consensus, votes: Mapping[int, Vote]) -> bytes | None:
@@ -144,7 +164,9 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
     # While the authorities are still learning that a relay has moved, it keeps its old description.
     old = (incumbent.address, incumbent.family) if incumbent else None
     description = _agreed(((relay.address, relay.family) for relay in vouched), network) or old
-    if description is None:
+    protocols = _agreed((relay.protocols for relay in vouched), network)
+    protocols = protocols or (incumbent.protocols if incumbent else None)
+    if description is None or protocols is None:
         return None
     address, family = description
     silent = [0] * (len(network.authorities) - len(vouched))
@@ -157,7 +179,31 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
         place=incumbent.place if incumbent else b"",
         stable=sum(relay.stable for relay in vouched) >= network.majority,
         address6=_agreed((relay.address6 for relay in vouched if relay.address == address), network),
+        protocols=protocols,
+        unknown_flags=sum(
+            flag
+            for flag in UNKNOWN_FLAGS
+            if _agreed((relay.unknown_flags & flag for relay in vouched), network)
+        ),
+        extensions=_merge_extensions(
+            incumbent.extensions if incumbent else NO_EXTENSIONS,
+            [relay.extensions for relay in vouched],
+            network,
+            MAX_EXTENSIONS_SIZE,
+        ),
     )
+
+
+def _merge_extensions(old: Extensions, said: list[Extensions], network: Network, max_size: int) -> Extensions:
+    """Each is as a majority has it, even if that is not at all. Without a majority it stays as it was."""
+    merged = NO_EXTENSIONS
+    for kind in sorted(set(old).union(*said)):
+        value, count = Counter(extensions.get(kind) for extensions in said).most_common(1)[0]
+        if count < network.majority:
+            value = old.get(kind)
+        if value is not None and (merged | {kind: value}).size <= max_size:
+            merged |= {kind: value}
+    return merged
 
 
 def _admit(arrivals: list[Relay], settled: list[bytes], testing: bool) -> list[bytes]:

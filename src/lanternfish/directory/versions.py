@@ -1,0 +1,70 @@
+"""Which versions of the protocol a relay speaks, and which releases the authorities want people to run."""
+
+import re
+from typing import NamedTuple
+
+from lanternfish import __version__
+from lanternfish.wire import Malformed, Reader
+
+
+class Protocols(NamedTuple):
+    """The oldest and the newest version that a node speaks. It speaks all between them too."""
+
+    oldest: int
+    newest: int
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Protocols":
+        protocols = cls(reader.uint(1), reader.uint(1))
+        if not 0 < protocols.oldest <= protocols.newest:
+            raise Malformed("speaks no protocol")
+        return protocols
+
+    def encode(self) -> bytes:
+        return bytes(self)
+
+    def overlaps(self, other: "Protocols") -> bool:
+        return self.oldest <= other.newest and other.oldest <= self.newest
+
+
+class Release(NamedTuple):
+    """A version of the software. A security fix needs a new release, but seldom a new protocol."""
+
+    major: int = 0
+    minor: int = 0
+    patch: int = 0
+
+    @classmethod
+    def parse(cls, text: str) -> "Release":
+        if not re.fullmatch(r"[0-9]{1,4}\.[0-9]{1,4}\.[0-9]{1,4}", text):
+            raise ValueError(f"{text!r} is not a release: write it like {__version__}")
+        return cls(*map(int, text.split(".")))
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Release":
+        return cls(reader.uint(2), reader.uint(2), reader.uint(2))
+
+    def encode(self) -> bytes:
+        return b"".join(number.to_bytes(2) for number in self)
+
+    def __str__(self) -> str:
+        return f"{self.major}.{self.minor}.{self.patch}"
+
+
+class Advice(NamedTuple):
+    """Releases older than `recommended` warn their users. Those older than `required` stop taking part."""
+
+    recommended: Release = Release()
+    required: Release = Release()
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Advice":
+        return cls(Release.read(reader), Release.read(reader))
+
+    def encode(self) -> bytes:
+        return self.recommended.encode() + self.required.encode()
+
+
+PROTOCOLS = Protocols(1, 1)
+RELEASE = Release.parse(__version__)
+NO_ADVICE = Advice()

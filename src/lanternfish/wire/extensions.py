@@ -1,0 +1,69 @@
+"""Numbered fields that later versions may add to a signed structure, like QUIC's transport parameters.
+
+A reader keeps those that it does not know, so it can check a signature over them and pass them on. There is
+only one way to write a set of them, so what is read and written again has the same bytes.
+"""
+
+from collections.abc import Iterator, Mapping
+
+from lanternfish.wire.reader import Malformed, Reader
+
+OVERHEAD = 2  # of each: its type and its length
+
+
+class Extensions(Mapping[int, bytes]):
+    """Values of up to 255 bytes by type, from 1 to 255. It is immutable: `|` makes one with more."""
+
+    __slots__ = ("_encoded",)
+
+    def __init__(self, values: Mapping[int, bytes] | None = None) -> None:
+        fields = sorted((values or {}).items())
+        self._encoded = b"".join(bytes([kind, len(value)]) + value for kind, value in fields)
+
+    @classmethod
+    def read(cls, reader: Reader, max_size: int) -> "Extensions":
+        values, last, size = {}, 0, 0
+        while kind := reader.uint(1):
+            values[kind] = reader.take(reader.uint(1))
+            size += OVERHEAD + len(values[kind])
+            if kind <= last or size > max_size:
+                raise Malformed("extensions out of order, or too long")
+            last = kind
+        return cls(values) if values else NO_EXTENSIONS
+
+    def encode(self) -> bytes:
+        """A zero ends them, so padding reads as none."""
+        return self._encoded + b"\0"
+
+    @property
+    def size(self) -> int:
+        return len(self._encoded)
+
+    def __or__(self, more: Mapping[int, bytes]) -> "Extensions":
+        return Extensions({**self, **more})
+
+    def __getitem__(self, kind: int) -> bytes:
+        return self._values()[kind]
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self._values())
+
+    def __len__(self) -> int:
+        return len(self._values())
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Extensions) and self._encoded == other._encoded
+
+    def __hash__(self) -> int:
+        return hash(self._encoded)
+
+    def _values(self) -> dict[int, bytes]:
+        """Parsed anew each time: a list has thousands of these, and bytes take far less room than dicts."""
+        values, reader = {}, Reader(self._encoded)
+        while reader.remaining:
+            kind = reader.uint(1)
+            values[kind] = reader.take(reader.uint(1))
+        return values
+
+
+NO_EXTENSIONS = Extensions()
