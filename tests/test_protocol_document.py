@@ -60,7 +60,7 @@ def test_a_circuits_handshakes():
         noise.set_keypair_from_private_bytes(Keypair.EPHEMERAL, bytes([ephemeral]) * 32)
         return noise
 
-    out, back = b"\0\4ping".ljust(1163, b"\0"), b"\0\4pong".ljust(1174, b"\0")
+    out, back = b"\0\4ping".ljust(1023, b"\0"), b"\0\4pong".ljust(1034, b"\0")
     for depth, round_trip in enumerate((0, 100, 100)):
         secret = bytes([3 - depth]) * 32
         originator, hop = party(depth, 0x10 + depth), party(depth, 0x13 + depth)

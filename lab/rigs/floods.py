@@ -24,7 +24,14 @@ from lanternfish.onion import Circuit
 from lanternfish.rendezvous import SeederDescriptor, proof_of_work
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys, intro_circuit_id
 from lanternfish.rendezvous.introduction import Invitation, label, prologue
-from lanternfish.rendezvous.messages import Announcement, Delivery, Page, Receipt, Request
+from lanternfish.rendezvous.messages import (
+    DESCRIPTORS_PER_CELL,
+    Announcement,
+    Delivery,
+    Page,
+    Receipt,
+    Request,
+)
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
 from lanternfish.rendezvous.service import Listener
 from lanternfish.rendezvous.topic import day_of
@@ -218,7 +225,9 @@ class Attacker:
                 ]
                 return Page(0, 0, 10**6 if fakes else 0, False, tuple(descriptors)).encode()
 
-            circuit_end.on_cell = lambda command, payload, now: circuit_end.send(command + 1, page(5), now)
+            circuit_end.on_cell = lambda command, payload, now: circuit_end.send(
+                command + 1, page(DESCRIPTORS_PER_CELL), now
+            )
             return page(3)
 
         ring_of(self.world, 1, TALK.uri)[0].node.forwarder._services[Request.LOOK_UP] = look_up

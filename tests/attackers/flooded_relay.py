@@ -13,7 +13,7 @@ from lab.rigs.floods import TALK, Attacker, lucky_score, modelled_work
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.directory import Relay
-from lanternfish.link import Kind
+from lanternfish.link import WIRE_BYTES, Kind
 from lanternfish.onion import Circuit
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.descriptors import intro_circuit_id
@@ -23,7 +23,7 @@ from lanternfish.rendezvous.topic import SEALED_SIZE
 from lanternfish.wire.reader import sized
 
 UP, DOWN = 10 * MBIT, 40 * MBIT
-CELLS_PER_SECOND = DOWN / 2 / 1400
+CELLS_PER_SECOND = DOWN / 2 / WIRE_BYTES
 CELLS_PER_REQUEST = 3  # two CREATEs and a DESTROY
 TICK = 0.02
 WINDOW = 12.0

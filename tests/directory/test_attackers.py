@@ -15,7 +15,7 @@ from lanternfish.directory.authority.known_relays import MAX_ADMISSIONS_PER_DAY,
 from lanternfish.directory.consensus import Subject, statement
 from lanternfish.directory.enrolment import encode_any_address
 from lanternfish.directory.keys import AuthorityKey
-from lanternfish.directory.messages import NAME_SIZE, Ask, Heading, Part, name_of
+from lanternfish.directory.messages import NAME_SIZE, PART_SIZE, Ask, Heading, Part, name_of
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.directory.records import decode_relay
 from lanternfish.link import WIRE_BYTES, Kind
@@ -152,7 +152,7 @@ def test_the_nearest_authority_cannot_keep_a_new_client_from_a_large_list(trick)
     answers = {
         "nothing newer": lambda ask: [Part(b"", 0)],
         "garbage": lambda ask: [
-            Part(b"", 2**40, b"12345678", 9, n, random.randbytes(1280)) for n in ask.parts
+            Part(b"", 2**40, b"12345678", 9, n, random.randbytes(PART_SIZE)) for n in ask.parts
         ],
         "endless": lambda ask: [Part(b"", 2**40, random.randbytes(8), 900, 0, b"x")],
     }

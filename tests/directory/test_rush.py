@@ -14,7 +14,7 @@ from lanternfish.directory.client.client import MEMORY
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import MAX_PARTS_ASKED, NO_NAME, Ask, Heading
 from lanternfish.directory.relay import DirectoryCache
-from lanternfish.link import Links
+from lanternfish.link import WIRE_BYTES, Links
 
 
 class Kiosk:
@@ -89,7 +89,9 @@ def rush(users, mbit, over_s, seed=1):
         sim.after(over_s * n / users, partial(machine.start, partial(Newcomer, network)))
 
     def all_served():
-        queues.extend(machine.node.links.uplink.queued * 1400 / machine.up.rate for machine in authorities)
+        queues.extend(
+            machine.node.links.uplink.queued * WIRE_BYTES / machine.up.rate for machine in authorities
+        )
         return len(served) == users
 
     least = users * len(document) / (3 * mbit * MBIT)

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from random import Random
 
 from lanternfish.host import Host
-from lanternfish.onion import MAX_REPLY
+from lanternfish.onion import MAX_REPLY, MAX_REQUEST
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.descriptors import intro_circuit_id
 from lanternfish.rendezvous.introduction import MIN_INTRODUCTION
@@ -73,7 +73,7 @@ def ring(script: Script) -> None:
     salts = [proof_of_work.NO_SALT]
 
     def ask() -> None:
-        asked, end = request(script, tuple(salts[-3:]))[:1100], End()
+        asked, end = request(script, tuple(salts[-3:]))[:MAX_REQUEST], End()
         if asked and asked[0] in served and (reply := served[asked[0]](end, asked[1:], loop.now)) is not None:
             assert len(reply) <= MAX_REPLY
             ends.append(end)

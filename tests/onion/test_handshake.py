@@ -49,8 +49,8 @@ def test_each_hop_learns_only_the_next_and_shares_keys_with_the_originator():
 
 def test_the_vector_in_the_protocol_document():
     proposal, _, _, answer = walk(b"ping")
-    assert hashlib.sha256(proposal.create).hexdigest()[:32] == "a7dd5fd6d7c3b3e5e8403c8193ec0216"
-    assert hashlib.sha256(answer).hexdigest()[:32] == "3b67f533bb9a26b14fd5429c535d42da"
+    assert hashlib.sha256(proposal.create).hexdigest()[:32] == "27a978f92d77ca9a368b904c767274c3"
+    assert hashlib.sha256(answer).hexdigest()[:32] == "86c329470014a1cd28964f5adbd9499a"
 
 
 @pytest.mark.parametrize("size", [0, MAX_REQUEST])

@@ -188,7 +188,7 @@ def guards_are_kept(record: Record) -> Trials:
 def cells_have_one_size(record: Record) -> Trials:
     sent = [line for line in record.find("sent") if record.parts[line["node"]].role != "flooder"]
     for line in sent:
-        held = line["size"] == sent[0]["size"] and line["size"] + 48 <= 1420
+        held = line["size"] == sent[0]["size"] and line["size"] + 48 <= 1280
         yield line["node"], held, f"sent {line['size']} bytes"
 
 

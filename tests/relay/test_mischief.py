@@ -31,7 +31,7 @@ def test_hostile_neighbours_leave_nothing_behind(seed):
         elif links := links_of(random.choice(nodes)):
             link = random.choice(links)
             circuit_id = random.choice([0, 1, *list(link.circuits)[-3:]])
-            body = bytes([random.randrange(4)]) + random.randbytes(random.choice([0, 1300]))
+            body = bytes([random.randrange(4)]) + random.randbytes(random.choice([0, 1160]))
             if draw > 0.995:
                 link.close(now)
             else:

@@ -10,7 +10,7 @@ import pytest
 from lab.path_model import scenarios
 from lab.path_model.model import MBIT, Connection, Fifo, Station, Wire, World
 from lab.path_model.scenarios import AMPLE, between
-from lanternfish.transport import receiver, sender
+from lanternfish.transport import MAX_UPSTREAM, receiver, sender
 from lanternfish.transport.frames import Ack
 from lanternfish.wire.sizes import PAYLOAD
 
@@ -189,7 +189,7 @@ def test_upstream_messages_arrive_once_and_in_order(stock):
     sent = []
     for _ in range(8):
         for _ in range(random.choice([1, 30, 400])):
-            sent.append(random.randbytes(random.choice([0, 5, 5, 5, 5, 900])))
+            sent.append(random.randbytes(random.choice([0, 5, 5, 5, 5, MAX_UPSTREAM])))
             path.receiver.send(sent[-1], path.world.now, urgent=random.random() < 0.1)
         path.run(1)
     path.run(120)

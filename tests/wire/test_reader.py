@@ -27,7 +27,7 @@ def test_a_field_cut_anywhere_is_malformed(field, data):
 
 
 def test_a_cell_fits_the_promised_mtu_under_ipv6():
-    assert sizes.CELL + 40 + 8 <= 1420
+    assert sizes.CELL + 40 + 8 <= 1280
 
 
 def test_a_parcel_has_room_for_a_piece_and_its_proof():

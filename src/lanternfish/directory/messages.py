@@ -9,8 +9,8 @@ from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Malformed, Reader
 
-PART_SIZE = 1280
-MAX_PARTS = 2048  # of one document: the largest list that the format allows, with its handovers
+PART_SIZE = 1160
+MAX_PARTS = 2260  # of one document: the largest list that the format allows, with its handovers
 MAX_PARTS_ASKED = 32
 FIRST_PARTS = 4  # enough for a hundred relays, yet cheap to ask of every authority at once
 NAME_SIZE = 8

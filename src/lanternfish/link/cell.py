@@ -21,7 +21,7 @@ HEADER = struct.Struct(">II")  # the head and the report
 
 MAX_MESSAGE = sizes.BODY - 3
 
-# What a cell costs on an IPv4 uplink. IPv6 adds 1.4%, which fits in the shaper's margin.
+# What a cell costs on an IPv4 uplink. IPv6 adds 1.6%, which fits in the shaper's margin.
 WIRE_BYTES = sizes.CELL + 28
 
 

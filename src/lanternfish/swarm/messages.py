@@ -14,7 +14,7 @@ from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
 CHUNKS_IN_PARCEL = MAX_PARCEL // CHUNK
-SPANS_IN_MESSAGE = 160
+SPANS_IN_MESSAGE = 150
 WORDS_IN_MESSAGE = 110
 WORDS_IN_GREETING = 50
 GREETING_SIZE = 2 + 10 * WORDS_IN_GREETING

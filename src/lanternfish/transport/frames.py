@@ -28,7 +28,7 @@ BITMAP_BITS = 4096
 _MIN_BITMAP = 192  # bytes
 MARKS = 16
 
-MAX_UPSTREAM = 900
+MAX_UPSTREAM = 760
 
 _ACK = struct.Struct(">BQIeBIB")
 _MARK = struct.Struct(">II")

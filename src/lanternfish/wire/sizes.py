@@ -3,8 +3,11 @@
 TAG = 16
 COUNTER = 4
 
-# The UDP payload of every datagram: a 1,420-byte MTU less the IPv6 and UDP headers.
-CELL = 1372
+# Every IPv6 path carries packets of this size, and mobile and tunnelled lines often no more.
+MTU = 1280
+
+# The UDP payload of every datagram: what the IPv6 and UDP headers leave.
+CELL = MTU - 40 - 8
 
 # Outside a link's encryption: the receiver's index and a counter.
 # Inside: the kind (1), the circuit (3) and the delay report (4).

@@ -139,7 +139,7 @@ def test_whoever_is_let_in_behind_bidders_is_told_their_price(relay):
     assert (price.score, reply[0], proof_of_work.Price.read(Reader(reply[1:])).score) == (
         0,
         Delivery.ACCEPTED,
-        506,
+        507,
     )
 
 

@@ -9,6 +9,7 @@ from lab.world import OUT, Original, User, World
 from lanternfish.rendezvous.client.lookup import EAGER_INTERVAL
 from lanternfish.store.disk import Kind, walk
 from lanternfish.swarm.download import piece_writer
+from lanternfish.wire.sizes import CHUNK
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 ATLAS = Original.make("atlas", [5_000_000, 40_000])
@@ -41,7 +42,7 @@ def test_a_restart_fetches_only_what_is_missing():
     reader.machine.restart()
     table = reader.download.fetch.table
     world.sim.run_until(lambda: reader.saved_at)
-    assert table.received_chunks * 1250 < 1.02 * (reader.download.total_bytes - kept)
+    assert table.received_chunks * CHUNK < 1.02 * (reader.download.total_bytes - kept)
 
 
 @pytest.mark.parametrize("restart", [True, False])

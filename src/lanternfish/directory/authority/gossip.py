@@ -23,8 +23,8 @@ from lanternfish.wire import Address, Malformed, Reader
 COPIES = 4
 COPIES_WITHIN = 0.65  # of a step
 WEIGHT = 1000  # in the uplink, against each node that is being served: a late vote is of no use to anybody
-FRAGMENT_SIZE = 1100
-MAX_FRAGMENTS = 88  # room for a vote with the most changes
+FRAGMENT_SIZE = 1000
+MAX_FRAGMENTS = 97  # room for a vote with the most changes
 MAX_UNFINISHED = 32  # testimonies from one sender; then its oldest is forgotten
 CLOCK_REPORT_EVERY = 600.0
 
