@@ -32,7 +32,9 @@ TABLES = (
     HALF_OPEN_LINKS := Share(3 * MIB, 1536),  # with the allowances of two addresses
     # With an introduction circuit, a reader or a rendezvous point, and two sources.
     HOPS := Share(36 * MIB, 6 * KIB),
-    QUEUED_CELLS := Share(24 * MIB, 1536),
+    QUEUED_CELLS := Share(20 * MIB, 1536),
+    DELAYED_CELLS := Share(3 * MIB, 1536),
+    REMEMBERED_HANDSHAKES := Share(1 * MIB, 256),
     HELD_CELLS := Share(3 * MIB, 1536),
     REPLAY_MARKS := Share(6 * MIB, 96),
     ANNOUNCEMENTS := Share(19 * MIB, 1216),  # each in a topic of its own

@@ -13,7 +13,7 @@ from lanternfish.link.gate import Gate, netblock_of
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, Loop
 from lanternfish.link.meters import LAGS_IN_A_DELAY
-from lanternfish.link.outgoing import OutgoingLink
+from lanternfish.link.outgoing import DummyLink, OutgoingLink
 from lanternfish.link.sealed import SealedLink
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import Uplink
@@ -60,7 +60,7 @@ class Links:
         self.dialling: dict[bytes, OutgoingLink] = {}  # by the index of the session to come
         self.by_token: dict[bytes, OutgoingLink] = {}
         self.held = 0  # cells waiting for links to open
-        self._outgoing: dict[tuple[Address, bytes], OutgoingLink] = {}
+        self._outgoing: dict[tuple[Address, bytes] | DummyLink, OutgoingLink] = {}
         self._incoming: dict[SealedLink, None] = {}  # ordered sets
         self._by_netblock: dict[str, dict[SealedLink, None]] = {}
         self._most_outgoing = most_outgoing
@@ -110,6 +110,22 @@ class Links:
             self._outgoing[address, key] = OutgoingLink(self, address, key, now, gently=gently)
         return self._outgoing[address, key]
 
+    def handshake(
+        self, address: Address, key: bytes, now: float, done: Callable[[bool, float], object]
+    ) -> None:
+        """Opens the link, or makes the same handshake beside it. `done` hears whether it was answered."""
+        link: Link
+        if (address, key) in self._outgoing:
+            _close_idle(self._outgoing.values(), self._most_outgoing * self.host.room - 1, now)
+            link = DummyLink(self, address, key, now)
+            self._outgoing[link] = link
+        else:
+            link = self.connect(address, key, now)
+        if isinstance(link, OutgoingLink):
+            link.on_handshake = done
+        else:
+            self.host.timer(lambda now: done(True, now), now)  # with ourselves
+
     def downlink_delay(self, now: float) -> float:
         """The queue in a user's own downlink, in seconds: what all its links' cells have in common."""
         links = [link for link in self._outgoing.values() if link.is_open]
@@ -157,7 +173,7 @@ class Links:
 
     def remove(self, link: SealedLink) -> None:
         if isinstance(link, OutgoingLink):
-            del self._outgoing[link.address, link.key]
+            del self._outgoing[link if isinstance(link, DummyLink) else (link.address, link.key)]
             return
         del self._incoming[link], self._by_netblock[link.netblock][link]
         if not self._by_netblock[link.netblock]:

@@ -2,10 +2,11 @@
 when the neighbour says that it has forgotten us.
 """
 
+from collections.abc import Callable
 from typing import Protocol
 
 from lanternfish.crypto import Initiator
-from lanternfish.host import budget
+from lanternfish.host import budget, ignore
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
 from lanternfish.link.meters import DelayMeter
@@ -32,6 +33,7 @@ KEEPALIVE_INTERVAL = 25  # a NAT may forget a mapping after 30
 CALIBRATION_PINGS = 0.8, 1.6, 2.4, 4.0
 REKEY_AFTER = 600
 REKEY_RETRY_AFTER = 2
+DUMMY_LINGERS = 1.0  # for the other copies of the REPLY, each of which would otherwise get a RESET
 
 
 class Dialler(Table, Protocol):
@@ -58,6 +60,7 @@ class OutgoingLink(SealedLink):
         "_token",
         "_unanswered_creates",
         "key",
+        "on_handshake",
     )
 
     def __init__(
@@ -65,6 +68,7 @@ class OutgoingLink(SealedLink):
     ) -> None:
         super().__init__(table, address, True, now)
         self.key = key
+        self.on_handshake: Callable[[bool, float], object] = ignore  # told whether the first was answered
         self.rtt = UNMEASURED_RTT
         self._dialler = table
         self._initiator: Initiator | None = None
@@ -93,6 +97,7 @@ class OutgoingLink(SealedLink):
                 first, self._cookie = not self._cookie, cookie
                 self._say_hello(2 * first, now)
         elif self._finish(datagram[INDEX : INDEX + handshake.REPLY], now):
+            self._report_handshake(True, now)
             self._opened(now)
 
     def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
@@ -207,6 +212,10 @@ class OutgoingLink(SealedLink):
         for delay in CALIBRATION_PINGS if self._dialler.behind_nat else ():
             self._host.timer(self._calibrate, now + delay)
 
+    def _report_handshake(self, answered: bool, now: float) -> None:
+        on_handshake, self.on_handshake = self.on_handshake, ignore
+        on_handshake(answered, now)
+
     def _calibrate(self, now: float) -> None:
         if self.is_open and now > self._sent_at + CALIBRATION_PINGS[0] / 2:
             self.ping(now)
@@ -242,4 +251,24 @@ class OutgoingLink(SealedLink):
     def _end(self, now: float) -> None:
         self._timer.cancel()
         self._release()
+        self._report_handshake(False, now)
         super()._end(now)
+
+
+class DummyLink(OutgoingLink):
+    """Only the handshake. We send nothing under its keys, so the neighbour never makes a link of it."""
+
+    __slots__ = ()
+
+    def _opened(self, now: float) -> None:
+        self.is_open = False
+        self._timer.close()
+        self._timer = self._host.timer(self._end, now + DUMMY_LINGERS)
+
+    def _end(self, now: float) -> None:
+        if not self.closed:
+            super()._end(now)
+            # There are many of these, and cycles would keep each until a full collection.
+            for timer in self._timer, self._watch, self._retire:
+                timer.close()
+            del self._control

@@ -65,6 +65,8 @@ class Circuit:
         on_open: Callable[[bytes, float], object],
         on_cell: Callable[[int, bytes, float], object],
         on_close: Callable[[Closed, float], object],
+        *,
+        padded: bool = False,
     ) -> None:
         self.path = tuple(path)
         self.is_open = False
@@ -79,7 +81,7 @@ class Circuit:
         self._host = host
         self._owner = owner
         self._on_open = on_open
-        self._proposal: Proposal | None = Proposal(path, request, host.random)
+        self._proposal: Proposal | None = Proposal(path, request, host.random, padded)
         self._sealers: list[Sealer] = []  # innermost first
         self._openers: list[Opener] = []  # outermost first
         self._size = layer_size(len(path) - 1)

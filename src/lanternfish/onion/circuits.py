@@ -36,10 +36,18 @@ class Circuits:
         on_open: Callable[[bytes, float], object],
         on_cell: Callable[[int, bytes, float], object],
         on_close: Callable[[Closed, float], object],
+        padded: bool = False,
     ) -> Circuit:
-        """The request's first byte names a service at the last hop, whose reply goes to `on_open`."""
+        """The request's first byte names a service at the last hop, whose reply goes to `on_open`.
+
+        `padded` is for a last hop that a stranger chose, and hides the guard from its timing. A seeder's
+        circuits always are, as its middles last.
+        """
+        padded = padded or self.paths.side is Side.SEED
         link = self.links.connect(path[0].address, path[0].key, now)
-        circuit = Circuit(self._host, self, link, path, request, now, on_open, on_cell, on_close)
+        circuit = Circuit(
+            self._host, self, link, path, request, now, on_open, on_cell, on_close, padded=padded
+        )
         self.busy.update(relay.id for relay in self._counted(path))
         return circuit
 

@@ -15,6 +15,7 @@ from lanternfish.wire import Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
 
 DEEPEST = sizes.HOPS - 1
+PADDED = 0x80  # beside the depth, for a guard: see `relay/padding.py`
 
 _REPORT = 1 + 4 + 2  # verdict, share, round trip
 _CREATE_STEP = HANDSHAKE_OVERHEAD + ID_SIZE
@@ -72,7 +73,7 @@ class Proposal:
 
     __slots__ = ("_initiators", "create")
 
-    def __init__(self, path: Sequence[Relay], request: bytes, random: Random) -> None:
+    def __init__(self, path: Sequence[Relay], request: bytes, random: Random, padded: bool = False) -> None:
         if len(request) > MAX_REQUEST or not 1 <= len(path) <= sizes.HOPS:
             raise ValueError("the request or the path is too long for a CREATE")
         self._initiators: list[Initiator] = []  # by depth
@@ -81,7 +82,7 @@ class Proposal:
             initiator = Initiator(relay.key, _prologue(depth), payload, random)
             self._initiators.append(initiator)
             payload = relay.id + initiator.message
-        self.create = depth.to_bytes() + initiator.message
+        self.create = (depth | PADDED * (padded and depth == DEEPEST)).to_bytes() + initiator.message
 
     def read(self, answer: bytes) -> list[Report]:
         """The reports, from the guard on. They stop after a refusal, or before one that is not authentic."""
@@ -111,10 +112,11 @@ class Proposal:
 class Proposed:
     """A hop's side of its handshake. Raises `Malformed` unless the CREATE was made for this relay."""
 
-    __slots__ = ("_responder", "depth", "inner", "next_id")
+    __slots__ = ("_responder", "depth", "inner", "next_id", "padded")
 
     def __init__(self, identity: PrivateKey, create: bytes) -> None:
-        depth = self.depth = create[0]
+        self.padded = create[0] == DEEPEST | PADDED
+        depth = self.depth = DEEPEST if self.padded else create[0]
         if depth > DEEPEST:
             raise Malformed("path too long")
         self._responder = Responder(identity, _prologue(depth), create[1 : 1 + _first_message_size(depth)])

@@ -10,14 +10,16 @@ from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.link import Kind, Link, Links
 from lanternfish.onion import Service
-from lanternfish.onion.handshake import Progress, Proposed
+from lanternfish.onion.handshake import DEEPEST, Progress, Proposed, Verdict
 from lanternfish.onion.unknown_circuits import UnknownCircuits
 from lanternfish.relay.admission import Admission, Refusal
 from lanternfish.relay.hop import Hop
 from lanternfish.relay.last_hop import LastHop
+from lanternfish.relay.next_hops import NextHops
+from lanternfish.relay.padding import DelayLine, PaddedTransit
 from lanternfish.relay.replays import Replays
 from lanternfish.relay.transit import Transit
-from lanternfish.wire import Malformed
+from lanternfish.wire import Address, Malformed
 
 SWEEP_EVERY = 3.0
 
@@ -42,6 +44,8 @@ class Forwarder:
         self._services = services
         self._admission = Admission(host, links)
         self._replays = Replays()
+        self._next_hops = NextHops(links)
+        self._delay_line = DelayLine(host)
         self._unknown_circuits = UnknownCircuits(links)
         self._admitted = 0
         self._refused: Counter[str] = Counter()
@@ -105,20 +109,27 @@ class Forwarder:
         self._replays.add(create)
         self._admitted += 1
         if proposed.depth:
-            transit = Transit(self, link, circuit_id, proposed, now)
+            transit = (
+                PaddedTransit(self, link, circuit_id, proposed, now, self._delay_line)
+                if proposed.padded
+                else Transit(self, link, circuit_id, proposed, now)
+            )
             self._admission.add(transit, source, now)
-            transit.extend(self._link_to(proposed.next_id, now), now)
+            self._extend(transit, proposed.next_id, link.address if proposed.depth == DEEPEST else None, now)
         else:
             last = LastHop(self, link, circuit_id, proposed, now)
             self._admission.add(last, source, now)
             service = self._services.get(proposed.inner[0]) if proposed.inner else None
             last.serve(service, proposed.inner[1:], now)
 
-    def _link_to(self, relay_id: bytes, now: float) -> Link | None:
+    def _extend(self, transit: Transit, relay_id: bytes, user: Address | None, now: float) -> None:
         """Only the signed list says where a relay is, so no user can aim us at an address."""
         listed = self._directory_client.current
         relay = listed.get(relay_id) if listed is not None else None
-        return self.links.connect(relay.address, relay.key, now) if relay else None
+        if relay is None:
+            transit.give_up(Verdict.NEXT_NOT_LISTED, now)
+        else:
+            transit.extend(*self._next_hops.reach(relay, user, now), now)
 
     def _sweep(self, now: float) -> None:
         for hop in list(self._admission.hops):

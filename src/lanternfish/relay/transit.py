@@ -4,6 +4,7 @@ from lanternfish.link import DATA, FlowQueue, Kind, Link
 from lanternfish.onion.handshake import Progress, Proposed, Verdict
 from lanternfish.onion.outbound import OutboundCircuit
 from lanternfish.relay.hop import Hop, Table
+from lanternfish.relay.next_hops import Handshake
 from lanternfish.wire import sizes
 
 # The next hop is called unreachable once it has ignored this many copies for this long: enough for a link
@@ -17,8 +18,9 @@ WAITING_NOTICE_AFTER = 0.3
 
 
 class Transit(Hop):
-    __slots__ = ("_copies", "_next_flow_queue", "_next_id", "_next_link")
+    __slots__ = ("_copies", "_extending", "_handshake", "_next_flow_queue", "_next_id", "_next_link")
 
+    _handshake: Handshake
     _next_id: int
     _next_link: Link
 
@@ -26,31 +28,39 @@ class Transit(Hop):
         super().__init__(table, link, circuit_id, proposed, now)
         self._next_flow_queue: FlowQueue | None = None
         self._copies = 0
+        self._extending = False  # the handshake has been answered, so CREATEs are passed on
 
-    def extend(self, next_link: Link | None, now: float) -> None:
-        if next_link is None:
-            self._conclude(Verdict.NEXT_NOT_LISTED, 0, b"", now)
-            return
-        self._next_link = next_link
+    def extend(self, next_link: Link, handshake: Handshake, now: float) -> None:
+        self._next_link, self._handshake = next_link, handshake
         self._next_id = OutboundCircuit(self._backward, self._lose_next).attach(
             next_link, self._table.host.random
         )
         self._next_flow_queue = next_link.flow_queue(self._next_id)
+        if handshake.rtt is None:
+            handshake.waiting += (self._proceed,)
+        else:
+            self._proceed(now)
         self._repeat(now)
+
+    def _proceed(self, now: float) -> None:
+        self._extending = True
+        if self._proposed is not None and self._next_flow_queue is not None:
+            for _ in range(min(self._copies, 2)):
+                self._next_flow_queue.push(Kind.CREATE, self._proposed.inner, now)
 
     def _repeat(self, now: float) -> None:
         if self._proposed is None or self._next_flow_queue is None:
             super()._repeat(now)
             return
         waited = now - self.heard_at
-        alive = self._next_link.is_open and self._next_link.heard_at > self.heard_at
+        alive = self._extending and self._next_link.is_open and self._next_link.heard_at > self.heard_at
         timeout = LIVE_HOP_TIMEOUT[self._proposed.depth] if alive else SILENT_HOP_TIMEOUT
         if waited > timeout and self._copies >= COPIES_BEFORE_GIVING_UP:
-            self._give_up(Verdict.NEXT_UNREACHABLE, now)
+            self.give_up(Verdict.NEXT_UNREACHABLE, now)
             return
         self._copies += 1
         # Until the link opens, copies only pile up behind the first two.
-        if self._next_link.is_open or self._copies <= 2:
+        if self._extending and (self._next_link.is_open or self._copies <= 2):
             self._next_flow_queue.push(Kind.CREATE, self._proposed.inner, now)
         if waited > WAITING_NOTICE_AFTER:
             self._flow_queue.push(Kind.CREATED, Progress.WAITING.to_bytes(), now)
@@ -76,15 +86,15 @@ class Transit(Hop):
             else:
                 self._repeat(now)  # so that two copies going out make two coming back
         elif body[0] == Progress.BUSY and self._proposed is not None:
-            self._give_up(Verdict.NEXT_BUSY, now)
+            self.give_up(Verdict.NEXT_BUSY, now)
 
     def _lose_next(self, now: float) -> None:
         if self._proposed is not None:
-            self._give_up(Verdict.NEXT_UNREACHABLE, now)
+            self.give_up(Verdict.NEXT_UNREACHABLE, now)
         else:
             self.destroy(now)
 
-    def _give_up(self, verdict: Verdict, now: float) -> None:
+    def give_up(self, verdict: Verdict, now: float) -> None:
         self._release(now)
         self._conclude(verdict, 0, b"", now)
 
@@ -92,6 +102,6 @@ class Transit(Hop):
         flow_queue, self._next_flow_queue = self._next_flow_queue, None
         if flow_queue is not None:
             self._next_link.circuits.pop(self._next_id, None)
-            if tell_next:
+            if tell_next and self._extending:
                 flow_queue.push(Kind.DESTROY, b"", now)
             flow_queue.close()

@@ -92,6 +92,7 @@ class Introducer:
             on_open=partial(self._answered, intro_circuit, 0 if proof.salt == NO_SALT else self._bid),
             on_cell=ignore,
             on_close=partial(self._broke, intro_circuit),
+            padded=True,
         )
         return True
 

@@ -1,0 +1,56 @@
+"""Opens the way to a circuit's next hop, in a time that shows nothing of other users' circuits.
+
+Anybody can time an extension. If an open link made it quicker, a stranger could ask every guard whether it
+has links to a hidden seeder's middles. So a guard makes a link handshake for each user and next hop, whether
+or not it has the link already. Middles cannot tell users apart, and make one for all of them.
+journal/side-channels.md compares this with keeping every link open.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from lanternfish.directory import Relay
+from lanternfish.host import budget, trim
+from lanternfish.link import Link, Links
+from lanternfish.wire import Address
+
+# Less than a link may idle. Otherwise a user would find the link open only if somebody else had kept it so.
+HANDSHAKE_LASTS = 240.0
+MAX_HANDSHAKES = budget.REMEMBERED_HANDSHAKES.entries  # then the oldest is forgotten, and is made again
+
+
+class Handshake:
+    """One that was made for one user, or for the circuits on which we are the middle."""
+
+    __slots__ = ("began_at", "rtt", "waiting")
+
+    def __init__(self, now: float) -> None:
+        self.began_at = now
+        self.rtt: float | None = None  # once it is answered
+        self.waiting: tuple[Callable[[float], None], ...] = ()  # each is called then
+
+
+class NextHops:
+    def __init__(self, links: Links) -> None:
+        self._links = links
+        self._handshakes: dict[int, Handshake] = {}  # by a hash, which weighs less than the address
+
+    def reach(self, relay: Relay, user: Address | None, now: float) -> tuple[Link, Handshake]:
+        """The link, and the handshake that must be answered before this user's circuit may use it."""
+        key = hash((relay.id, user))
+        handshake = self._handshakes.get(key)
+        if handshake is None or now > handshake.began_at + HANDSHAKE_LASTS:
+            self._handshakes.pop(key, None)
+            handshake = self._handshakes[key] = Handshake(now)
+            trim(self._handshakes, MAX_HANDSHAKES)
+            self._links.handshake(relay.address, relay.key, now, partial(self._ended, key, handshake))
+        return self._links.connect(relay.address, relay.key, now), handshake
+
+    def _ended(self, key: int, handshake: Handshake, answered: bool, now: float) -> None:
+        waiting, handshake.waiting = handshake.waiting, ()
+        if answered:
+            handshake.rtt = now - handshake.began_at
+            for proceed in waiting:
+                proceed(now)
+        elif self._handshakes.get(key) is handshake:
+            del self._handshakes[key]

@@ -1,0 +1,71 @@
+"""What the time that a circuit takes can show of its guard's links."""
+
+import pytest
+
+from lab import Weather
+from lab.rigs.onion import ECHO, SAY, Bed
+from lanternfish.directory import Side
+from lanternfish.relay import next_hops, padding
+
+
+def bed_with(guard_to_middle: float, side: Side = Side.DOWNLOAD) -> Bed:
+    bed = Bed()
+    bed.sim.connect(bed.machines[0], bed.machines[1], Weather(rtt=guard_to_middle))
+    bed.user.paths.side = side
+    return bed
+
+
+@pytest.mark.parametrize("path", [(0, 1, 2), (0, 1)])
+def test_a_build_takes_as_long_whether_or_not_another_user_has_opened_the_guards_link(path):
+    took = []
+    for used in False, True:
+        bed = Bed(relays=4)
+        if used:
+            bed.build(path=(0, 1, 3), user=bed.add_user("other"))
+        took.append(bed.build(path=path).took)
+    assert took[0] == pytest.approx(took[1], abs=0.011)
+
+
+def test_a_users_handshake_lapses_before_its_link_could():
+    bed = Bed()
+    bed.build()
+    again = bed.build().took
+    bed.sim.run(next_hops.HANDSHAKE_LASTS)
+    assert bed.build().took == pytest.approx(again + 0.2, abs=0.011)
+
+
+def test_a_dummy_handshake_leaves_no_link_at_either_end():
+    bed = Bed()
+    bed.build()
+    bed.build(user=bed.add_user("other"))
+    bed.sim.run(2)
+    assert [machine.node.links.status(bed.sim.now)["links"] for machine in bed.machines] == [3, 2, 1]
+    assert not bed.machines[0].host.drops["unknown link"]
+
+
+def test_a_seeders_circuit_takes_as_long_whatever_its_guards_distance_from_the_middle():
+    def times(guard_to_middle: float) -> list[float]:
+        bed = bed_with(guard_to_middle, Side.SEED)
+        first, second = bed.build(), bed.build()
+        second.circuit.send(SAY, b"there", bed.sim.now)
+        there = bed.sim.run_until(lambda: bed.machines[2].node.heard, step=0.001)
+        return [first.took, second.took, there, bed.sim.run_until(lambda: second.cells, step=0.001)]
+
+    assert times(0.02) == pytest.approx(times(0.28), abs=0.011)
+
+
+def test_other_circuits_are_not_padded():
+    bed = bed_with(0.02)
+    bed.build()
+    assert bed.build().took < 0.24
+
+
+def test_a_full_delay_line_lets_cells_go_early_and_loses_none(monkeypatch):
+    monkeypatch.setattr(padding, "MAX_DELAYED_CELLS", 10)
+    bed = bed_with(0.02, Side.SEED)
+    attempt, held = bed.build(ECHO), []
+    bed.sim.taps.append(lambda *_: held.append(len(bed.machines[0].node.forwarder._delay_line)))
+    for number in range(50):
+        attempt.circuit.send(SAY, b"%d" % number, bed.sim.now)
+    bed.sim.run(2)
+    assert max(held) == 10 and len(attempt.cells) == 50
