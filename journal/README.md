@@ -27,6 +27,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | **Finding seeders** | |
 | [rendezvous](rendezvous.md) | How few round trips lead from a link to a channel? |
 | [floods](floods.md) | How does a real seeder stay findable among fakes? |
+| [side-channels](side-channels.md) | How is a guard hidden from a peer who times links and round trips? |
 | **Attacks** | |
 | [cryptography-review](cryptography-review.md) | What did a second reader find in the cryptography? |
 | [fuzzing](fuzzing.md) | How is code behind the encryption fuzzed, and what broke? |

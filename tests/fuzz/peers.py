@@ -152,7 +152,7 @@ def transport(script: Script) -> None:
 class Puppet(Circuit):
     weight = 1.0
 
-    def __init__(self, stage, host, owner, uri, path, request, now, on_open, on_cell, on_close) -> None:
+    def __init__(self, stage, host, owner, uri, path, request, now, on_open, on_cell, on_close, **_) -> None:
         self.path, self.request = tuple(path), request
         self.is_open = self.closed = self.woken = False
         self.fair_rate, self.rtt, self.failed_at, self.source = 0.0, 0.0, None, None

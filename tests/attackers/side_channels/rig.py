@@ -1,0 +1,223 @@
+"""What the attacks share: a large network without authorities, a victim, and the attacker's tools."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from unittest.mock import patch
+
+from lab import MBIT, Simulator, Weather
+from lab.internet import Route
+from lab.memory_disk import MemoryDisk
+from lab.rigs.directory import NETWORK
+from lab.rigs.rendezvous import Actor, Downloader, Seeder
+from lab.simulator import UNIX_TIME_AT_START, Machine
+from lab.weather import ROUGH
+from lab.world import SHARED, Original
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import Relay, RelayList, Side
+from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.client.weights import Weights
+from lanternfish.host import ignore
+from lanternfish.link import Kind
+from lanternfish.node.relay import RelayNode
+from lanternfish.onion import Circuit
+from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
+from lanternfish.rendezvous.service.join import MIN_GREETING_GAP
+from lanternfish.store import Destination, SharedPath
+from tests.attackers.hostile_peer import Stalker
+
+BEST = 3  # the candidates that an attacker names
+
+
+@dataclass(frozen=True)
+class Setting:
+    seed: int
+    relays: int
+    seconds: float  # that the attacker is given
+    side: Side = Side.SEED  # the victim's
+    fixed: bool = True
+    weather: Weather = ROUGH
+
+
+@dataclass(frozen=True)
+class Result:
+    ranks: list[int]  # of the true guards, from 1
+    candidates: int
+
+    @property
+    def hits(self) -> int:
+        return sum(rank <= BEST for rank in self.ranks)
+
+    @property
+    def chance(self) -> float:
+        return BEST * len(self.ranks) / self.candidates
+
+
+class Cities(Weather):
+    """Sixty cities on three continents. Delay is geography, and a tenth of it is particular to a pair."""
+
+    def route(self, seed: int, one: str, other: str) -> Route:
+        def place(name: str) -> tuple[float, float]:
+            city = Random(f"{seed} {name}").randrange(60)
+            random = Random(f"{seed} {city}")
+            return city % 3 * 7000 + random.uniform(0, 3000), random.uniform(0, 2500)
+
+        random = Random(f"{seed} {min(one, other)} {max(one, other)}")
+        access = sum(Random(name).uniform(0.001, 0.015) for name in (one, other))
+        rtt = access + math.dist(place(one), place(other)) * 1.4e-5 * random.uniform(0.95, 1.05)
+        return Route(rtt / 2, random.uniform(0.01, 0.05), 0.005)
+
+
+class Net:
+    """Production relays of 5-150 Mbit/s, not `--testing`. Every node is handed the same list."""
+
+    def __init__(self, setting: Setting) -> None:
+        self.sim = Simulator(setting.seed, setting.weather, public=True)
+        self.network = NETWORK
+        self.machines: dict[Relay, Machine] = {}
+        self._keys: dict[Relay, PrivateKey] = {}
+        random = self.sim.random
+        for number in range(setting.relays):
+            up = 5 * MBIT * (1 - random.random() * (1 - (5 / 150) ** 0.8)) ** (-1 / 0.8)
+            machine = self.sim.machine(f"relay{number}", up=up, down=4 * up, buffer=0.25)
+            key, side = PrivateKey(random.randbytes(32)), list(Side)[number % 2]
+            relay = Relay(key.public, machine.address, side, int(up), place=random.randbytes(4))
+            self.machines[relay], self._keys[relay] = machine, key
+        self.listed = RelayList(UNIX_TIME_AT_START, self.machines)
+        self.at = {relay.address: relay for relay in self.machines}
+
+    def start(self, relay: Relay) -> None:
+        key = self._keys[relay]
+        self.machines[relay].start(
+            lambda host, now: RelayNode(host, NETWORK, key, relay.address, relay.capacity, relay.side, now)
+        )
+
+    def candidates(self, side: Side) -> list[Relay]:
+        return list(Weights(self.listed).guards[side].relays)
+
+    def rank(self, victim: Actor, side: Side, score: Callable[[Relay], float]) -> Result:
+        """The highest score comes first, and ties fall at random."""
+        candidates = self.candidates(side)
+        self.sim.random.shuffle(candidates)
+        candidates.sort(key=score, reverse=True)
+        guards = victim.node.circuits(side).paths.guards(self.sim.now)
+        return Result([n for n, relay in enumerate(candidates, 1) if relay in guards], len(candidates))
+
+
+@contextmanager
+def running(setting: Setting) -> Iterator[Net]:
+    net = Net(setting)
+    with (
+        patch.object(DirectoryClient, "_restore", lambda client: setattr(client, "current", net.listed)),
+        patch.object(DirectoryClient, "_advance", ignore),
+        patch("lanternfish.node.relay.RelayPublisher"),
+    ):
+        for relay in net.machines:
+            net.start(relay)
+        yield net
+
+
+class Spy:
+    """The attacker's relay. As a last hop, it notes each circuit's middle and its round trip to the user."""
+
+    def __init__(self, net: Net, victim: Actor, side: Side) -> None:
+        paths = victim.node.circuits(side).paths
+        theirs = paths.guards(net.sim.now) + (paths._middles.members if side is Side.SEED else [])
+        self.relay = min((r for r in net.machines if r not in theirs), key=lambda relay: relay.capacity)
+        self.round_trips: defaultdict[Relay, list[float]] = defaultdict(list)  # by middle
+        self._net, self._side = net, side
+        links = net.machines[self.relay].node.links
+        self._honestly, links.on_stray = links.on_stray, self._on_stray
+
+    def _on_stray(self, link, kind, circuit_id, body, now) -> None:
+        self._honestly(link, kind, circuit_id, body, now)
+        middle, hop = self._net.at.get(link.address), link.circuits.get(circuit_id)
+        if middle and hop and body[0] == 0:
+            # Once its circuit opens, a seeder waits and then greets. A downloader closes an introduction's.
+            sign, pause = (Kind.DATA, MIN_GREETING_GAP) if self._side is Side.SEED else (Kind.DESTROY, 0)
+            link.circuits[circuit_id] = _Stopwatch(hop, sign, now + pause, self.round_trips[middle])
+
+
+class _Stopwatch:
+    def __init__(self, hop, sign: Kind, started: float, times: list[float]) -> None:
+        self.on_link_lost = hop.on_link_lost
+        self._hop, self._sign, self._started, self._times = hop, sign, started, times
+
+    def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
+        if kind is self._sign:
+            self._times.append(now - self._started)
+            self._sign = None
+        self._hop.on_cell(kind, body, now)
+
+
+class Hunt:
+    """A victim, and a peer who can make it build circuits that end at the spy.
+
+    Against a seeder, the peer names the spy as the rendezvous point. Against a downloader, it is a seeder
+    with the spy as its introduction point, and never answers, so that the downloader asks again.
+    """
+
+    def __init__(self, net: Net, side: Side) -> None:
+        self._sim = net.sim
+        self.victim = Seeder(net) if side is Side.SEED else Downloader(net)
+        self.spy = Spy(net, self.victim, side)
+        if side is Side.SEED:
+            seeder, self._downloader = self.victim, Stalker(net, self.spy.relay)
+        else:
+            seeder, self._downloader = Seeder(net, public=True), self.victim
+            seeder.circuits.paths.pick = lambda *_, **__: self.spy.relay
+            seeder.listener._answer = ignore
+        self._offer = seeder.offer()
+        net.sim.run_until(lambda: seeder.findable, step=0.5)
+
+    def provoke(self, times: int, gap: float) -> None:
+        host, now = self._downloader.host, self._sim.now
+        for number in range(times):
+            host.timer(self._meet, now + number * gap)
+        self._sim.run(times * gap + 5)
+
+    def _meet(self, now: float) -> None:
+        self._downloader.host.timer(self._downloader.meet(self._offer.descriptor).close, now + 5)
+
+
+class Prober(Actor):
+    """An ordinary client, which builds whatever circuits it likes and times them."""
+
+    def time(self, path: Sequence[Relay], done: Callable[[float], object], now: float) -> None:
+        """`done` gets the seconds that the build took, or infinity if it failed."""
+
+        def opened(_reply: bytes, then: float) -> None:
+            self.host.timer(circuit.close, then)
+            done(then - now)
+
+        link = self.node.links.connect(path[0].address, path[0].key, now)
+        request = bytes([Request.WAIT]) + self.host.random.randbytes(COOKIE_SIZE)
+        circuit = Circuit(
+            self.host, _Nobody, link, path, request, now, opened, ignore, lambda *_: done(math.inf)
+        )
+
+    def dial(self, relays: Sequence[Relay]) -> None:
+        for relay in relays:
+            self.node.links.connect(relay.address, relay.key, self.sim.now)
+        self.sim.run(6)
+
+
+class _Nobody:
+    opened = ended = ignore
+
+
+def sharing(net: Net, name: str, size: int = 12_000_000) -> tuple[Actor, Original]:
+    actor, original, disk = Actor(net), Original.make(name, [size]), MemoryDisk()
+    disk.put(SHARED / name, original.files)
+    actor.node.share(SharedPath.open(SHARED / name, None, disk=disk), net.sim.now)
+    return actor, original
+
+
+def get(actor: Actor, original: Original):
+    return actor.node.get(
+        original.uri, Destination(original.uri, Path("/out"), disk=MemoryDisk()), actor.sim.now
+    )

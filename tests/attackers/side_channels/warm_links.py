@@ -1,0 +1,70 @@
+"""A peer with one slow relay asks which guards already have links to the victim's middles.
+
+It builds the same circuit twice, from a candidate to a middle. If the first was no slower, the link was open.
+Its own probes open the links, so it waits for them to close between rounds.
+"""
+
+from collections import Counter
+from contextlib import nullcontext
+from random import Random
+from unittest.mock import patch
+
+from lanternfish.directory import Relay
+from lanternfish.link import Links
+from lanternfish.link.outgoing import IDLE_TIMEOUT, KEEPALIVE_INTERVAL
+from tests.attackers.side_channels.rig import Hunt, Prober, Result, Setting, running
+
+OPEN_ANYWAY = 0.1  # of the links from guards to those middles, because of other users
+MIDDLES = 8
+COLD_ENOUGH = 3  # links, after which a candidate is left until the next round
+NO_SLOWER = 0.04  # half of the shortest round trip
+CANDIDATES_PER_S = 25
+
+
+def without_the_fix():
+    handshake = Links.handshake
+
+    def only_if_needed(links, address, key, now, done):
+        if (address, key) in links._outgoing:
+            links.host.timer(lambda now: done(True, now), now)
+        else:
+            handshake(links, address, key, now, done)
+
+    return patch.object(Links, "handshake", only_if_needed)
+
+
+def attack(setting: Setting) -> Result:
+    with running(setting) as net, nullcontext() if setting.fixed else without_the_fix():
+        sim, hunt, prober = net.sim, Hunt(net, setting.side), Prober(net)
+        candidates, warm = net.candidates(setting.side), Counter[Relay]()
+
+        def probe(guard: Relay, middles: list[Relay], beyond: list[Relay], cold: int) -> None:
+            def compare(first: float, second: float) -> None:
+                is_warm = abs(first - second) < NO_SLOWER
+                warm[guard] += is_warm
+                probe(guard, middles[1:], beyond, cold + (not is_warm))
+
+            if middles and cold < COLD_ENOUGH:
+                path = [guard, middles[0], *beyond]
+                prober.time(path, lambda a: prober.time(path, lambda b: compare(a, b), sim.now), sim.now)
+
+        end, beyond = sim.now + setting.seconds, [hunt.spy.relay]
+        while sim.now < end:
+            hunt.spy.round_trips.clear()
+            hunt.provoke(60 if setting.side.value == "seed" else MIDDLES // 2, gap=0.25)
+            middles = list(hunt.spy.round_trips)[:MIDDLES]
+            for guard in candidates:
+                for middle in middles:
+                    if Random(guard.id + middle.id).random() < OPEN_ANYWAY:
+                        net.machines[guard].node.links.connect(middle.address, middle.key, sim.now)
+            prober.dial(candidates)
+            for number, guard in enumerate(candidates):
+                others = [middle for middle in middles if middle != guard]
+                prober.host.timer(
+                    lambda _, job=(guard, others, beyond, 0): probe(*job), sim.now + number / CANDIDATES_PER_S
+                )
+            sim.run(len(candidates) / CANDIDATES_PER_S + 25)
+            sim.run(max(0, min(IDLE_TIMEOUT + KEEPALIVE_INTERVAL, end - sim.now)))
+            # A relay treats the two lengths differently, so rounds take turns with three hops and two.
+            beyond = [] if beyond else [hunt.spy.relay]
+        return net.rank(hunt.victim, setting.side, warm.__getitem__)
