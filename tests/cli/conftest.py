@@ -128,7 +128,9 @@ class Person(contextlib.ExitStack):
     def has(self, name):
         """The files under a folder, by path."""
         root = self.folder / name
-        return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+        return {
+            path.relative_to(root).as_posix(): path.read_bytes() for path in root.rglob("*") if path.is_file()
+        }
 
 
 def free_addresses(count):

@@ -14,7 +14,9 @@ def put(root: Path, files: dict[str, bytes]) -> Path:
 def contents(root: Path) -> dict[str, bytes]:
     if root.is_file():
         return {"": root.read_bytes()}
-    return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+    return {
+        path.relative_to(root).as_posix(): path.read_bytes() for path in root.rglob("*") if path.is_file()
+    }
 
 
 def rot(path: Path, offset: int = 0) -> None:

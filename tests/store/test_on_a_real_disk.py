@@ -1,6 +1,5 @@
 import errno
 import os
-import resource
 import shutil
 import signal
 import subprocess
@@ -283,6 +282,7 @@ def test_a_vanished_disk_is_waited_for_and_nothing_is_written_in_its_place(fetch
 
 @pytest.mark.parametrize(("room", "piece"), [(PIECE + 100, 2), (100, 5)], ids=["content", "ledger"])
 def test_a_disk_with_no_room_loses_nothing(fetch, room, piece):
+    resource = pytest.importorskip("resource")
     store = fetch.fill(fetch.start(), [0, 1])
     limits, handler = resource.getrlimit(resource.RLIMIT_FSIZE), signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
     resource.setrlimit(resource.RLIMIT_FSIZE, (room, limits[1]))

@@ -13,9 +13,10 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from lanternfish import system
 from lanternfish.archive.fixity import check
 from lanternfish.manifest import shown
-from lanternfish.store import LOCAL, Holding, SharedPath, StoreError, staging_name, walk
+from lanternfish.store import LOCAL, Holding, SharedPath, StoreError, below, staging_name, walk
 
 DECLARATION = "bagit.txt"
 CHECKSUMS = ["sha256", "sha512"]
@@ -77,13 +78,13 @@ def save(holding: Holding, target: Path) -> None:
     if target.is_relative_to(holding.path):
         raise StoreError("a bag cannot go inside its own collection; name another place with --to")
     manifest = holding.manifest
-    with tempfile.TemporaryDirectory(prefix=".lanternfish-bag-", dir=target.parent) as scratch:
+    with tempfile.TemporaryDirectory(prefix=".lanternfish-bag-", dir=system.native(target.parent)) as scratch:
         draft = Path(scratch, "bag")
-        copy = replace(holding, path=draft if manifest.is_folder else draft / manifest.name)
+        copy = replace(holding, path=draft if manifest.is_folder else below(draft, manifest.name))
         for file in holding.files:
             copy.path_of(file).parent.mkdir(parents=True, exist_ok=True)
             with contextlib.suppress(FileNotFoundError):
-                shutil.copyfile(holding.path_of(file), copy.path_of(file))
+                shutil.copyfile(system.native(holding.path_of(file)), copy.path_of(file))
         # The bag's checksums will vouch for the copy, so it is the copy that must be right.
         if check(copy).unsound:
             raise StoreError(f"{shown(holding.path)} is damaged; mend it first with `lanternfish verify`")
@@ -115,7 +116,9 @@ def _wrap(folder: Path, holding: Holding) -> None:
         # It declares the last draft before the RFC. What it writes meets both, unless a name has a `%`.
         # Escaped, as the RFC wants, that name would fail in every archive that validates with `bagit`.
         if not any("%" in name for name in bag.entries):
-            (folder / DECLARATION).write_text("BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n")
+            (folder / DECLARATION).write_text(
+                "BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n", newline=""
+            )
         bag.save()
         bagit.Bag(str(folder)).validate(completeness_only=True)
 

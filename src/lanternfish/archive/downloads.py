@@ -9,7 +9,7 @@ import unicodedata
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store import LOCAL, STAGING, Holding, Kind, StoreError, saved_at, saved_in, walk
+from lanternfish.store import LOCAL, STAGING, Holding, Kind, StoreError, below, saved_at, saved_in, walk
 from lanternfish.store.saved import Record, records_in
 
 
@@ -33,7 +33,7 @@ def download_at(path: Path, *, since: int = 0) -> Holding | None:
     """The one that was last saved under this path, unless that was before `since` (in ns)."""
     for record in records_in(path.parent):
         manifest = record.manifest() if (record.saved or 1) > since else None
-        if not (manifest and _is_same(path.parent / manifest.name, path)):
+        if not (manifest and _is_same(below(path.parent, manifest.name), path)):
             continue
         # With no note that it was saved, a crash may have come just before that, or the note is lost.
         if record.saved or _was_shown(record, path):
@@ -93,8 +93,8 @@ def _refuse_beside_damage(place: Path) -> None:
 def _refuse_to_hold(folder: Path) -> None:
     for record in records_in(folder):
         manifest = record.manifest()
-        if LOCAL.stat(folder / manifest.name) if manifest else record.saved:
-            example = f", as in {shown(folder / manifest.name)}" if manifest else ""
+        if LOCAL.stat(below(folder, manifest.name)) if manifest else record.saved:
+            example = f", as in {shown(below(folder, manifest.name))}" if manifest else ""
             raise StoreError(f"it holds downloads; to check those against their links, name each{example}")
 
 

@@ -6,14 +6,15 @@ A check only reads, and takes no lock, so it can run beside a seeder. Every call
 import contextlib
 import hashlib
 import json
-import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from lanternfish import system
 from lanternfish.archive.downloads import download_at, refuse_near_downloads, spelled
 from lanternfish.manifest import HASH, MAX_MANIFEST, Manifest, Tree
-from lanternfish.store import LOCAL, STAGING, Holding, Kind, SharedPath, StoreError, saved_at, walk
+from lanternfish.manifest.names import likeness
+from lanternfish.store import LOCAL, STAGING, Holding, Kind, SharedPath, StoreError, named, saved_at, walk
 from lanternfish.store.source import DAMAGE, hash_pieces
 
 
@@ -50,7 +51,7 @@ def expected_at(
         draft, stored = record.with_suffix(".new"), manifest.uri.info_hash + manifest.encoded
         LOCAL.write(draft, 0, stored, len(stored))
         LOCAL.sync(draft)
-        draft.replace(record)
+        system.replace(draft, record)
         LOCAL.sync(baselines)
     else:
         stored = LOCAL.read(record, 0, HASH + MAX_MANIFEST)
@@ -82,11 +83,20 @@ def check(holding: Holding) -> Findings:
     manifest = holding.manifest
     # We would not share a folder of that name, but another program might.
     entries = walk(LOCAL, holding.path, None if any(STAGING in f.path for f in manifest.files) else STAGING)
-    found = {parts or (manifest.name,): entry for parts, entry in entries if entry.kind is not Kind.FOLDER}
+    found = {
+        named(parts) or (manifest.name,): entry for parts, entry in entries if entry.kind is not Kind.FOLDER
+    }
+    spellings = {
+        tuple(map(likeness, parts)): parts for parts in found.keys() - {f.path for f in manifest.files}
+    }
     damaged, missing = [], []
     for index in holding.files:
         file = manifest.files[index]
-        if not (entry := found.pop(file.path, None)):
+        listed = file.path
+        if listed not in found and LOCAL.stat(holding.path_of(index)):
+            # A disk that ignores case or the form of accents may list it under another spelling.
+            listed = spellings.get(tuple(map(likeness, listed)), listed)
+        if not (entry := found.pop(listed, None)):
             missing.append(index)
         elif entry[:2] != (Kind.FILE, file.size) or _root(holding.path_of(index), file.size) != file.root:
             damaged.append(index)
@@ -109,12 +119,12 @@ class Log:
         self.path = path
 
     def add(self, entry: dict[str, Any]) -> None:
-        with open(self.path, "a+b", opener=lambda path, flags: os.open(path, flags, 0o600)) as log:
+        system.touch_private(self.path)
+        with open(self.path, "ab") as log:
             # A line that a crash cut short must not swallow this one.
-            torn = log.tell() and os.pread(log.fileno(), 1, log.tell() - 1) != b"\n"
+            torn = log.tell() and LOCAL.read(LOCAL.resolve(self.path), log.tell() - 1, 1) != b"\n"
             log.write(b"\n" * torn + json.dumps(entry).encode() + b"\n")
-            log.flush()
-            os.fsync(log.fileno())
+        LOCAL.sync(LOCAL.resolve(self.path))
 
     def last_checks(self) -> dict[str, str]:
         """When each path was last read through."""

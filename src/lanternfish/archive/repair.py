@@ -10,6 +10,7 @@ import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
+from lanternfish import system
 from lanternfish.manifest import shown
 from lanternfish.store import (
     LOCAL,
@@ -23,9 +24,11 @@ from lanternfish.store import (
     SharedPath,
     Source,
     StoreError,
+    below,
     saved_at,
     staging_name,
 )
+from lanternfish.store.disk import remove_tree
 
 SALVAGE_BATCH = 64  # pieces in memory at once
 
@@ -54,18 +57,18 @@ class Repair:
     def finish(self, label: str) -> Path:
         """Once they are saved there. Returns the folder, named by `label`, that holds what was replaced."""
         manifest, kept = self._holding.manifest, self._staging / REPLACED / label
-        mended = Holding(self._scratch / manifest.name, manifest, self._files)
-        replaced = Holding(kept / manifest.name, manifest, self._files)
+        mended = Holding(below(self._scratch, manifest.name), manifest, self._files)
+        replaced = Holding(below(kept, manifest.name), manifest, self._files)
         for file in self._files:
             path, new = self._holding.path_of(file), mended.path_of(file)
             self._make_way(path)
             if entry := LOCAL.stat(path):
                 if entry.kind is Kind.FILE:
-                    shutil.copymode(path, new)
+                    shutil.copymode(system.native(path), system.native(new))
                 self._make_way(replaced.path_of(file))
                 _move(path, replaced.path_of(file))
             _move(new, path)
-        shutil.rmtree(self._scratch)
+        remove_tree(LOCAL, self._scratch)
         return kept
 
     def _source(self, stack: contextlib.ExitStack) -> Source | None:

@@ -12,7 +12,8 @@ from typing import NamedTuple
 
 from lanternfish.archive.bags import open_shared_path
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store import LOCAL, STAGING, Changes, Kind, SharedPath, StoreError, staging_name, walk
+from lanternfish.manifest.names import likeness
+from lanternfish.store import LOCAL, STAGING, Changes, Kind, SharedPath, StoreError, named, staging_name, walk
 from lanternfish.store.hashes import Hashes, load, record_of, save
 
 # Of one path. Beyond it, links that cannot be served are forgotten first, and then the oldest.
@@ -138,12 +139,15 @@ def _is_whole(shared_path: SharedPath) -> bool:
 
 def _additions(shared_path: SharedPath) -> str | None:
     """File managers leave hidden files everywhere, and those are not worth a word."""
-    ours = {file.path for file in shared_path.manifest.files}
+    ours = {tuple(map(likeness, file.path)) for file in shared_path.manifest.files}
     with contextlib.suppress(OSError):
         added = [
-            parts
+            named(parts)
             for parts, entry in walk(LOCAL, shared_path.path, STAGING)
-            if parts and entry.kind is Kind.FILE and parts not in ours and not parts[-1].startswith(".")
+            if parts
+            and entry.kind is Kind.FILE
+            and not parts[-1].startswith(".")
+            and tuple(map(likeness, named(parts))) not in ours
         ]
         if added:
             return f"Added, and not part of its link: {_some(added)}. For a new link, share it again."

@@ -6,13 +6,12 @@ what it needs when it runs.
 
 import gc
 import logging
-import os
 import sys
 from typing import NoReturn
 
 import click
 
-from lanternfish import __version__
+from lanternfish import __version__, system
 from lanternfish.cli import (
     catalogue,
     completion,
@@ -61,9 +60,7 @@ def lanternfish() -> None:
 
 
 def main() -> NoReturn:
-    if sys.getfilesystemencoding() != "utf-8":
-        # Names are UTF-8 everywhere, or the same files would get another link in another locale.
-        os.execv(sys.executable, [sys.executable, "-X", "utf8", *sys.orig_argv[1:]])
+    system.prepare_process()
     gc.disable()  # imports make no garbage worth looking for; the driver turns it on again
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", level=logging.INFO)
     try:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from lanternfish import system
 from lanternfish.cli.options import DURATION, Common, Parsed, common, limits, link_text
 from lanternfish.cli.output import describe_size, emit, printable, remark, result
 from lanternfish.cli.process import Process
@@ -309,7 +310,9 @@ def _subscriptions(common: Common) -> "Subscriptions":
     from lanternfish.archive.subscriptions import Subscriptions
     from lanternfish.runtime.disks import WaryDisk
 
-    (common.home.folder() / "catalogues.db").touch(0o600)  # the home may be older than we are, and open
+    system.touch_private(
+        common.home.folder() / "catalogues.db"
+    )  # the home may be older than we are, and open
     return Subscriptions(common.home.folder(), WaryDisk(common.home))
 
 

@@ -13,6 +13,7 @@ from typing import Literal, NamedTuple
 
 import click
 
+from lanternfish import system
 from lanternfish.cli.options import SECONDS, Common, common
 from lanternfish.cli.output import emit, remark, result
 from lanternfish.cli.process import Process
@@ -89,8 +90,10 @@ def check_folder(check: str, path: Path, private: bool = False) -> Finding:
         return Finding(check, "problem", found, "Make room, correct its permissions, or name another folder.")
     free = shutil.disk_usage(nearest).free
     found = f"{path} can be written, and has {show_size(free)} free"
-    if private and nearest == path and path.stat().st_mode & 0o077:
-        return Finding(check, "warning", f"others may look into {path}", f"Run: chmod 700 {path}")
+    if private and nearest == path and not system.is_private(path):
+        return Finding(
+            check, "warning", f"others may look into {path}", f"Run: {system.how_to_make_private(path)}"
+        )
     if free < LITTLE_SPACE:
         return Finding(check, "warning", found, "Make room. A download waits while its disk is full.")
     return Finding(check, "ok", found)

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 import click
 from click.core import ParameterSource
 
+from lanternfish import system
 from lanternfish.cli.options import DURATION, Common, common, limits
 from lanternfish.cli.output import describe_size, emit, remark, result
 from lanternfish.cli.process import Process
@@ -84,7 +85,8 @@ class _Inspector:
         self._accept = accept
         self._limits = limits
         self._cache = common.home.folder("hashes")
-        log.touch(0o600)  # so that a log that cannot be written is found before hours of reading
+        system.touch_private(log)
+        log.touch()  # so that a log that cannot be written is found before hours of reading
 
     def watch(self, paths: Sequence[Path], every: float) -> None:
         """The log says when each is due, so a restart neither skips a check nor brings it forward."""

@@ -7,6 +7,7 @@ import signal
 from collections.abc import Callable
 from typing import Any
 
+from lanternfish import system
 from lanternfish.cli.options import Common
 from lanternfish.cli.output import Narrator, emit_event
 from lanternfish.host import Event, Node, ignore
@@ -78,7 +79,7 @@ class Process(contextlib.ExitStack):
                 raise Refused(f"`{self._command}` answers only 'status'. Run `lanternfish daemon` for more.")
             return answer(method, params)
 
-        for number in signal.SIGINT, signal.SIGTERM:
+        for number in system.STOP_SIGNALS:
             self.callback(
                 signal.signal, number, signal.signal(number, lambda *_: self.driver.post(interrupt))
             )

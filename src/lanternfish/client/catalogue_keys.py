@@ -4,6 +4,7 @@ import contextlib
 import os
 from pathlib import Path
 
+from lanternfish import system
 from lanternfish.archive.pointer import CatalogueUri, generation_of
 from lanternfish.archive.signer import Signer
 from lanternfish.archive.subscriptions import Subscriptions
@@ -34,8 +35,8 @@ def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time:
     if not path.exists():
         if not at_home.exists():
             raise Refused(f"{path} does not exist, and this home has no lasting key to move there.")
-        with open(path, "x", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
-            file.write(home.secret(ROLE).hex() + "\n")
+        system.create_private(path)
+        path.write_text(home.secret(ROLE).hex() + "\n")
     lasting = _read_hex(path)
     if len(lasting) != SECRET_BYTES or (current and current.uri != CatalogueUri.of(lasting)):
         raise Refused(f"{path} is not the lasting key of this home's catalogue. Name the file that is.")

@@ -2,25 +2,15 @@
 
 import gc
 import logging
-import resource
-import sys
 from collections.abc import Callable
-from pathlib import Path
 
 from lanternfish.host import budget
 from lanternfish.node.relay import RelayNode
+from lanternfish.system import resident_bytes
 
 log = logging.getLogger(__name__)
 
 WEIGH_EVERY = 0.5
-
-
-def resident_bytes() -> int:
-    """Where the system tells only the most that the process has ever weighed, that serves."""
-    try:
-        return int(Path("/proc/self/statm").read_bytes().split()[1]) * resource.getpagesize()
-    except OSError:
-        return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * (1 if sys.platform == "darwin" else 1024)
 
 
 def keep_weighing(node: RelayNode, now: float, weigh: Callable[[], int] = resident_bytes) -> None:

@@ -1,26 +1,26 @@
-"""The private Unix socket on which a running command answers questions (docs/api.md).
+"""The private socket on which a running command answers questions (docs/api.md).
 
-A connection carries one line of JSON each way. The sockets are in the home's `run` folder, and that
-folder's permissions are the whole of the access control.
+A connection carries one line of JSON each way. The sockets are in the home's `run` folder, and the
+system's permissions are the whole of the access control.
 """
 
 import contextlib
 import json
-import os
-import socket
+import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from lanternfish import system
 from lanternfish.runtime.errors import Refused, excuse, explain
 from lanternfish.runtime.home import Home
+from lanternfish.system.sockets import Channel, Listener, connect
 
 Answerer = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> result; raises Refused
 
 MAX_REQUEST = 16 << 20  # room to choose among 100,000 files
-MAX_SOCKET_PATH = 100  # `sun_path` holds 108 bytes on Linux, and 104 on the BSDs
 MAX_FIXED_CIRCUITS = 64  # that a download may be told to use
 MAX_CONVERSATIONS = 64  # any more wait in the socket's backlog
 ACCEPT_RETRY_AFTER = 0.1
@@ -40,37 +40,31 @@ class ControlServer:
         self._room = threading.Semaphore(MAX_CONVERSATIONS)
         self._closed = False
         self._path = home.folder("run") / f"{name}.sock"
-        self._socket = socket.socket(socket.AF_UNIX)
         # `survey` deletes sockets that refuse connections, so this one gets its name once it accepts them.
         draft = self._path.with_suffix(".new")
         draft.unlink(missing_ok=True)
-        with _short(draft) as address:
-            self._socket.bind(address)
-        draft.chmod(0o600)
-        self._socket.listen()
-        draft.replace(self._path)
+        self._listener = Listener(draft)
+        system.replace(draft, self._path)
         threading.Thread(target=self._accept, daemon=True).start()
 
     def close(self) -> None:
         self._closed = True
         self._path.unlink(missing_ok=True)
-        with contextlib.suppress(OSError):
-            self._socket.shutdown(socket.SHUT_RDWR)  # wakes the thread in `accept`
-        self._socket.close()
+        self._listener.close()
 
     def _accept(self) -> None:
         while self._room.acquire() and not self._closed:
             try:
-                threading.Thread(target=self._converse, args=(self._socket.accept()[0],), daemon=True).start()
+                channel = self._listener.accept(TIMEOUT)
+                threading.Thread(target=self._converse, args=(channel,), daemon=True).start()
             except (OSError, RuntimeError):  # no descriptor or no thread to spare, which passes
                 self._room.release()
                 time.sleep(ACCEPT_RETRY_AFTER)
 
-    def _converse(self, connection: socket.socket) -> None:
+    def _converse(self, channel: Channel) -> None:
         try:
-            with contextlib.suppress(OSError), connection, connection.makefile("rb") as lines:
-                connection.settimeout(TIMEOUT)
-                connection.sendall(_line(self._reply(lines.readline(MAX_REQUEST))))
+            with contextlib.suppress(OSError), contextlib.closing(channel):
+                channel.send(_line(self._reply(channel.receive(MAX_REQUEST))))
         finally:
             self._room.release()
 
@@ -93,13 +87,9 @@ class ControlServer:
 
 def ask(path: Path, method: str, params: dict[str, Any] | None = None, timeout: float = TIMEOUT) -> Any:
     """Raises Refused for an answer of no, and OSError for no answer."""
-    with socket.socket(socket.AF_UNIX) as connection:
-        connection.settimeout(timeout)
-        with _short(path) as address:
-            connection.connect(address)
-        connection.sendall(_line({"method": method, "params": params or {}}))
-        with connection.makefile("rb") as lines:
-            line = lines.readline()
+    with contextlib.closing(connect(path, timeout)) as channel:
+        channel.send(_line({"method": method, "params": params or {}}))
+        line = channel.receive(sys.maxsize)
     if not line.endswith(b"\n"):
         raise ConnectionResetError("the command ended before it answered")
     reply = json.loads(line)
@@ -125,16 +115,3 @@ def survey(home: Home) -> list[dict[str, Any]]:
 
 def _line(message: dict[str, Any]) -> bytes:
     return json.dumps(message).encode() + b"\n"
-
-
-@contextlib.contextmanager
-def _short(path: Path) -> Iterator[str]:
-    """A name for the socket that fits in an address, however deep the home lies."""
-    if len(os.fsencode(path)) <= MAX_SOCKET_PATH:
-        yield str(path)
-        return
-    import tempfile
-
-    with tempfile.TemporaryDirectory(dir="/tmp") as nearby:
-        os.symlink(path.parent, f"{nearby}/run")
-        yield f"{nearby}/run/{path.name}"

@@ -7,6 +7,8 @@ import os
 import sqlite3
 from pathlib import Path
 
+from lanternfish import system
+
 log = logging.getLogger(__name__)
 
 # SQLite may quote the damage in its complaint, which Python then fails to decode.
@@ -35,7 +37,7 @@ def set_aside(path: Path, consequence: str, *, in_place: bool = False) -> None:
     aside = next(name for name in names if not os.path.lexists(name))
     with contextlib.suppress(FileNotFoundError):  # another command in this home got there first
         if in_place:
-            aside.touch(0o600)
+            system.touch_private(aside)
             aside.write_bytes(path.read_bytes())
         else:
             path.rename(aside)

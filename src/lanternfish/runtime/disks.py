@@ -21,7 +21,7 @@ class WaryDisk(LocalDisk):
         self._home = home
 
     def make_folder(self, path: Path) -> None:
-        if not path.is_dir() and (cause := missing_disk(self._home, path)):
+        if not self.stat(path) and (cause := missing_disk(self._home, path)):
             raise OSError(errno.ENODEV, cause)
         super().make_folder(path)
 

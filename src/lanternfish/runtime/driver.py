@@ -7,14 +7,13 @@ It is a plain `poll` loop: asyncio would add nothing here, and its import alone 
 import contextlib
 import gc
 import math
-import select
 import socket
 import sys
 from collections import deque
 from collections.abc import Callable
 from queue import SimpleQueue
 from random import SystemRandom
-from time import monotonic, sleep, time
+from time import sleep, time
 from typing import TypeVar
 
 from lanternfish.host import Event, Host, Node
@@ -22,6 +21,7 @@ from lanternfish.runtime.loop_pacer import LoopPacer
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.runtime.udp import BATCH, Udp
 from lanternfish.runtime.workers import Callback, Workers
+from lanternfish.system.sockets import monotonic, waiter
 
 T = TypeVar("T")
 
@@ -100,9 +100,7 @@ class Driver:
     def _loop(self, node: Node) -> None:
         host, udp, timers, posted, receive = self.host, self.udp, self.host.timers, self._posted, node.receive
         bell = self._bell.fileno()
-        poller = select.poll()
-        for descriptor in bell, *udp.sockets:
-            poller.register(descriptor, select.POLLIN)
+        poll = waiter([bell, *udp.sockets])
         rest_until = began = monotonic()
         pacer = LoopPacer(host, began)
         self._empty_host(began)
@@ -115,7 +113,7 @@ class Driver:
                 pacer.woke(now - rest_until)
             wait = timers.deadline() - now
             wait_ms = math.ceil(1000 * min(wait, 1)) if wait > 0 else 0
-            ready = poller.poll(wait_ms)
+            ready = poll(wait_ms)
             began = monotonic()
             if wait_ms and not ready:
                 pacer.woke(began - now - wait_ms / 1000)

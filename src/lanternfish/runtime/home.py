@@ -18,11 +18,11 @@ run/                        a control socket for each running command, and locks
 """
 
 import contextlib
-import fcntl
 import os
 from collections.abc import Iterator
 from pathlib import Path
 
+from lanternfish import system
 from lanternfish.runtime.errors import Refused, explain
 from lanternfish.runtime.saved_state import SavedState
 
@@ -35,14 +35,14 @@ class Home:
         if path is None:
             import platformdirs
 
-            path = platformdirs.user_state_path("lanternfish")
+            path = platformdirs.user_state_path("lanternfish", appauthor=False)
         self.path = path.absolute()
 
     def folder(self, name: str = "") -> Path:
         """The home itself or a folder in it, made if missing."""
         try:
-            self.path.mkdir(0o700, parents=True, exist_ok=True)
-            (self.path / name).mkdir(0o700, exist_ok=True)
+            system.make_private_folder(self.path)
+            system.make_private_folder(self.path / name)
         except OSError as error:
             raise Refused(
                 f"Cannot use the home folder: {explain(error)}. Name another with --home."
@@ -67,10 +67,10 @@ class Home:
                 self._draft(os.urandom(SECRET_BYTES).hex() + "\n") as draft,
                 contextlib.suppress(FileExistsError),
             ):
-                os.link(draft, path)
+                system.link(draft, path)
         with contextlib.suppress(OSError):  # a key that was restored from a backup may have lost its mode
-            if path.stat().st_mode & 0o077:
-                path.chmod(0o600)
+            if not system.is_private(path):
+                system.make_private(path)
         with contextlib.suppress(ValueError):
             secret = bytes.fromhex(path.read_text())
             if len(secret) == SECRET_BYTES:
@@ -80,36 +80,32 @@ class Home:
     def write(self, name: str, text: str) -> None:
         """Replaces a file in the home, durably and all at once."""
         with self._draft(text) as draft:
-            draft.replace(self.path / name)
+            system.replace(draft, self.path / name)
 
     @contextlib.contextmanager
     def exclusive(self, role: str) -> Iterator[None]:
         """For roles that one home can play only once. The system frees the lock however the process ends."""
-        with open(self.folder("run") / f"{role}.lock", "w") as lock:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise Refused(
-                    f"A {role} is already running in {self.path}. Stop it, or name another home with --home."
-                ) from None
+        try:
+            unlock = system.lock(self.folder("run") / f"{role}.lock")
+        except BlockingIOError:
+            raise Refused(
+                f"A {role} is already running in {self.path}. Stop it, or name another home with --home."
+            ) from None
+        try:
             yield
+        finally:
+            unlock()
 
     @contextlib.contextmanager
     def _draft(self, text: str) -> Iterator[Path]:
         """A synced, private file, for the caller to give its real name."""
         draft = self.folder() / f".draft-{os.urandom(8).hex()}"
         try:
-            with open(
-                os.open(draft, os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600), "w", encoding="utf-8"
-            ) as file:
-                file.write(text)
-                file.flush()
-                os.fsync(file.fileno())
+            content = text.encode()
+            system.create_private(draft)
+            system.write(draft, 0, content, len(content))
+            system.sync(draft)
             yield draft
         finally:
             draft.unlink(missing_ok=True)
-        folder = os.open(self.path, os.O_RDONLY)
-        try:
-            os.fsync(folder)
-        finally:
-            os.close(folder)
+        system.sync(self.path.resolve())

@@ -2,12 +2,12 @@
 
 import contextlib
 import logging
-import os
 import sqlite3
 import threading
 import zlib
 from pathlib import Path
 
+from lanternfish import system
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
 
 log = logging.getLogger(__name__)
@@ -52,7 +52,7 @@ class SavedState:
         """Adds each sound row to `values`, and says whether that was all."""
         with open(self._path, "rb") as file:
             sound = file.read(19)[18:] <= b"\2"  # SQLite would read a later format, but never write to it
-        with contextlib.closing(sqlite3.connect(self._path, timeout=BUSY_TIMEOUT)) as database:
+        with contextlib.closing(system.open_database(self._path, timeout=BUSY_TIMEOUT)) as database:
             database.text_factory = bytes
             tables = database.execute("SELECT sql FROM sqlite_master WHERE type = 'table'").fetchall()
             if not database.execute("SELECT 1 FROM sqlite_master").fetchall():
@@ -100,8 +100,8 @@ class SavedState:
 
     def _connect(self) -> sqlite3.Connection:
         if not self._path.exists():
-            os.close(os.open(self._path, os.O_CREAT | os.O_WRONLY, 0o600))  # it names the guards
-        database = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT)
+            system.touch_private(self._path)  # it names the guards
+        database = system.open_database(self._path, timeout=BUSY_TIMEOUT)
         try:
             if not _has_checksums(database):
                 with database:

@@ -6,12 +6,12 @@ Commands that run side by side each add their own bytes to one total, so they sh
 import calendar
 import contextlib
 import logging
-import sqlite3
 import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from lanternfish import system
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
 from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.home import Home
@@ -102,8 +102,8 @@ class TrafficMeter:
 def _add(path: Path, month: int, size: int) -> int | None:
     """Returns the month's new total, or None if the disk failed."""
     try:
-        path.touch(0o600)
-        with contextlib.closing(sqlite3.connect(path)) as database, database:
+        system.touch_private(path)
+        with contextlib.closing(system.open_database(path)) as database, database:
             database.execute("CREATE TABLE IF NOT EXISTS usage (month INTEGER PRIMARY KEY, bytes INTEGER)")
             database.execute("INSERT OR IGNORE INTO usage VALUES (?, 0)", (month,))
             database.execute("UPDATE usage SET bytes = bytes + ? WHERE month = ?", (size, month))

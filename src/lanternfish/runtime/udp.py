@@ -10,11 +10,11 @@ import contextlib
 import errno
 import socket
 import struct
-import sys
 from collections import Counter
 
 from lanternfish.host import budget
 from lanternfish.runtime.errors import Refused, explain
+from lanternfish.system.sockets import CAN_SEGMENT, widen
 from lanternfish.wire import Address, sizes
 
 try:
@@ -32,7 +32,7 @@ BATCH = 192
 _READ_BYTES = sizes.CELL + 1
 
 # Linux cuts a buffer of up to 64 KB into datagrams of one size (UDP_SEGMENT, which Python does not name).
-_SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if sys.platform == "linux" else []
+_SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if CAN_SEGMENT else []
 MAX_SEGMENTS = 44
 
 _ADVICE = {
@@ -66,11 +66,13 @@ class Udp:
             return batch
         read = sock.recvfrom
         batch = []
-        try:
-            for _ in range(BATCH):
+        for _ in range(BATCH):
+            try:
                 batch.append(read(_READ_BYTES))
-        except OSError:  # nothing more to read, or word of an earlier datagram that did not arrive
-            pass
+            except BlockingIOError:
+                break
+            except OSError:  # one that was too long, or word of an earlier one that did not arrive
+                continue
         self.received += len(batch)
         if sock is self._v6:
             return [(datagram, source[:2]) for datagram, source in batch]
@@ -148,9 +150,7 @@ def _bound(family: socket.AddressFamily, address: Address) -> socket.socket:
         sock.setblocking(False)
         if family == socket.AF_INET6:
             sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
-        for option in socket.SO_RCVBUF, socket.SO_SNDBUF:
-            with contextlib.suppress(OSError):  # the BSDs refuse a size that Linux would just cap
-                sock.setsockopt(socket.SOL_SOCKET, option, BUFFER_BYTES)
+        widen(sock, BUFFER_BYTES)
         sock.bind(address)
     except OSError:
         sock.close()

@@ -5,7 +5,7 @@ nothing, and the same call may be tried again.
 """
 
 from lanternfish.store.destination import Destination
-from lanternfish.store.disk import LOCAL, Disk, Kind, LocalDisk, walk
+from lanternfish.store.disk import LOCAL, Disk, Kind, LocalDisk, below, named, walk
 from lanternfish.store.mounts import mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
@@ -29,7 +29,9 @@ __all__ = [
     "SharedPath",
     "Source",
     "StoreError",
+    "below",
     "mount_point",
+    "named",
     "saved_at",
     "saved_in",
     "staging_name",

@@ -19,7 +19,7 @@ from collections.abc import Collection
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, ShareUri, shown
-from lanternfish.store.disk import LOCAL, Disk, Kind, remove_tree
+from lanternfish.store.disk import LOCAL, Disk, Kind, below, remove_tree
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.patience import Patience
 from lanternfish.store.pieces import PieceStore
@@ -92,7 +92,7 @@ class Destination:
             except OSError as error:
                 if error.errno not in _NOT_OURS_TO_SYNC:
                     raise
-        places = Places(disk, manifest, self._staging / "draft", self.directory / manifest.name)
+        places = Places(disk, manifest, self._staging / "draft", below(self.directory, manifest.name))
         store = PieceStore(disk, manifest, self._ledger, places, files, self._repair)
         if self._stored() != manifest.encoded:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
@@ -145,6 +145,9 @@ class Destination:
 
     def _clear(self) -> None:
         self._fresh = False
-        remove_tree(self._disk, self._staging)
-        with contextlib.suppress(OSError):  # other downloads may be using it
+        for name in self._disk.names(self._staging) if self._disk.stat(self._staging) else []:
+            remove_tree(self._disk, self._staging / name)
+        self._unlock()  # some disks keep a removed file's name for as long as it is open
+        with contextlib.suppress(OSError):  # other downloads may be using them
+            self._disk.remove(self._staging)
             self._disk.remove(self._staging.parent)

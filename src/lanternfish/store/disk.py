@@ -1,16 +1,14 @@
 """The few things that the store asks of a disk, and how a real one does them."""
 
-import contextlib
-import ctypes
-import errno
-import fcntl
 import os
 import sqlite3
 import stat
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from enum import Enum, auto
 from pathlib import Path
 from typing import NamedTuple, Protocol
+
+from lanternfish import system
 
 
 class Kind(Enum):
@@ -69,6 +67,16 @@ class Disk(Protocol):
         """To a database as it was last closed. It takes no lock, and writes nothing."""
 
 
+def below(root: Path, *names: str) -> Path:
+    """Where a file or folder is that has these names in a manifest. A disk may not be able to hold them."""
+    return root.joinpath(*map(system.to_disk, names))
+
+
+def named(parts: Iterable[str]) -> tuple[str, ...]:
+    """The names in a manifest of what has these names on a disk."""
+    return tuple(map(system.from_disk, parts))
+
+
 def walk(disk: Disk, root: Path, skip: str | None = None) -> Iterator[tuple[tuple[str, ...], Stat]]:
     """The root, if it exists, and all below it. A folder comes before what it holds."""
     waiting: list[tuple[tuple[str, ...], Path]] = [((), root)]
@@ -85,83 +93,54 @@ def remove_tree(disk: Disk, root: Path) -> None:
         disk.remove(root.joinpath(*parts))
 
 
-# Linux has two calls that Python does not offer. Elsewhere we do without them.
-_LIBC = ctypes.CDLL(None, use_errno=True)
-_AT_FDCWD = -100
-_RENAME_NOREPLACE = 1
-_SYNC_FILE_RANGE_WRITE = 2
-
-
 class LocalDisk:
     def resolve(self, path: Path) -> Path:
         return Path(os.path.realpath(path))
 
     def stat(self, path: Path) -> Stat | None:
         try:
-            found = os.lstat(path)
+            found = os.lstat(system.native(path))
         except (FileNotFoundError, NotADirectoryError):
             return None
         mode = found.st_mode
         kind = Kind.FILE if stat.S_ISREG(mode) else Kind.FOLDER if stat.S_ISDIR(mode) else Kind.OTHER
-        return Stat(kind, found.st_size, found.st_mtime_ns)
+        return Stat(Kind.OTHER if system.is_link(path, found) else kind, found.st_size, found.st_mtime_ns)
 
     def identity(self, path: Path) -> tuple[int, int]:
-        found = os.lstat(path)
-        return found.st_ino, found.st_ctime_ns
+        found = os.lstat(system.native(path))
+        return found.st_ino % (1 << 64), found.st_ctime_ns  # ReFS has longer numbers than a record holds
 
     def names(self, folder: Path) -> list[str]:
-        return sorted(os.listdir(folder))
+        return sorted(os.listdir(system.native(folder)))
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
-        with _opened(path, os.O_RDONLY) as file:
-            return os.pread(file, size, offset)
+        return system.read(path, offset, size)
 
     def write(self, path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
-        with _opened(path, os.O_WRONLY | os.O_CREAT) as file:
-            written = 0
-            while written < len(content):
-                written += os.pwrite(file, content[written:], offset + written)
-            if offset + written == length:
-                os.ftruncate(file, length)
-            if hasattr(_LIBC, "sync_file_range"):
-                # With a whole batch on its way to the disk, the syncs that follow wait once, not each.
-                start, size = ctypes.c_int64(offset), ctypes.c_int64(written)
-                _LIBC.sync_file_range(file, start, size, _SYNC_FILE_RANGE_WRITE)
+        system.write(path, offset, content, length)
 
     def sync(self, path: Path) -> None:
-        with _opened(path, os.O_RDONLY) as file:
-            os.fsync(file)
+        system.sync(path)
 
     def copy_permissions(self, original: Path, copy: Path) -> None:
+        original, copy = system.native(original), system.native(copy)
         if (mode := os.lstat(original).st_mode | stat.S_IWUSR) != os.lstat(copy).st_mode:
             os.chmod(copy, mode & 0o777)
 
     def make_folder(self, path: Path) -> None:
-        path.mkdir(exist_ok=True)
+        system.native(path).mkdir(exist_ok=True)
 
     def rename(self, old: Path, new: Path) -> None:
-        if hasattr(_LIBC, "renameat2") and not _LIBC.renameat2(
-            _AT_FDCWD, bytes(old), _AT_FDCWD, bytes(new), _RENAME_NOREPLACE
-        ):
-            return
-        # Either this file system lacks the call, or the plain way fails too and tells why.
-        if os.path.lexists(new):
-            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), str(new))
-        os.rename(old, new)
+        system.rename(old, new)
 
     def remove(self, path: Path) -> None:
-        (os.rmdir if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink)(path)
+        system.remove(path)
 
     def lock(self, path: Path) -> Callable[[], None]:
-        with contextlib.ExitStack() as held:
-            file = held.enter_context(open(path, "ab"))
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            if not os.fstat(file.fileno()).st_nlink:
-                raise BlockingIOError(errno.EAGAIN, "its last owner has just removed the lock")
-            return held.pop_all().close
+        return system.lock(path)
 
     def connect(self, path: Path) -> sqlite3.Connection:
-        database = sqlite3.connect(path, check_same_thread=False)
+        database = system.open_database(path, check_same_thread=False)
         # One sync for each commit. With one owner the log needs no shared memory, which NFS lacks.
         try:
             for setting in "locking_mode = EXCLUSIVE", "journal_mode = WAL", "synchronous = FULL":
@@ -172,17 +151,7 @@ class LocalDisk:
         return database
 
     def peek(self, path: Path) -> sqlite3.Connection:
-        return sqlite3.connect(f"{path.as_uri()}?mode=ro&immutable=1", uri=True)
-
-
-@contextlib.contextmanager
-def _opened(path: Path, flags: int) -> Iterator[int]:
-    # Without O_NONBLOCK, a pipe put in a file's place would hang the thread.
-    file = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o666)
-    try:
-        yield file
-    finally:
-        os.close(file)
+        return sqlite3.connect(f"{system.database_uri(path)}&mode=ro&immutable=1", uri=True)
 
 
 LOCAL = LocalDisk()

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from lanternfish.manifest import HASH, shown
-from lanternfish.store.disk import Disk, Stat
+from lanternfish.store.disk import Disk, Stat, below
 from lanternfish.store.source import StoreError, hash_pieces, read_or_nothing
 
 
@@ -39,7 +39,7 @@ def hash_files(disk: Disk, root: Path, entries: Mapping[tuple[str, ...], Stat], 
     familiar = {old.tops for old in known.values()}
     hashes: Hashes = {}
     for parts, entry in entries.items():
-        key, path = "/".join(parts), root.joinpath(*parts)
+        key, path = "/".join(parts), below(root, *parts)
         old, identity = known.get(key), disk.identity(path)
         looks_alike = old and old[:2] == (entry.size, entry.modified)
         if old and looks_alike and old.identity == identity:

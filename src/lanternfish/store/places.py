@@ -10,6 +10,7 @@ import re
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
+from lanternfish import system
 from lanternfish.manifest import PIECE, Manifest, shown
 from lanternfish.store.disk import Disk, Kind, Stat, remove_tree, walk
 from lanternfish.store.patience import Patience
@@ -170,7 +171,7 @@ class Places:
         self.sync(folders)
 
     def _parts(self, file: int) -> tuple[str, ...]:
-        return self._manifest.files[file].path if self._manifest.is_folder else ()
+        return tuple(map(system.to_disk, self._manifest.files[file].path)) if self._manifest.is_folder else ()
 
 
 def _folders_above(paths: Iterable[tuple[str, ...]]) -> set[tuple[str, ...]]:

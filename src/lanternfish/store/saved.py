@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lanternfish.manifest import MAX_MANIFEST, Manifest, ShareUri
-from lanternfish.store.disk import LOCAL, Disk, Kind
+from lanternfish.store.disk import LOCAL, Disk, Kind, below
 from lanternfish.store.source import STAGING, read_or_nothing
 
 
@@ -22,7 +22,7 @@ class Holding:
     files: Sequence[int]
 
     def path_of(self, file: int) -> Path:
-        return self.path.joinpath(*self.manifest.files[file].path) if self.manifest.is_folder else self.path
+        return below(self.path, *self.manifest.files[file].path) if self.manifest.is_folder else self.path
 
 
 def staging_name(uri: ShareUri) -> str:
@@ -51,7 +51,9 @@ def saved_in(folder: Path, disk: Disk = LOCAL, since: int = 0) -> Iterator[Holdi
     for record in records_in(folder, disk):
         if record.saved and record.saved > since and (manifest := record.manifest()):
             marks = record.marks(manifest)
-            yield Holding(folder / manifest.name, manifest, [file for file, mark in enumerate(marks) if mark])
+            yield Holding(
+                below(folder, manifest.name), manifest, [file for file, mark in enumerate(marks) if mark]
+            )
 
 
 @dataclass(frozen=True, slots=True)

@@ -6,8 +6,9 @@ from array import array
 from dataclasses import dataclass
 from pathlib import Path
 
+from lanternfish import system
 from lanternfish.manifest import PIECE, BadManifest, File, Manifest, Tree, shown
-from lanternfish.store.disk import LOCAL, Disk, Kind, Stat, walk
+from lanternfish.store.disk import LOCAL, Disk, Kind, Stat, below, named, walk
 from lanternfish.store.hashes import Hashed, Hashes, hash_files
 from lanternfish.store.source import DAMAGE, STAGING, Damaged, StoreError, hash_pieces, read_parcel, require
 
@@ -49,7 +50,7 @@ class SharedPath:
 
         A file that was edited makes a new collection, while one that has rotted is found to be damaged.
         """
-        root, name = disk.resolve(path), os.path.basename(os.path.abspath(path))
+        root, name = disk.resolve(path), system.from_disk(os.path.basename(os.path.abspath(path)))
         entries = _list_files(disk, root)
         # Bad names are refused now, and not after hours of hashing.
         _describe(root, name, [File(parts or (name,), 0, b"") for parts in entries], () not in entries)
@@ -125,7 +126,7 @@ class SharedPath:
         return "/".join(file.path) if self.manifest.is_folder else ""
 
     def _path_of(self, file: int) -> Path:
-        return self.path.joinpath(*self.manifest.files[file].path) if self.manifest.is_folder else self.path
+        return below(self.path, *self.manifest.files[file].path) if self.manifest.is_folder else self.path
 
 
 def _list_files(disk: Disk, root: Path) -> dict[tuple[str, ...], Stat]:
@@ -138,7 +139,7 @@ def _list_files(disk: Disk, root: Path) -> dict[tuple[str, ...], Stat]:
             where = shown(root.joinpath(*parts))
             raise StoreError(f"{where} is a link or a device; remove it, or put a copy in its place")
         if entry.kind is Kind.FILE:
-            files[parts] = entry
+            files[named(parts)] = entry
     if not files:
         raise StoreError(f"{shown(root)} holds no files; put some in it first")
     return files

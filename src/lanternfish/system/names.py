@@ -1,0 +1,40 @@
+"""Names that Windows cannot hold, and what is saved in their place.
+
+Each forbidden character has a twin 0xF000 further on, in Unicode's private area. WSL and Cygwin use the same
+twins, so they show the true name. A twin that is meant as itself is quoted by a mark, and marks before
+either are doubled. That pairs all names with all names that Windows can hold, one to one, so nothing needs
+remembering: any copy of a folder can be verified, or shared under the link that it came from.
+
+The manifest has already refused devices, control characters, and names that differ only in case.
+"""
+
+import re
+
+_SHIFT = 0xF000
+_MARK = chr(_SHIFT)
+
+
+def _with_twins(characters: str) -> str:
+    return re.escape(characters + "".join(chr(_SHIFT + ord(one)) for one in characters))
+
+
+_ANYWHERE, _AT_THE_END = _with_twins('<>:"|?*'), _with_twins(". ")
+_TROUBLE = re.compile(rf"({_MARK}*)([{_ANYWHERE}]|[{_AT_THE_END}]\Z)")
+
+
+def escape(name: str) -> str:
+    return _TROUBLE.sub(_escaped, name)
+
+
+def unescape(name: str) -> str:
+    return _TROUBLE.sub(_unescaped, name)
+
+
+def _escaped(found: re.Match[str]) -> str:
+    marks, character = found.groups()
+    return 2 * marks + (chr(ord(character) + _SHIFT) if character.isascii() else _MARK + character)
+
+
+def _unescaped(found: re.Match[str]) -> str:
+    marks, quoted = divmod(len(found[1]), 2)
+    return marks * _MARK + (found[2] if quoted else chr(ord(found[2]) % _SHIFT))

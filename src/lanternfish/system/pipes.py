@@ -1,0 +1,130 @@
+"""The control channel on Windows, whose Python has no Unix sockets: a named pipe for its owner alone.
+
+The file that would be the socket holds the pipe's name. Anybody can list such names, and take one over when
+its process has died, so a caller checks whose pipe it has reached before it says a word.
+"""
+
+import _winapi
+import contextlib
+import ctypes
+import os
+import sys
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from lanternfish.system import win32, windows
+
+assert sys.platform == "win32"
+
+_PREFIX = "\\\\.\\pipe\\lanternfish-"
+_BUFFER = 1 << 16
+_REJECT_REMOTE_CLIENTS = 8
+_NO_IMPERSONATION = 0x00100000  # SECURITY_SQOS_PRESENT, with SECURITY_ANONYMOUS
+_BUSY_RETRY_AFTER = 0.01
+
+
+class Channel:
+    def __init__(self, handle: int, timeout: float) -> None:
+        self._handle = handle
+        self._timeout = timeout
+
+    def send(self, line: bytes) -> None:
+        self._finish(_winapi.WriteFile(self._handle, line, overlapped=True)[0])
+
+    def receive(self, most: int) -> bytes:
+        line = bytearray()
+        with contextlib.suppress(BrokenPipeError):
+            while len(line) < most and not line.endswith(b"\n"):
+                reading, _ = _winapi.ReadFile(self._handle, min(_BUFFER, most - len(line)), overlapped=True)
+                self._finish(reading)
+                line += reading.getbuffer() or b""
+        return bytes(line)
+
+    def close(self) -> None:
+        _winapi.CloseHandle(self._handle)
+
+    def _finish(self, operation: Any) -> None:
+        if _winapi.WaitForSingleObject(operation.event, int(1000 * self._timeout)) == _winapi.WAIT_TIMEOUT:
+            _cancel(operation)
+            raise TimeoutError("timed out")
+        operation.GetOverlappedResult(True)
+
+
+class Listener:
+    def __init__(self, path: Path) -> None:
+        self._name = _PREFIX + os.urandom(16).hex()
+        self._lock = threading.Lock()
+        self._waiting: int | None = self._instance(_winapi.FILE_FLAG_FIRST_PIPE_INSTANCE)
+        windows.create_private(path)
+        windows.native(path).write_text(self._name, "ascii")
+
+    def accept(self, timeout: float) -> Channel:
+        with self._lock:
+            if (handle := self._waiting) is None:
+                raise ConnectionAbortedError("closed")
+            try:
+                connecting = _winapi.ConnectNamedPipe(handle, overlapped=True)
+            except BrokenPipeError:  # the caller has come and gone
+                connecting = None
+        if connecting:
+            connecting.GetOverlappedResult(True)
+        with self._lock:
+            if self._waiting is None:
+                raise ConnectionAbortedError("closed")
+            # The name lasts only while some instance is open, so the next comes before this one can go.
+            self._waiting = self._instance()
+        return Channel(handle, timeout)
+
+    def close(self) -> None:
+        with self._lock:
+            if self._waiting is not None:
+                with contextlib.suppress(OSError):  # nobody may be in `accept`
+                    win32.CancelIoEx(self._waiting, None)
+                _winapi.CloseHandle(self._waiting)
+                self._waiting = None
+
+    def _instance(self, flags: int = 0) -> int:
+        return _winapi.CreateNamedPipe(
+            self._name,
+            _winapi.PIPE_ACCESS_DUPLEX | _winapi.FILE_FLAG_OVERLAPPED | flags,
+            _REJECT_REMOTE_CLIENTS,
+            _winapi.PIPE_UNLIMITED_INSTANCES,
+            _BUFFER,
+            _BUFFER,
+            0,
+            ctypes.addressof(win32.only_us()),
+        )
+
+
+def connect(path: Path, timeout: float) -> Channel:
+    name = windows.read(path, 0, 256).decode(errors="replace")
+    if not (name.startswith(_PREFIX) and name.removeprefix(_PREFIX).isalnum()):
+        raise ConnectionRefusedError("it names no pipe")
+    handle = _open(name, time.monotonic() + timeout)
+    if not win32.is_ours(handle):
+        _winapi.CloseHandle(handle)
+        raise ConnectionRefusedError("somebody else has taken the pipe's name")
+    return Channel(handle, timeout)
+
+
+def _open(name: str, deadline: float) -> int:
+    access, flags = _winapi.GENERIC_READ | _winapi.GENERIC_WRITE, _winapi.FILE_FLAG_OVERLAPPED
+    while time.monotonic() < deadline:
+        try:
+            return _winapi.CreateFile(name, access, 0, 0, _winapi.OPEN_EXISTING, flags | _NO_IMPERSONATION, 0)
+        except FileNotFoundError:
+            raise ConnectionRefusedError("its process has ended") from None
+        except OSError as error:
+            if error.winerror != _winapi.ERROR_PIPE_BUSY:
+                raise
+        time.sleep(_BUSY_RETRY_AFTER)
+    raise TimeoutError("timed out")
+
+
+def _cancel(operation: Any) -> None:
+    """The system may write to an operation's buffer until it has ended."""
+    operation.cancel()
+    with contextlib.suppress(OSError):
+        operation.GetOverlappedResult(True)
