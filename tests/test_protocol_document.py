@@ -93,3 +93,14 @@ def test_catalogues():
     assert (body + signature).hex() in DOCUMENT
     statement = b"lanternfish deed" + (30_000_000).to_bytes(8) + ed25519(bytes(32))
     assert (ed25519(bytes(32)) + Ed25519PrivateKey.from_private_bytes(KEY).sign(statement)).hex() in DOCUMENT
+
+
+def test_a_connections_handshake():
+    noise = NoiseConnection.from_name(b"Noise_NKpsk0_25519_AESGCM_SHA256")
+    noise.set_prologue(b"lanternfish connection 1" + bytes(32))
+    noise.set_psks(derive(b"\1" * 32, b"lanternfish connection psk", 32))
+    noise.set_keypair_from_private_bytes(Keypair.EPHEMERAL, b"\x10" * 32)
+    noise.set_keypair_from_public_bytes(Keypair.REMOTE_STATIC, x25519(KEY))
+    noise.set_as_initiator()
+    noise.start_handshake()
+    assert noise.write_message(b"ping")[32:].hex() in DOCUMENT

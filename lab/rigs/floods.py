@@ -18,12 +18,11 @@ from unittest.mock import patch
 from lab.rigs.rendezvous import Actor, ring_of, topic_of
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, User, World
-from lanternfish.crypto import Initiator
 from lanternfish.directory import Relay, Side
 from lanternfish.onion import Circuit
 from lanternfish.rendezvous import SeederDescriptor, proof_of_work
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys, intro_circuit_id
-from lanternfish.rendezvous.introduction import Invitation, label, prologue
+from lanternfish.rendezvous.introduction import Invitation, initiate, label
 from lanternfish.rendezvous.messages import (
     DESCRIPTORS_PER_CELL,
     Announcement,
@@ -197,8 +196,8 @@ class Attacker:
             ).encode()
             rendezvous_point = self.random.choice(self.listed.relays)
             invitation = Invitation(day, rendezvous_point.id, self.random.randbytes(16), hello).encode()
-            message = Initiator(
-                descriptor.connection_key, prologue(TALK.uri, descriptor.key), invitation, self.random
+            message = initiate(
+                TALK.uri, descriptor.key, descriptor.connection_key, invitation, self.random
             ).message
             proof = proof_of_work.Proof(salts[intro_circuit], lucky_score(target, self.random))
             body = intro_circuit.id + proof.encode() + sized(label(TALK.uri, descriptor.key) + message)

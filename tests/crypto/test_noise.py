@@ -9,19 +9,25 @@ from lanternfish.wire import Malformed, sizes
 KEY = PrivateKey(bytes(range(32)))
 
 
-def independent_noise() -> NoiseConnection:
-    other = NoiseConnection.from_name(b"Noise_NK_25519_AESGCM_SHA256")
+with_and_without_a_psk = pytest.mark.parametrize("psk", [b"", b"p" * 32])
+
+
+def independent_noise(psk: bytes = b"") -> NoiseConnection:
+    other = NoiseConnection.from_name(b"Noise_NK%b_25519_AESGCM_SHA256" % (b"psk0" if psk else b""))
+    if psk:
+        other.set_psks(psk)
     other.set_prologue(b"prologue")
     return other
 
 
-def test_we_answer_another_noise_implementation():
-    other = independent_noise()
+@with_and_without_a_psk
+def test_we_answer_another_noise_implementation(psk):
+    other = independent_noise(psk)
     other.set_as_initiator()
     other.set_keypair_from_public_bytes(Keypair.REMOTE_STATIC, KEY.public)
     other.start_handshake()
 
-    responder = Responder(KEY, b"prologue", bytes(other.write_message(b"hello")))
+    responder = Responder(KEY, b"prologue", bytes(other.write_message(b"hello")), psk)
     keys, reply = responder.reply(b"welcome", Random(1))
 
     assert responder.payload == b"hello"
@@ -31,13 +37,14 @@ def test_we_answer_another_noise_implementation():
         assert other.decrypt(sealer.seal(text)[sizes.COUNTER :]) == text
 
 
-def test_another_noise_implementation_answers_us():
-    other = independent_noise()
+@with_and_without_a_psk
+def test_another_noise_implementation_answers_us(psk):
+    other = independent_noise(psk)
     other.set_as_responder()
     other.set_keypair_from_private_bytes(Keypair.STATIC, KEY.secret)
     other.start_handshake()
 
-    initiator = Initiator(KEY.public, b"prologue", b"hello", Random(1))
+    initiator = Initiator(KEY.public, b"prologue", b"hello", Random(1), psk)
     assert other.read_message(initiator.message) == b"hello"
     keys, payload = initiator.finish(bytes(other.write_message(b"welcome")))
 
@@ -62,3 +69,10 @@ def test_a_message_is_bound_to_its_key_and_prologue():
         Responder(KEY, b"hop", message)
     with pytest.raises(Malformed):
         Responder(PrivateKey.generate(Random(2)), b"link", message)
+
+
+def test_the_responders_secret_key_does_not_open_a_message_without_the_psk():
+    message = Initiator(KEY.public, b"", b"", Random(1), b"p" * 32).message
+    for guess in b"", b"q" * 32:
+        with pytest.raises(Malformed):
+            Responder(KEY, b"", message, guess)

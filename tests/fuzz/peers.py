@@ -17,7 +17,7 @@ from lanternfish.host import Host
 from lanternfish.node.user import UserNode
 from lanternfish.onion import CARRY, Circuit, Closed, circuits
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys
-from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, label, prologue
+from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, initiate, label, respond
 from lanternfish.rendezvous.messages import Command, Page, Receipt, Request
 from lanternfish.rendezvous.proof_of_work import Price
 from lanternfish.rendezvous.topic import Topic, day_of
@@ -287,7 +287,7 @@ def downloader(script: Script, stage: Stage) -> None:
             for seeder_keys in PERSONAS:
                 with suppress(Malformed):
                     meet(
-                        Responder(seeder_keys.connection_key, prologue(URI, seeder_keys.key), message),
+                        respond(URI, seeder_keys.key, seeder_keys.connection_key, message),
                         greeting,
                     )
 
@@ -340,7 +340,7 @@ def seeder(script: Script, stage: Stage) -> None:
         )
         invitation = Invitation(DAY, script.pick(RELAYS).id, bytes(16), hello.encode()).encode()
         key = offer._seeder_keys.connection_key.public
-        latest.append(Initiator(key, prologue(URI, offer.key), script.spoil(invitation, 500), stage.random))
+        latest.append(initiate(URI, offer.key, key, script.spoil(invitation, 500), stage.random))
         return label(URI, offer.key) + latest[-1].message
 
     def introduce() -> None:

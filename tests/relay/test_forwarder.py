@@ -3,7 +3,7 @@ from functools import partial
 
 import pytest
 
-from lab.rigs.onion import SAY, Bed
+from lab.rigs.onion import MEET, SAY, Bed
 from lanternfish.host import ignore
 from lanternfish.link import Kind
 from lanternfish.onion import Closed
@@ -120,13 +120,54 @@ def test_what_a_hostile_guard_alters_replays_or_injects_dies_at_the_middle(monke
     assert bed.machines[1].host.drops["layer forged or replayed"] > 0
 
 
-def test_what_a_hostile_middle_sends_back_never_reaches_the_user():
+def test_what_a_hostile_middle_sends_back_never_reaches_the_user_and_ends_the_circuit():
     bed = Bed()
     attempt = bed.build()
     (hop,) = bed.machines[1].node.forwarder._admission.hops
-    hop._backward(Kind.DATA, core(SAY, b"forged").ljust(2000, b"\0"), bed.sim.now)
     bed.say(attempt, b"real")
+    hop._backward(Kind.DATA, core(SAY, b"forged").ljust(2000, b"\0"), bed.sim.now)
+    bed.sim.run(1.5)
     assert attempt.cells == [b"real"]
+    assert attempt.why is Closed.FORGED and bed.held == [0, 0, 0]
+    assert not bed.user.paths.shunned and not bed.user.paths.lost_guards
+
+
+def test_a_cell_that_a_hop_sends_back_twice_ends_the_circuit():
+    bed = Bed()
+    attempt = bed.build()
+    (hop,) = bed.machines[1].node.forwarder._admission.hops
+    (last,) = bed.machines[2].node.forwarder._admission.hops
+    cell = last._sealer.seal(core(SAY, b"once"))
+    for _ in range(2):
+        hop._backward(Kind.DATA, cell, bed.sim.now)
+    bed.sim.run(1.5)
+    assert attempt.cells == [b"once"] and attempt.why is Closed.FORGED
+
+
+def test_nobody_off_the_path_can_end_a_circuit_with_a_forged_cell():
+    """Not the peer, not a stranger at any hop who knows the circuit's ids, and not whoever holds the wire."""
+    bed = Bed(relays=4)
+    ours, peer = bed.build(MEET + b"c"), bed.build(MEET + b"c", (3, 1, 2), bed.add_user("peer"))
+    stranger, random = bed.add_user("stranger"), bed.sim.random
+    hops = [hop for machine in bed.machines for hop in machine.node.forwarder._admission.hops]
+    at = {machine.address: machine for machine in bed.machines}
+
+    def meddle(sender, to, datagram, now):
+        if sender.address in at and to in at:
+            for copy in datagram, datagram[:-1] + bytes([datagram[-1] ^ 1]):
+                bed.sim.inject(copy, sender.address, at[to])
+        return True
+
+    bed.sim.taps.append(meddle)
+    for _ in range(10):
+        peer.circuit.send(SAY, random.randbytes(99), bed.sim.now)
+        peer.circuit._flow_queue.push(Kind.DATA, random.randbytes(1000), bed.sim.now)
+        for relay in bed.relays:
+            link = stranger.links.connect(relay.address, relay.key, bed.sim.now)
+            for hop in hops:
+                link.send(Kind.DATA, hop._circuit_id, random.randbytes(1000), bed.sim.now)
+        bed.sim.run(0.5)
+    assert ours.circuit.is_open and len(ours.cells) == 10
 
 
 def test_a_replayed_create_is_not_acted_on_again():

@@ -34,6 +34,7 @@ class Closed(Enum):
     NOT_LISTED = "a relay is no longer listed"
     REFUSED = "the last relay refused the request"
     GARBLED = "a relay's answer was not authentic"
+    FORGED = "a relay forged or replayed a cell"
     TIMED_OUT = "building the circuit took too long"
     GUARD_LOST = "the first relay does not answer"
     DESTROYED = "a relay closed the circuit"
@@ -198,7 +199,10 @@ class Circuit:
         for opener in self._openers:
             inner = opener.open(body)
             if inner is None:
+                # Links authenticate every cell, and the last hop seals whatever a peer sends. So one of
+                # our own hops made this, and it must not get to send a pattern of them as a signal.
                 self._host.drops["layer forged or replayed"] += 1
+                self._end(Closed.FORGED, now)
                 return
             body = inner
         self._heard_at = now

@@ -1,14 +1,15 @@
 """The first message of a connection's handshake, which tells a seeder where a downloader is waiting.
 
-    label (8) | Noise NK first message of:  day (4) | rendezvous point (16) | cookie (16) | hello
+    label (8) | Noise NKpsk0 first message of:  day (4) | rendezvous point (16) | cookie (16) | hello
 
-The label picks one of the collections that share an introduction circuit. Label and prologue both need the
+The label picks one of the collections that share an introduction circuit. Label and psk both need the
 link, so an introduction point can neither write an introduction nor tell which collection one is for.
 """
 
 from dataclasses import dataclass, field
+from random import Random
 
-from lanternfish.crypto import HANDSHAKE_OVERHEAD, derive
+from lanternfish.crypto import HANDSHAKE_OVERHEAD, Initiator, PrivateKey, Responder, derive
 from lanternfish.directory import ID_SIZE
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.messages import COOKIE_SIZE
@@ -20,13 +21,28 @@ MAX_GREETING = 600
 MIN_INTRODUCTION = LABEL_SIZE + HANDSHAKE_OVERHEAD + 4 + ID_SIZE + COOKIE_SIZE
 MAX_INTRODUCTION = MIN_INTRODUCTION + MAX_HELLO
 
+_PROLOGUE = b"lanternfish connection 1"
+
 
 def label(uri: ShareUri, peer_key: bytes) -> bytes:
     return derive(uri.info_hash, b"lanternfish label" + peer_key, LABEL_SIZE)
 
 
-def prologue(uri: ShareUri, peer_key: bytes) -> bytes:
-    return b"lanternfish channel" + uri.info_hash + peer_key
+def initiate(
+    uri: ShareUri, peer_key: bytes, connection_key: bytes, invitation: bytes, random: Random
+) -> Initiator:
+    """The downloader's side of the handshake."""
+    return Initiator(connection_key, _PROLOGUE + peer_key, invitation, random, _psk(uri))
+
+
+def respond(uri: ShareUri, peer_key: bytes, connection_key: PrivateKey, message: bytes) -> Responder:
+    """The seeder's side."""
+    return Responder(connection_key, _PROLOGUE + peer_key, message, _psk(uri))
+
+
+def _psk(uri: ShareUri) -> bytes:
+    """A prologue would authenticate the link, but leave it out of the keys."""
+    return derive(uri.info_hash, b"lanternfish connection psk")
 
 
 def weight(introduction: bytes) -> int:

@@ -7,10 +7,9 @@ import pytest
 from lab.rigs.rendezvous import URI, Downloader, Seeder, machine_of, ring_of, topic_of, uri_for
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
-from lanternfish.crypto import Initiator
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import introducer
-from lanternfish.rendezvous.introduction import Invitation, label, prologue
+from lanternfish.rendezvous.introduction import Invitation, initiate, label
 from lanternfish.rendezvous.messages import Page, Request
 from lanternfish.rendezvous.relay import descriptor_store
 from lanternfish.rendezvous.topic import DAY, day_of
@@ -197,9 +196,7 @@ def test_one_ephemeral_key_does_not_show_that_two_collections_have_one_seeder():
     for uri, offer in offers.items():
         day = day_of(uri, seeder.host.unix_time(world.sim.now))
         invitation = Invitation(day, rendezvous.id, bytes(16), b"hello").encode()
-        message = Initiator(
-            offer.descriptor.connection_key, prologue(uri, offer.key), invitation, Random(1)
-        ).message
+        message = initiate(uri, offer.key, offer.descriptor.connection_key, invitation, Random(1)).message
         offer.introduce(label(uri, offer.key) + message, world.sim.now)
     assert len(seeder.hellos) == 2
 

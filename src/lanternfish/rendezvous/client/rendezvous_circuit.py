@@ -13,7 +13,7 @@ from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.client.introducer import Introducer
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.descriptors import SeederDescriptor
-from lanternfish.rendezvous.introduction import MAX_HELLO, Invitation, label, prologue
+from lanternfish.rendezvous.introduction import MAX_HELLO, Invitation, initiate, label
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Command, Request
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
@@ -106,8 +106,8 @@ class RendezvousCircuit:
         day = day_of(uri, self._host.unix_time(now))
         invitation = Invitation(day, self.circuit.path[-1].id, self._cookie, hello).encode()
         try:
-            initiator = Initiator(
-                descriptor.connection_key, prologue(uri, descriptor.key), invitation, self._host.random
+            initiator = initiate(
+                uri, descriptor.key, descriptor.connection_key, invitation, self._host.random
             )
         except Malformed:
             self.cause = "the seeder's key is unusable"

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from lanternfish.crypto import KEY_SIZE, Responder, derive
+from lanternfish.crypto import KEY_SIZE, derive
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host, trim
@@ -11,7 +11,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.descriptors import SeederDescriptor, SeederKeys
-from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, label, prologue
+from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, label, respond
 from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor
 from lanternfish.rendezvous.service.intro_circuits import IntroCircuits
 from lanternfish.rendezvous.service.join import Join
@@ -110,7 +110,7 @@ class Listener:
         if len(self._joins) >= MAX_JOINS:
             return "too many meetings at once"
         try:
-            responder = Responder(offer._seeder_keys.connection_key, prologue(offer._uri, offer.key), message)
+            responder = respond(offer._uri, offer.key, offer._seeder_keys.connection_key, message)
             invitation = Invitation.read(Reader(responder.payload))
         except Malformed:
             return "malformed introduction"
