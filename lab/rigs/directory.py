@@ -33,7 +33,6 @@ NETWORK = network_of("abc")
 
 def made_up(number: int, side: Side | None = None, capacity: int = 20 * MBIT, **more) -> Relay:
     more.setdefault("address", (f"{40 + number // 250}.{number % 250}.0.1", 7000))
-    more.setdefault("place", secret(-number)[:4])
     return Relay(secret(number), side=side or list(Side)[number % 2], capacity=capacity, **more)
 
 
@@ -135,6 +134,14 @@ def key_of(relay: Machine) -> bytes:
 def listing(relay: Machine, seen_by: Machine) -> Relay | None:
     current = directory_client(seen_by).current
     return current and current.get(relay_id(key_of(relay)))
+
+
+def move_calendars(sim: Simulator, seconds: float) -> None:
+    """Everybody's, at once. Days are otherwise slow to simulate."""
+    for machine in sim.machines.values():
+        machine.clock_error += seconds
+        if machine.running:
+            machine.host.unix_offset += seconds
 
 
 def saturate(federation, relay, towards, flow_queues=200) -> None:

@@ -78,7 +78,7 @@ class Attacker:
         self.sim.run_until(lambda: all(bot.node.directory_client.current for bot in self.bots))
         self.listed = self.bots[0].node.directory_client.current
         self.topic = topic_of(world, TALK.uri)
-        self.replicas = self.listed.ring(self.topic.position, 4)
+        self.replicas = self.listed.ring(self.topic.day, self.topic.position, 4)
         self.sent = 0
 
     def every(self, seconds: float, action: Callable[[], object]) -> None:

@@ -27,7 +27,7 @@ class BareRelay:
         self.ends_closed = 0
         self._waiting: dict[bytes, CircuitEnd] = {}
         services = {ECHO[0]: self._echo, REFUSE[0]: lambda *_: None, ONCE[0]: self._once, MEET[0]: self._meet}
-        self.forwarder = Forwarder(host, self.links, identity, directory_client, services)
+        self.forwarder = Forwarder(host, self.links, [identity], directory_client, services)
 
     def _echo(self, circuit_end: CircuitEnd, request: bytes, now: float) -> bytes:
         def echo(command: int, payload: bytes, now: float) -> None:

@@ -146,4 +146,5 @@ def topic_of(world: World, uri: ShareUri = URI) -> Topic:
 
 def ring_of(world: World, count: int = 4, uri: ShareUri = URI) -> list[Machine]:
     relays = next(m for m in world.relays if m.running).node.directory_client.current
-    return [machine_of(world, relay.id) for relay in relays.ring(topic_of(world, uri).position, count)]
+    topic = topic_of(world, uri)
+    return [machine_of(world, relay.id) for relay in relays.ring(topic.day, topic.position, count)]

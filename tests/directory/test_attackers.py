@@ -247,18 +247,22 @@ def test_a_real_network_limits_addresses_and_keeps_operators_on_one_side():
     refused = {
         "as many relays": federation.relay(side=Side.SEED, address=("50.0.0.1", 3)),
         "other side": federation.relay(side=Side.DOWNLOAD, address=("50.0.0.1", 4)),
+        "subnet or": federation.relay(side=Side.DOWNLOAD, address=("50.0.200.7", 1)),
         "family is on the other side": federation.relay(side=Side.DOWNLOAD, family="the mill"),
         "not a public one": federation.relay(address=("10.0.0.1", 1)),
     }
     federation.sim.run(21 * MINUTE)
     assert len(directory_client(federation.a).current.relays) == 3 and second.reported("ready")
     assert listing(first, federation.a).family == listing(cousin, federation.a).family != b""
-    assert not listing(first, federation.a).stable
     for cause, relay in refused.items():
         assert cause in relay.reported("waiting")[-1]["cause"]
+    federation.periods(6)
+    latecomer = federation.relay()
+    federation.sim.run(23 * MINUTE)
+    assert listing(first, federation.a).stable and not listing(latecomer, federation.a).stable
 
 
-def test_an_address_can_draw_only_a_few_places_on_the_ring_a_day():
+def test_an_address_can_start_only_a_few_relays_a_day():
     known_relays, admitted = KnownRelays(testing=False), 0
     for attempt in range(24 * 6):
         relay = made_up(attempt, Side.SEED, address=(f"2600:1:2:{attempt + 1:x}::1", 7))

@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from lab.rigs.directory import NETWORK, consensus_of, made_up, network_of, records_of, secret
-from lanternfish.directory import Network, Relay, RelayList, Side, parse_address, public_word, relay_id
+from lanternfish.directory import Network, Relay, Side, parse_address, public_word, relay_id
 from lanternfish.directory.consensus import Consensus, Signed, decode_records
 from lanternfish.directory.enrolment import describe, read_description
 from lanternfish.directory.records import apply_difference, decode_relay, difference, encode_relay
@@ -22,8 +22,8 @@ WORD = public_word(secret("a"))
 def test_the_vectors_of_the_protocol_document():
     assert public_word(bytes(32))[:24] == "poumlasywp2jrx54d47hh2s6"
     assert relay_id(bytes(range(32))).hex() == "237fa1d94f90c2a86ccf235a0b16666d"
-    relay = Relay(bytes(range(32)), ("192.0.2.1", 7400), Side.SEED, 2_500_000, place=b"\xaa\xbb\xcc\xdd")
-    assert encode_relay(relay).hex() == bytes(range(32)).hex() + "03002625a0aabbccdd0101c00002011ce800"
+    relay = Relay(bytes(range(32)), ("192.0.2.1", 7400), Side.SEED, 2_500_000)
+    assert encode_relay(relay).hex() == bytes(range(32)).hex() + "03002625a00101c00002011ce800"
 
 
 def test_a_network_survives_its_file_and_the_wire_in_any_order():
@@ -138,12 +138,3 @@ def test_nobody_joins_a_family_without_its_phrase():
     record = encode_relay(replace(RELAYS[2], family=family))
     with pytest.raises(Malformed):
         read_description(Reader(description[:2] + record + description[2 + len(record) :]))
-
-
-def test_the_ring_wraps_and_a_departure_moves_nothing_else():
-    everyone = [made_up(number) for number in range(50)]
-    by_place = sorted(everyone, key=lambda relay: relay.place)
-    assert RelayList(1, everyone).ring(b"\xff" * 32, 60) == by_place
-    position = by_place[48].place + bytes(28)
-    assert RelayList(2, by_place[1:]).ring(position, 4) == by_place[48:] + by_place[1:3]
-    assert RelayList(3, []).ring(position, 4) == []

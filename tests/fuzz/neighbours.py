@@ -31,10 +31,7 @@ START = 1_800_000_000
 NETWORK = network_of("abc", testing=True)
 SECRETS = {name: AuthoritySecret(secret(name)) for name in "abc"}
 KEYS = [PrivateKey(secret(number)) for number in range(3)]
-RELAYS = [
-    Relay(key.public, (f"40.{n}.0.1", 7000), list(Side)[n % 2], 200_000, place=bytes(4))
-    for n, key in enumerate(KEYS)
-]
+RELAYS = [Relay(key.public, (f"40.{n}.0.1", 7000), list(Side)[n % 2], 200_000) for n, key in enumerate(KEYS)]
 OURS, THEIRS, UNLISTED = RELAYS
 CONSENSUS = consensus_of([OURS, THEIRS], START - 3, network=NETWORK)
 NEXT = consensus_of(RELAYS, START, network=NETWORK)

@@ -1,5 +1,6 @@
 """The command for volunteers."""
 
+import hashlib
 import ipaddress
 
 import click
@@ -9,7 +10,7 @@ from lanternfish.cli.output import remark
 from lanternfish.cli.process import Process
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Side
-from lanternfish.directory.addresses import show_address
+from lanternfish.directory.addresses import show_address, subnet
 from lanternfish.host import Host
 from lanternfish.runtime import Refused
 from lanternfish.wire import Address
@@ -71,7 +72,15 @@ def relay(
         address, now = mapping.address if mapping else announce or listen, driver.now()
         identity = PrivateKey(common.home.secret("relay"))
         node = RelayNode(
-            host, process.network, identity, address, upload, _side(host, side), now, family, listen6
+            host,
+            process.network,
+            identity,
+            address,
+            upload,
+            _side(host, side, subnet(address, process.network.testing)),
+            now,
+            family,
+            listen6,
         )
         volunteer = Volunteer(driver, common.home, node, monthly_quota)
         process.callback(volunteer.close)
@@ -83,9 +92,10 @@ def relay(
         process.run(volunteer, on_signal=lambda now: volunteer.stop(process.finish, now))
 
 
-def _side(host: Host, asked: str | None) -> Side:
+def _side(host: Host, asked: str | None, neighbourhood: bytes) -> Side:
+    """A subnet has one side, so neighbours who leave the choice to us must all get the same."""
     kept = next((side for side in Side if side.value.encode() == host.recall("side")), None)
-    side = Side(asked or kept or host.random.choice(list(Side)))
+    side = Side(asked or kept or list(Side)[hashlib.sha256(neighbourhood).digest()[0] % 2])
     host.remember("side", side.value.encode())
     return side
 

@@ -19,6 +19,7 @@ from lanternfish.directory.records import (
     digest_records,
 )
 from lanternfish.directory.relays import Relay
+from lanternfish.directory.shared_random import NO_SHARED_RANDOM, SharedRandom
 from lanternfish.directory.versions import NO_ADVICE, Advice
 from lanternfish.wire import NO_EXTENSIONS, Extensions, Malformed, Reader
 
@@ -52,10 +53,12 @@ class Header:
     serial: int  # the Unix time at which its period began
     network: Network  # who signs it
     successor: Network | None  # who signs from the next list on, if others
-    commitments: tuple[bytes, ...]  # by seat, to the randomness that will place the next list's newcomers
+    commitments: tuple[bytes, ...]  # by seat, to the randomness that it will reveal in its next vote
     records_digest: bytes
     advice: Advice = NO_ADVICE
     extensions: Extensions = NO_EXTENSIONS
+    founded: int = 0  # the serial of the first list that had relays
+    shared_random: SharedRandom = NO_SHARED_RANDOM
 
     @classmethod
     def read(cls, reader: Reader) -> "Header":
@@ -63,12 +66,24 @@ class Header:
         commitments = tuple(reader.take(DRAW_SIZE) for _ in (successor or network).authorities)
         records_digest, advice = reader.take(DIGEST_SIZE), Advice.read(reader)
         extensions = Extensions.read(reader, MAX_HEADER_EXTENSIONS_SIZE)
-        return cls(serial, network, successor, commitments, records_digest, advice, extensions)
+        founded, shared_random = reader.uint(8), SharedRandom.read(reader)
+        return cls(
+            serial,
+            network,
+            successor,
+            commitments,
+            records_digest,
+            advice,
+            extensions,
+            founded,
+            shared_random,
+        )
 
     def encode(self) -> bytes:
         signers = self.network.encode() + encode_successor(self.successor)
         start = self.serial.to_bytes(8) + signers + b"".join(self.commitments) + self.records_digest
-        return start + self.advice.encode() + self.extensions.encode()
+        end = self.founded.to_bytes(8) + self.shared_random.encode()
+        return start + self.advice.encode() + self.extensions.encode() + end
 
     @cached_property
     def digest(self) -> bytes:

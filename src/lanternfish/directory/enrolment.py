@@ -19,7 +19,7 @@ class Ruling(Enum):
     UNREACHABLE = "the directories cannot reach this relay: let its UDP port through the firewall and router"
     WRONG_ADDRESS = "the directories see this relay at another address than the one it gives"
     PRIVATE = "this relay's address is not a public one"
-    OTHER_SIDE = "this relay, its address or its family is on the other side, and sides never change"
+    OTHER_SIDE = "this relay, its subnet or its family is on the other side, and sides never change"
     CROWDED = "this address has as many relays as it may, or has started too many today"
     FULL = "the directories have no room for another relay just now"
 

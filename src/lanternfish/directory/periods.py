@@ -17,12 +17,13 @@ class Periods:
     retry: float  # and to one that does not
     misses: int  # unanswered questions in a row that make a relay dead; one in ten is lost on a bad link
     probation: float  # before a new relay is vouched for
-    stable_after: float  # before it may be a guard
+    stable_after: float  # of service, before it may be a guard or on the ring. Longer than a ring is known
     measure: float  # between measurements of a relay's capacity
     remeasure: float  # the same, after it fell short of its claim
     measure_wait: float  # how long a new relay is kept off the list for want of a measurement
     unproven: float  # the most capacity that it is then listed with
-    measure_budget: float  # bytes a second that an authority spends on those
+    unscanned: float  # the same, until an ordinary circuit through it has been timed
+    measure_budget: float  # bytes a second that an authority spends on each kind of measurement
     new_guard: float  # a user may replace one delisted guard this often
     large_network: int  # with more relays than this, lists and routine messages slow down in proportion
 
@@ -38,11 +39,12 @@ REAL = Periods(
     retry=5,
     misses=24,
     probation=5 * MINUTE,
-    stable_after=2 * HOUR,
+    stable_after=4 * DAY,
     measure=12 * HOUR,
     remeasure=HOUR,
     measure_wait=5 * MINUTE,
     unproven=125_000,
+    unscanned=2_500_000,
     measure_budget=400_000,
     new_guard=2 * HOUR,
     large_network=5000,
@@ -60,6 +62,7 @@ TESTING = Periods(
     remeasure=MINUTE,
     measure_wait=45,
     unproven=math.inf,  # thousands cannot be measured in the few minutes that a test lasts
+    unscanned=math.inf,
     measure_budget=4_000_000,
     new_guard=30,
     large_network=300,

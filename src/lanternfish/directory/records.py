@@ -11,7 +11,7 @@ from dataclasses import replace
 
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
-from lanternfish.directory.relays import PLACE_SIZE, Relay, Side
+from lanternfish.directory.relays import Relay, Side
 from lanternfish.directory.versions import PROTOCOLS, Protocols
 from lanternfish.wire import Extensions, Malformed, Reader
 
@@ -41,14 +41,14 @@ def encode_relay(relay: Relay) -> bytes:
     )
     rating = bytes([flags]) + relay.capacity.to_bytes(4)
     addresses = b"".join(map(pack_address, relay.addresses))
-    start = relay.key + rating + relay.place.ljust(PLACE_SIZE, b"\0") + relay.protocols.encode()
+    start = relay.key + rating + relay.protocols.encode()
     return start + addresses + relay.family + relay.extensions.encode()
 
 
 def decode_relay(record: bytes) -> Relay:
     reader = Reader(record)
     key, flags, capacity = reader.take(KEY_SIZE), reader.uint(1), reader.uint(4)
-    place, protocols = reader.take(PLACE_SIZE), Protocols.read(reader)
+    protocols = Protocols.read(reader)
     address = read_address(reader, bool(flags & IPV6))
     address6 = read_address(reader, True) if flags & SECOND_ADDRESS else None
     family = reader.take(FAMILY_SIZE if flags & FAMILY else 0)
@@ -61,7 +61,6 @@ def decode_relay(record: bytes) -> Relay:
         side=Side.SEED if flags & SEED else Side.DOWNLOAD,
         capacity=capacity,
         family=family,
-        place=place,
         stable=bool(flags & STABLE),
         address6=address6,
         protocols=protocols,
@@ -84,7 +83,7 @@ def _take_record(reader: Reader) -> bytes:
     start = reader.take(KEY_SIZE + 1)
     flags = start[-1]
     addresses = (18 if flags & IPV6 else 6) + (18 if flags & SECOND_ADDRESS else 0)
-    fixed = RATING.stop + PLACE_SIZE + len(PROTOCOLS) + addresses + (FAMILY_SIZE if flags & FAMILY else 0)
+    fixed = RATING.stop + len(PROTOCOLS) + addresses + (FAMILY_SIZE if flags & FAMILY else 0)
     return start + reader.take(fixed - len(start)) + Extensions.read(reader, MAX_EXTENSIONS_SIZE).encode()
 
 

@@ -6,12 +6,15 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import Enum
 from functools import cached_property
+from operator import itemgetter
 
+from lanternfish.directory.shared_random import NO_SHARED_RANDOM, SharedRandom
 from lanternfish.directory.versions import PROTOCOLS, Protocols
 from lanternfish.wire import NO_EXTENSIONS, Address, Extensions
 
 ID_SIZE = 16
-PLACE_SIZE = 4
+ONION_KEY = 1  # the type of a record's extension
+MIN_RING = 8  # a topic's replicas and their reserves. With fewer stable relays, others make up the number
 
 
 class Side(Enum):
@@ -25,13 +28,12 @@ def relay_id(key: bytes) -> bytes:
 
 @dataclass(frozen=True, slots=True)
 class Relay:
-    key: bytes = field(repr=False)  # X25519, for links and hops alike
+    key: bytes = field(repr=False)  # X25519, for links
     address: Address = field(repr=False)
     side: Side
     capacity: int  # bytes a second, as the authorities rate it
     family: bytes = field(default=b"", repr=False)  # shared by the relays of one operator
-    place: bytes = field(default=b"", repr=False)  # on the ring, drawn by the authorities
-    stable: bool = True  # has been up for long enough to be a guard
+    stable: bool = True  # has served for long enough to be a guard, and to be on the ring
     address6: Address | None = field(default=None, repr=False)  # a second one, for users without IPv4
     protocols: Protocols = PROTOCOLS
     unknown_flags: int = 0  # those of later versions, at their places in the record's byte
@@ -42,6 +44,11 @@ class Relay:
         object.__setattr__(self, "id", relay_id(self.key))
 
     @property
+    def onion_key(self) -> bytes:
+        """X25519, for hops. It changes about weekly. A relay that lists none uses its lasting key."""
+        return self.extensions.get(ONION_KEY, self.key)
+
+    @property
     def addresses(self) -> tuple[Address, ...]:
         return (self.address,) if self.address6 is None else (self.address, self.address6)
 
@@ -49,10 +56,14 @@ class Relay:
 class RelayList:
     """Every relay of one period, in the order of their ids."""
 
-    def __init__(self, serial: int, relays: Iterable[Relay]) -> None:
+    def __init__(
+        self, serial: int, relays: Iterable[Relay], shared_random: SharedRandom = NO_SHARED_RANDOM
+    ) -> None:
         self.serial = serial
+        self.shared_random = shared_random
         self.relays = tuple(sorted(relays, key=lambda relay: relay.id))
         self._by_id = {relay.id: relay for relay in self.relays}
+        self._rings: dict[bytes, list[tuple[bytes, Relay]]] = {}  # by shared random value
 
     def get(self, id: bytes) -> Relay | None:
         return self._by_id.get(id)
@@ -60,17 +71,23 @@ class RelayList:
     def has_address(self, address: Address) -> bool:
         return address in self._addresses
 
-    def ring(self, position: bytes, count: int) -> list[Relay]:
-        """The first `count` relays at or after `position`, nearest first; all of them if there are fewer."""
-        places, relays = self._ring
-        start = bisect_left(places, position)
-        return [relays[(start + step) % len(relays)] for step in range(min(count, len(relays)))]
+    def ring(self, day: int, position: bytes, count: int) -> list[Relay]:
+        """The first `count` relays at or after `position` on that day's ring, or all that it has."""
+        value = self.shared_random.of(day)
+        if value not in self._rings:
+            self._rings[value] = self._arrange(value)
+        ring = self._rings[value]
+        start = bisect_left(ring, position, key=itemgetter(0))
+        return [ring[(start + step) % len(ring)][1] for step in range(min(count, len(ring)))]
 
     @cached_property
     def _addresses(self) -> frozenset[Address]:
         return frozenset(address for relay in self.relays for address in relay.addresses)
 
-    @cached_property
-    def _ring(self) -> tuple[list[bytes], list[Relay]]:
-        relays = sorted(self.relays, key=lambda relay: relay.place + relay.id)
-        return [relay.place + relay.id for relay in relays], relays
+    def _arrange(self, value: bytes) -> list[tuple[bytes, Relay]]:
+        """A value is out of use before a key that was made to suit it can have become stable."""
+        places = [(hashlib.sha256(b"lanternfish ring" + value + r.id).digest(), r) for r in self.relays]
+        places.sort(key=itemgetter(0))
+        stable = [(place, relay) for place, relay in places if relay.stable]
+        stand_ins = [(place, relay) for place, relay in places if not relay.stable]
+        return sorted(stable + stand_ins[: max(0, MIN_RING - len(stable))], key=itemgetter(0))

@@ -40,7 +40,9 @@ class RelayNode:
         self.publisher = RelayPublisher(
             host, self.links, self.directory_client, identity, address, side, upload, family, now, address6
         )
-        self.forwarder = Forwarder(host, self.links, identity, self.directory_client, services(host))
+        self.forwarder = Forwarder(
+            host, self.links, self.publisher.onion_keys, self.directory_client, services(host)
+        )
 
     def leave(self, now: float) -> None:
         """Asks to be unlisted, refuses new circuits, and has the others move away."""

@@ -79,7 +79,7 @@ class Proposal:
         self._initiators: list[Initiator] = []  # by depth
         payload = sized(request).ljust(2 + MAX_REQUEST, b"\0")
         for depth, relay in enumerate(reversed(path)):
-            initiator = Initiator(relay.key, _prologue(depth), payload, random)
+            initiator = Initiator(relay.onion_key, _prologue(depth), payload, random)
             self._initiators.append(initiator)
             payload = relay.id + initiator.message
         self.create = (depth | PADDED * (padded and depth == DEEPEST)).to_bytes() + initiator.message

@@ -2,7 +2,8 @@
 
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
@@ -33,13 +34,13 @@ class Forwarder:
         self,
         host: Host,
         links: Links,
-        identity: PrivateKey,
+        onion_keys: Iterable[PrivateKey],
         directory_client: DirectoryClient,
         services: Mapping[int, Service],
     ) -> None:
         self.host = host
         self.links = links
-        self._identity = identity
+        self._onion_keys = onion_keys
         self._directory_client = directory_client
         self._services = services
         self._admission = Admission(host, links)
@@ -100,9 +101,8 @@ class Forwarder:
             self._refused[source.value] += 1
             self._unknown_circuits.answer(link, circuit_id, Kind.CREATED, Progress.BUSY.to_bytes(), now)
             return
-        try:
-            proposed = Proposed(self._identity, create)
-        except Malformed:
+        proposed = self._open(create)
+        if proposed is None:
             self.host.drops["bad CREATE"] += 1
             self._unknown_circuits.disown(link, Kind.CREATE, circuit_id, create, now)
             return
@@ -121,6 +121,13 @@ class Forwarder:
             self._admission.add(last, source, now)
             service = self._services.get(proposed.inner[0]) if proposed.inner else None
             last.serve(service, proposed.inner[1:], now)
+
+    def _open(self, create: bytes) -> Proposed | None:
+        """A CREATE does not name its key, which would show the hop before how old the user's list is."""
+        for key in self._onion_keys:
+            with suppress(Malformed):
+                return Proposed(key, create)
+        return None
 
     def _extend(self, transit: Transit, relay_id: bytes, user: Address | None, now: float) -> None:
         """Only the signed list says where a relay is, so no user can aim us at an address."""

@@ -29,13 +29,14 @@ def day_of(uri: ShareUri, unix_time: float) -> int:
 
 @dataclass(frozen=True, slots=True)
 class Topic:
+    day: int = field(repr=False)
     position: bytes = field(repr=False)  # on the ring; all that a ring relay learns of the collection
     _key: bytes = field(repr=False)
 
     @classmethod
     def of(cls, uri: ShareUri, day: int) -> "Topic":
         secrets = derive(uri.info_hash, b"lanternfish topic" + day.to_bytes(4), POSITION_SIZE + 32)
-        return cls(secrets[:POSITION_SIZE], secrets[POSITION_SIZE:])
+        return cls(day, secrets[:POSITION_SIZE], secrets[POSITION_SIZE:])
 
     def seal(self, descriptor: bytes, random: Random) -> bytes:
         nonce = random.randbytes(NONCE_SIZE)

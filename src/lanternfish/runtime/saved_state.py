@@ -103,6 +103,7 @@ class SavedState:
             system.touch_private(self._path)  # it names the guards
         database = system.open_database(self._path, timeout=BUSY_TIMEOUT)
         try:
+            database.execute("PRAGMA secure_delete = ON")  # or old onion keys would linger in free pages
             if not _has_checksums(database):
                 with database:
                     database.execute("BEGIN IMMEDIATE")  # another process may be doing the same

@@ -44,7 +44,6 @@ def opinions(**liberties):
 hostile = opinions(
     side=st.sampled_from(Side),
     address=st.sampled_from([made_up(number).address for number in range(7)]),
-    place=st.binary(min_size=4, max_size=4),
     family=st.sampled_from([b"", b"12345678"]),
     address6=st.sampled_from([None, ("2600::1", 7)]),
 )
@@ -54,7 +53,7 @@ hostile = opinions(
 @given(opinions(), opinions(), opinions(), st.none() | hostile)
 def test_the_outcome_lies_between_the_honest_opinions(listed, one, other, lie):
     outcome = merged(listed, one, other, lie)
-    before, one, other = ({relay.key: relay for relay in relays} for relays in (listed, one, other))
+    one, other = ({relay.key: relay for relay in relays} for relays in (one, other))
     assert one.keys() & other.keys() <= outcome.keys() <= one.keys() | other.keys()
     for key, relay in outcome.items():
         honest = [opinion[key] for opinion in (one, other) if key in opinion]
@@ -62,7 +61,6 @@ def test_the_outcome_lies_between_the_honest_opinions(listed, one, other, lie):
         assert (min(capacities) if len(honest) == 2 else 1) <= relay.capacity <= max(capacities)
         assert relay.stable in [each.stable for each in honest] + [False] * (2 - len(honest))
         assert (relay.addresses, relay.side, relay.family) == (honest[0].addresses, honest[0].side, b"")
-        assert key not in before or relay.place == before[key].place
 
 
 def test_with_an_honest_authority_away_a_cheat_can_only_keep_things_as_they_are():
@@ -76,31 +74,31 @@ def test_not_even_a_majority_moves_a_relay_to_the_other_side():
     assert not merged([made_up(0, Side.DOWNLOAD)], turncoat, turncoat, turncoat)
 
 
-def test_a_cheat_cannot_join_two_half_vouched_relays_to_put_one_address_on_both_sides():
-    one, other = (made_up(n, address=("40.0.0.1", 7000 + n)) for n in range(2))
+def test_a_cheat_cannot_join_two_half_vouched_relays_to_put_one_subnet_on_both_sides():
+    one, other = (made_up(n, address=(f"40.0.{n}.1", 7000)) for n in range(2))
     assert len(merged([], [one], [other], [one, other])) == 1
 
 
-def test_a_newcomers_place_does_not_follow_from_its_key_or_from_any_vote():
-    newcomer = [made_up(0)]
-    places = Counter()
+def drawn(reveals):
+    votes = {seat: Vote((), reveal, bytes(16)) for seat, reveal in enumerate(reveals)}
+    return merge(base_of([]), votes, 2)[0].shared_random.of(2)
+
+
+def test_one_honest_reveal_makes_the_shared_random_value_unforeseeable(monkeypatch):
+    quarters = Counter()
     for attempt in range(200):
-        REVEALS[0], kept = secret(attempt)[:16], REVEALS[0]
-        places[merged([], newcomer, newcomer, newcomer)[newcomer[0].key].place[0] // 64] += 1
-        REVEALS[0] = kept
-    assert len(places) == 4 and min(places.values()) > 30
+        monkeypatch.setitem(globals(), "REVEALS", [secret(attempt)[:16], *REVEALS[1:]])
+        quarters[drawn(REVEALS)[0] // 64] += 1
+    assert len(quarters) == 4 and min(quarters.values()) > 30
 
 
-def test_a_cheat_that_votes_last_has_a_choice_of_only_two_places():
-    newcomer = [made_up(0)]
+def test_a_cheat_that_votes_last_has_a_choice_of_only_two_values():
     tries = [REVEALS[2], *(secret(attempt)[:16] for attempt in range(100))]
-    outcomes = [merged([], newcomer, newcomer, newcomer, reveals=[*REVEALS[:2], reveal]) for reveal in tries]
-    assert len({outcome[newcomer[0].key].place for outcome in outcomes}) == 2
+    assert len({drawn([*REVEALS[:2], reveal]) for reveal in tries}) == 2
 
 
-def test_newcomers_wait_when_only_a_cheat_knows_the_draw():
-    newcomer = [made_up(0)]
-    assert not merged([], newcomer, newcomer, newcomer, reveals=[bytes(16), bytes(16), REVEALS[2]])
+def test_no_value_is_drawn_when_only_a_cheat_would_know_it():
+    assert not drawn([bytes(16), bytes(16), REVEALS[2]])
 
 
 def test_the_largest_vote_fits_its_messages():

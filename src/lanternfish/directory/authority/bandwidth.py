@@ -3,12 +3,15 @@
 The authority asks for a train: a tenth of a second of cells at the claimed rate. No relay can make them
 arrive faster than its link carries them. The train goes ahead of the relay's bulk circuits, so a busy relay
 shows its whole uplink. Bad luck only ever slows a train, so the best of a few counts, with some slack.
+
+A relay knows that a train is a test, so this is only an upper limit. The `scanner` package sets another.
 """
 
 import math
 from collections import deque
 from collections.abc import Callable
 
+from lanternfish.directory.authority.history import Standing
 from lanternfish.directory.messages import Heading
 from lanternfish.directory.periods import Periods
 from lanternfish.directory.trains import ATTEMPTS, TRAIN_TIME, train_length
@@ -59,10 +62,9 @@ class Rating:
 
     timer: Timer
 
-    def __init__(self, address: Address, key: bytes, listed: int | None) -> None:
-        self.address, self.key = address, key
-        self.claim = listed or 0
-        self.proven = listed  # the most that we believe
+    def __init__(self, address: Address, key: bytes, standing: Standing) -> None:
+        self.address, self.key, self.standing = address, key, standing
+        self.claim = standing.burst
         self.best = 0.0  # in this round of attempts
         self.attempts = 0
 
@@ -86,13 +88,13 @@ class BandwidthScanner:
         return len(self._newcomers) > LONG_QUEUE
 
     def capacity(self, rating: Rating) -> int:
-        return int(min(rating.claim, rating.proven or self._periods.unproven))
+        return int(min(rating.claim, rating.standing.burst or self._periods.unproven))
 
     def add(self, rating: Rating, now: float) -> None:
         self._rated[rating] = None
         rating.timer = self._host.timer(lambda now: self._enqueue(rating, now))
         # The other authorities have just met the same relay, and three trains at once would all be slow.
-        wait = self._periods.remeasure if rating.proven else self._periods.retry
+        wait = self._periods.remeasure if rating.standing.burst else self._periods.retry
         rating.timer.set(now + self._host.random.uniform(0, wait))
 
     def remove(self, rating: Rating) -> None:
@@ -108,7 +110,7 @@ class BandwidthScanner:
         rating.claim = claim
 
     def _enqueue(self, rating: Rating, now: float) -> None:
-        (self._others if rating.proven else self._newcomers).append(rating)
+        (self._others if rating.standing.burst else self._newcomers).append(rating)
         self._timer.set(max(now, self._free_at))
 
     def _start_next(self, now: float) -> None:
@@ -147,11 +149,11 @@ class BandwidthScanner:
             # Another authority's train may have been in the way, and it will try again too.
             rating.timer.set(now + self._host.random.uniform(0, self._periods.retry * 2**rating.attempts))
             return
-        before = rating.proven or 0
+        before = rating.standing.burst
         # One bad round costs at most half, but a relay that stops sending trains keeps on falling.
         proven = round(min(rating.claim, max(shown, before / 2, LOWEST)))
         if proven == rating.claim or not before / STEADY < proven < before * STEADY:
-            rating.proven = proven
+            rating.standing.burst = proven
         rating.best, rating.attempts = 0, 0
         pause = self._periods.measure if passed else self._periods.remeasure
         rating.timer.set(now + pause * self._host.random.uniform(0.5, 1.5))

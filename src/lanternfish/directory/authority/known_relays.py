@@ -11,7 +11,7 @@ from lanternfish.directory.relays import Relay, Side
 from lanternfish.host import trim
 
 MAX_PER_MACHINE = 2
-# Each admission draws a new place on the ring, so this is how often an address can try its luck.
+# Each new key costs the authorities a measurement, and sheds whatever they held against the old one.
 MAX_ADMISSIONS_PER_DAY = 8
 MAX_REMEMBERED = 100_000  # sides of keys, and admissions of machines; then the oldest is forgotten
 
@@ -77,8 +77,10 @@ class KnownRelays:
         sides = [self._sides.get(relay.key, relay.side), *(other.side for group in kin for other in group)]
         if any(side is not relay.side for side in sides):
             return Ruling.OTHER_SIDE
-        if any(len(group) >= MAX_PER_MACHINE for group in kin[: len(relay.addresses)]):
-            return Ruling.CROWDED
+        for address, neighbours in zip(relay.addresses, kin, strict=False):
+            machines = [machine(each, self._testing) for other in neighbours for each in other.addresses]
+            if machines.count(machine(address, self._testing)) >= MAX_PER_MACHINE:
+                return Ruling.CROWDED
         if not self._arrives(relay):
             return None
         admissions = self._admissions.get(machine(relay.address, self._testing), ())

@@ -13,6 +13,7 @@ from typing import Any
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import is_public, machine
 from lanternfish.directory.authority.bandwidth import BandwidthScanner, Rating
+from lanternfish.directory.authority.history import History
 from lanternfish.directory.authority.known_relays import KnownRelays
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import (
@@ -29,6 +30,8 @@ from lanternfish.directory.relays import Relay, relay_id
 from lanternfish.host import Host, Timer, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
+
+MAX_WEIGHT = 250_000_000 // 8  # however fast a relay is, it should not see more of the network than this
 
 # Addresses that knocked and are not on the roll. Beyond either limit, knocks are turned away.
 MAX_CANDIDATES = 4096
@@ -74,6 +77,7 @@ class ReachabilityTester:
         self._host, self._links, self._directory_client, self._secret = host, links, directory_client, secret
         self._periods, self._testing = directory_client.periods, directory_client.network.testing
         self._known_relays = KnownRelays(self._testing)
+        self.history = History(host, self._periods, self._known_relays.relays, now)
         self._scanner = BandwidthScanner(host, links, self._periods, bandwidth, self._badge)
         self._watches: dict[tuple[bytes, Address], Watch] = {}
         self._candidates: Counter[bytes] = Counter()  # by machine
@@ -89,13 +93,22 @@ class ReachabilityTester:
             watch, listed = self._watches[key, relay.address], self._listed(key)
             rating, uptime = watch.rating, now - watch.since
             assert rating
-            awaited = not rating.proven and not self._scanner.swamped
-            if listed or uptime >= (self._periods.measure_wait if awaited else self._periods.probation):
-                stable = uptime >= self._periods.stable_after or bool(listed and listed.stable)
-                place = listed.place if listed else b""
-                capacity = self._scanner.capacity(rating)
-                records.append(encode_relay(replace(relay, capacity=capacity, place=place, stable=stable)))
+            standing = rating.standing
+            awaited = not standing.burst and not self._scanner.swamped
+            wait = self._periods.measure_wait if awaited else self._periods.probation
+            if listed or (uptime if awaited else max(uptime, standing.service)) >= wait:
+                records.append(encode_relay(self._judged(relay, rating, listed)))
         return tuple(sorted(records))
+
+    def _judged(self, relay: Relay, rating: Rating, listed: Relay | None) -> Relay:
+        """A new network cannot wait for days, so it trusts those who have served for half of its life."""
+        standing, header = rating.standing, self._directory_client.consensus.header
+        service = max(0, standing.service)
+        founder = not header.founded or service >= (header.serial - header.founded) / 2
+        stable = founder or service >= self._periods.stable_after or bool(listed and listed.stable)
+        sustained = standing.sustained or (MAX_WEIGHT if founder else self._periods.unscanned)
+        capacity = int(min(self._scanner.capacity(rating), sustained, MAX_WEIGHT))
+        return replace(relay, capacity=capacity, stable=stable)
 
     def hear(self, now: float) -> None:
         """Somebody reached us, so our own network works."""
@@ -239,8 +252,11 @@ class ReachabilityTester:
 
     def _rate(self, watch: Watch, relay: Relay, now: float) -> None:
         if watch.rating is None:
-            listed = self._listed(relay.key)
-            watch.rating = Rating(relay.address, relay.key, listed.capacity if listed else None)
+            listed, standing = self._listed(relay.key), self.history[relay.key]
+            if listed and not standing.burst:  # we have lost our history, or the others were quicker
+                standing.burst = listed.capacity
+                standing.service = max(standing.service, self._periods.stable_after * listed.stable)
+            watch.rating = Rating(relay.address, relay.key, standing)
             watch.since = now
             self._scanner.add(watch.rating, now)
         self._scanner.claim(watch.rating, relay.capacity, now)

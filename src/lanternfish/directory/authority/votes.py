@@ -11,11 +11,11 @@ make the same list.
 import hashlib
 from collections import Counter
 from collections.abc import Hashable, Iterable, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from statistics import median_low
 from typing import TypeVar
 
-from lanternfish.directory.addresses import machine
+from lanternfish.directory.addresses import subnet
 from lanternfish.directory.consensus import (
     DIGEST_SIZE,
     DRAW_SIZE,
@@ -39,7 +39,8 @@ from lanternfish.directory.records import (
     digest_records,
     encode_relay,
 )
-from lanternfish.directory.relays import PLACE_SIZE, Relay, Side
+from lanternfish.directory.relays import Relay, Side
+from lanternfish.directory.shared_random import VALUE_SIZE, SharedRandom
 from lanternfish.directory.versions import NO_ADVICE, Advice
 from lanternfish.wire import NO_EXTENSIONS, Extensions, Malformed, Reader
 
@@ -95,9 +96,9 @@ def commit(reveal: bytes) -> bytes:
 
 
 def owners(relay: Relay, testing: bool) -> list[bytes]:
-    """What shows that two relays have one operator, and must therefore be on one side."""
-    machines = [b"machine" + machine(address, testing) for address in relay.addresses]
-    return [*machines, b"family" + relay.family] if relay.family else machines
+    """What suggests that two relays have one operator, so that they must be on one side."""
+    subnets = [b"subnet" + subnet(address, testing) for address in relay.addresses]
+    return [*subnets, b"family" + relay.family] if relay.family else subnets
 
 
 def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Header, Records]:
@@ -106,7 +107,6 @@ def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Head
     seats = range(len(network.authorities))
     listed = by_key(base.records)
     opinions = [by_key(votes[seat].records) if seat in votes else listed for seat in seats]
-    draw = _draw(base, votes)
 
     settled: list[bytes] = []
     arrivals: list[Relay] = []
@@ -119,10 +119,8 @@ def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Head
         relay = _merge_relay(incumbent, [decode_relay(record) for record in said if record], network)
         if relay and incumbent and owners(relay, network.testing) == owners(incumbent, network.testing):
             settled.append(encode_relay(relay))
-        elif relay and incumbent:
+        elif relay:
             arrivals.append(relay)
-        elif relay and draw:
-            arrivals.append(replace(relay, place=hashlib.sha256(draw + key).digest()[:PLACE_SIZE]))
     records = tuple(sorted(settled + _admit(arrivals, settled, network.testing)))
 
     successor = _agreed((vote.successor for vote in votes.values()), network)
@@ -138,18 +136,33 @@ def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Head
     extensions = _merge_extensions(
         base.header.extensions, [wish.extensions for wish in wishes], network, MAX_HEADER_EXTENSIONS_SIZE
     )
-    header = Header(serial, network, successor, commitments, digest_records(records), advice, extensions)
+    founded = base.header.founded or (serial if records else 0)
+    shared_random = _draw(base, votes, serial)
+    header = Header(
+        serial,
+        network,
+        successor,
+        commitments,
+        digest_records(records),
+        advice,
+        extensions,
+        founded,
+        shared_random,
+    )
     return header, records
 
 
-def _draw(base: Consensus, votes: Mapping[int, Vote]) -> bytes | None:
-    """Randomness that no minority knew when the newcomers chose their keys. Without it they wait."""
+def _draw(base: Consensus, votes: Mapping[int, Vote], serial: int) -> SharedRandom:
+    """A value that no minority knew beforehand. Without a majority of reveals, it waits for the next list."""
     reveals = [
         vote.reveal
         for seat, vote in sorted(votes.items())
         if commit(vote.reveal) == base.header.commitments[seat]
     ]
-    return b"lanternfish place" + b"".join(reveals) if len(reveals) >= base.trusted.majority else None
+    if len(reveals) < base.trusted.majority:
+        return base.header.shared_random
+    value = hashlib.sha256(b"lanternfish shared random" + b"".join(reveals)).digest()[:VALUE_SIZE]
+    return base.header.shared_random.drawn(value, serial)
 
 
 def _agreed(values: Iterable[T], network: Network) -> T | None:
@@ -176,7 +189,6 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
         side=side,
         capacity=median_low([relay.capacity for relay in vouched] + silent),
         family=family,
-        place=incumbent.place if incumbent else b"",
         stable=sum(relay.stable for relay in vouched) >= network.majority,
         address6=_agreed((relay.address6 for relay in vouched if relay.address == address), network),
         protocols=protocols,

@@ -50,7 +50,7 @@ class DirectoryClient:
     ) -> None:
         """`authorities` says where to find them, if not at the addresses that the list gives."""
         self.current: RelayList | None = None
-        self.listeners: list[Callable[[float], None]] = []  # told when the relays change
+        self.listeners: list[Callable[[float], None]] = []  # told when the relays or their rings change
         self.consensus = Consensus.blank(network)
         self.on_consensus: list[Callable[[Consensus, float], None]] = []  # told of every consensus
         self.caught_up = False  # since the start, the sources have had their say or failed to
@@ -148,11 +148,18 @@ class DirectoryClient:
         except Malformed:
             return  # a first start, or another network's list
         self.consensus = consensus
-        self.current = RelayList(consensus.serial, self._relays.values())
+        self.current = RelayList(consensus.serial, self._relays.values(), consensus.header.shared_random)
 
     def _publish(self, now: float) -> None:
-        previous, self.current = self.current, RelayList(self.consensus.serial, self._relays.values())
-        if previous is None or previous.relays != self.current.relays:
+        shared_random = self.consensus.header.shared_random
+        previous, self.current = (
+            self.current,
+            RelayList(self.consensus.serial, self._relays.values(), shared_random),
+        )
+        if previous is None or (previous.relays, previous.shared_random) != (
+            self.current.relays,
+            shared_random,
+        ):
             for listener in list(self.listeners):
                 listener(now)
 

@@ -13,7 +13,8 @@ from lanternfish.directory.keys import AuthorityKey
 from lanternfish.directory.messages import Heading, listen
 from lanternfish.directory.network import AuthorityInfo
 from lanternfish.directory.records import MAX_CAPACITY
-from lanternfish.directory.relays import Relay, Side
+from lanternfish.directory.relay.onion_keys import OnionKeys
+from lanternfish.directory.relays import ONION_KEY, Relay, Side
 from lanternfish.directory.trains import ATTEMPTS, send_train, train_length
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
@@ -61,6 +62,8 @@ class RelayPublisher:
         self._periods = directory_client.periods
         capacity = max(1, min(round(upload), MAX_CAPACITY))
         self._family = family
+        self.onion_keys = OnionKeys(host, directory_client, identity)
+        self.onion_keys.on_change = lambda: self._present(self._relay)
         self._present(Relay(identity.public, address, side, capacity, address6=address6))
         self._contacts: dict[AuthorityKey, Contact] = {}
         self._forgeries = Forgeries()
@@ -104,6 +107,7 @@ class RelayPublisher:
         }
 
     def _present(self, relay: Relay) -> None:
+        relay = replace(relay, extensions=relay.extensions | {ONION_KEY: self.onion_keys.newest})
         self._relay = relay
         self._name = relay.key + encode_any_address(relay.address)
         self._description = describe(relay, self._family)
@@ -116,7 +120,10 @@ class RelayPublisher:
 
     def _listing(self) -> Relay | None:
         listed = self._directory_client.current and self._directory_client.current.get(self._relay.id)
-        return listed if listed and listed.address == self._relay.address else None
+        if not listed or listed.address != self._relay.address:
+            return None
+        # After losing its saved state, a relay is of no use until the list has its new onion key.
+        return listed if any(key.public == listed.onion_key for key in self.onion_keys) else None
 
     def _interval(self) -> float:
         relays = len(self._directory_client.current.relays) if self._directory_client.current else 0

@@ -127,7 +127,7 @@ class Lookup(Generic[R]):
 
     def _list_changed(self, now: float) -> None:
         for reader in self._readers:
-            reader.hurry_if_idle(now)
+            reader.follow_the_list(now)
 
     def _topic(self, now: float) -> Topic:
         return Topic.of(self._uri, day_of(self._uri, self._host.unix_time(now)))
@@ -136,7 +136,7 @@ class Lookup(Generic[R]):
         return (
             []
             if self._directory_client.current is None
-            else self._directory_client.current.ring(topic.position, count)
+            else self._directory_client.current.ring(topic.day, topic.position, count)
         )
 
     def _candidates(self, topic: Topic, hot: bool, now: float) -> list[Relay]:
@@ -208,9 +208,12 @@ class _Reader:
         if self._circuit is None or self._circuit.is_open:
             self._timer.set_by(self._polled_at)
 
-    def hurry_if_idle(self, now: float) -> None:
+    def follow_the_list(self, now: float) -> None:
+        """After days away, the stored list lacks today's shared random value, and names the wrong relays."""
         if self._circuit is None:
             self._timer.set_by(max(now, self._resting_until))
+        elif self._is_misplaced(now):
+            self._leave(0, now)
 
     def close(self, now: float) -> None:
         self._timer.cancel()
@@ -233,13 +236,16 @@ class _Reader:
         stay = ROAM_AFTER if self._found else ROAM_IF_EMPTY_AFTER
         if self._roams and self._lookup.eager and now > self._built_at + stay:
             return True
-        topic = self._lookup._topic(now)
-        ring = self._lookup._ring(topic, HOT_REPLICAS if self._visiting else REPLICAS + RESERVES)
-        if topic != self._topic or all(relay.id != self.relay_id for relay in ring):
+        if self._is_misplaced(now):
             return True
         # A relay that only stands in for a replica hears no more from seeders once the replica is back.
-        stands_in = all(relay.id != self.relay_id for relay in ring[:REPLICAS])
+        stands_in = all(relay.id != self.relay_id for relay in self._lookup._ring(self._topic, REPLICAS))
         return stands_in and now > self._built_at + SHUN_FOR
+
+    def _is_misplaced(self, now: float) -> bool:
+        topic = self._lookup._topic(now)
+        ring = self._lookup._ring(topic, HOT_REPLICAS if self._visiting else REPLICAS + RESERVES)
+        return topic != self._topic or all(relay.id != self.relay_id for relay in ring)
 
     def _move(self, now: float) -> None:
         self._lookup._shunned_until[self.relay_id] = now + (RETRY_PAUSE if self._found else SHUN_FOR)

@@ -190,14 +190,14 @@ class PublishedDescriptor:
             return []
         chosen: list[Relay] = []
         sound, hot = 0, False
-        for relay in relays.ring(topic.position, REPLICAS + RESERVES):
+        for relay in relays.ring(topic.day, topic.position, REPLICAS + RESERVES):
             if sound < REPLICAS:
                 placement = self._placements.get((topic, relay.id))
                 chosen.append(relay)
                 sound += placement is None or not placement.failing
                 hot |= placement is not None and placement.hot
         if hot:
-            further = relays.ring(topic.position, HOT_REPLICAS)[REPLICAS:]
+            further = relays.ring(topic.day, topic.position, HOT_REPLICAS)[REPLICAS:]
             further.sort(key=lambda relay: derive(self.secret, b"extra" + relay.id))
             chosen += further if self.origin else further[:HOT_EXTRAS]
         return chosen

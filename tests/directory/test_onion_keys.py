@@ -1,0 +1,111 @@
+"""Relays change their onion keys without failing a circuit, and forget the old ones."""
+
+import pytest
+
+from lab.rigs.directory import Federation, directory_client, listing, move_calendars
+from lab.rigs.onion import Attempt
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import Side
+from lanternfish.directory.periods import DAY
+from lanternfish.directory.relay import onion_keys
+from lanternfish.directory.relay.onion_keys import LIFETIME, MEMORY, OVERLAP
+from lanternfish.onion import Closed
+from lanternfish.onion.handshake import Proposed
+from lanternfish.runtime.saved_state import SavedState
+from lanternfish.wire import Malformed
+
+
+class Scene:
+    def __init__(self) -> None:
+        self.federation = Federation(relays=3).settled()
+        self.sim, self.relays = self.federation.sim, self.federation.relays
+        self.user = self.federation.user()
+        self.sim.run(5)
+
+    @property
+    def path(self):
+        return [listing(relay, self.relays[0]) for relay in self.relays]
+
+    def wait(self, seconds: float) -> None:
+        move_calendars(self.sim, seconds)
+        self.sim.run(20)
+
+    def begin(self, path) -> Attempt:
+        return Attempt(self.user.node.circuits(Side.DOWNLOAD), path, b"\xff", self.sim.now)
+
+    def builds(self, path) -> bool:
+        attempt = self.begin(path)
+        self.sim.run_until(lambda: attempt.took)
+        return attempt.why is Closed.REFUSED  # by the third hop, which knows no such service
+
+
+def opens(machine, create: bytes) -> bool:
+    """Whether somebody who seizes the relay can read it, with any 32 bytes of what it has saved."""
+    saved = machine.memory["identity"] + machine.memory[MEMORY]
+    for start in range(len(saved) - 31):
+        try:
+            return bool(Proposed(PrivateKey(saved[start : start + 32]), create))
+        except Malformed:
+            continue
+    return False
+
+
+@pytest.mark.parametrize("rotating", [True, False])
+def test_a_relay_seized_ten_days_later_opens_no_recorded_create(rotating, monkeypatch):
+    if not rotating:
+        monkeypatch.setattr(onion_keys, "LIFETIME", (999 * DAY, 999 * DAY))
+    scene = Scene()
+    recorded = scene.begin(scene.path).circuit._proposal.create
+    assert opens(scene.relays[0], recorded)
+    scene.wait(LIFETIME[1])
+    scene.wait(OVERLAP)
+    assert opens(scene.relays[0], recorded) is not rotating
+
+
+def test_an_older_list_builds_circuits_through_the_overlap_and_through_restarts():
+    scene = Scene()
+    old = scene.path
+    scene.wait(LIFETIME[1])
+    new = scene.path
+    assert all(
+        before.onion_key != after.onion_key != after.key for before, after in zip(old, new, strict=True)
+    )
+    scene.wait(OVERLAP - 100)
+    for relay in scene.relays:
+        relay.restart()
+    scene.sim.run(10)
+    assert scene.builds(old) and scene.builds(new)
+    scene.wait(100)
+    assert not scene.builds(old) and scene.builds(new)
+
+
+def test_the_listed_key_stays_good_while_the_authorities_are_down():
+    scene = Scene()
+    old = scene.path
+    for authority in scene.federation.a, scene.federation.b, scene.federation.c:
+        authority.kill()
+    for _ in range(3):
+        scene.wait(LIFETIME[1])
+    assert scene.builds(old)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_relay_that_lost_its_onion_key_is_not_ready_until_the_list_has_one_that_it_holds(disk):
+    scene = Scene()
+    relay = scene.relays[1]
+    backup = dict(relay.memory) if disk == "old" else {"identity": relay.memory["identity"]}
+    scene.wait(LIFETIME[1])
+    relay.kill()
+    relay.memory = backup
+    relay.events.clear()
+    relay.restart()
+    scene.federation.settled()
+    assert scene.builds([directory_client(scene.federation.a).current.get(hop.id) for hop in scene.path])
+
+
+def test_a_secret_that_was_replaced_is_not_left_in_the_file(tmp_path):
+    state, old, new = SavedState(tmp_path / "home.db"), b"old secret" * 4, b"new secret" * 4
+    for values in {MEMORY: old + new, "after": b"it"}, {MEMORY: new}:
+        state.note(values)
+        state.save()
+    assert not any(b"old secret" in file.read_bytes() for file in tmp_path.iterdir())
