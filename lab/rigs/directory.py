@@ -140,8 +140,7 @@ def move_calendars(sim: Simulator, seconds: float) -> None:
     """Everybody's, at once. Days are otherwise slow to simulate."""
     for machine in sim.machines.values():
         machine.clock_error += seconds
-        if machine.running:
-            machine.host.unix_offset += seconds
+        machine.host.unix_offset += seconds
 
 
 def saturate(federation, relay, towards, flow_queues=200) -> None:

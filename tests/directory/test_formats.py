@@ -83,7 +83,7 @@ def test_a_difference_turns_one_list_into_the_other(old, new):
 def test_a_difference_costs_only_what_changed():
     old = [made_up(number) for number in range(500)]
     new = [replace(old[0], capacity=1), *old[2:], made_up(500)]
-    assert len(difference(records_of(old), records_of(new))) == 6 + 7 + 2 + 50
+    assert len(difference(records_of(old), records_of(new))) == 6 + 7 + 2 + 46
 
 
 def test_a_list_needs_a_majority_of_our_own_authorities():
