@@ -36,7 +36,9 @@ def test_relays_that_are_not_stable_only_make_up_the_number():
 
 def replicas_taken(foreseen: SharedRandom, drawn: SharedRandom, stable: bool) -> int:
     """By an attacker who makes 20,000 keys, and lists the four that suit the value which it expects."""
-    candidates = RelayList(1, map(made_up, range(100, 20_100)), foreseen).ring(TODAY, TOPIC.position, REPLICAS)
+    candidates = RelayList(1, map(made_up, range(100, 20_100)), foreseen).ring(
+        TODAY, TOPIC.position, REPLICAS
+    )
     hostile = [replace(relay, stable=stable) for relay in candidates]
     return len(
         set(hostile) & set(RelayList(1, HONEST + hostile, drawn).ring(TODAY, TOPIC.position, REPLICAS))

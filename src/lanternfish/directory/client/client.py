@@ -67,6 +67,7 @@ class DirectoryClient:
         self._requests: list[DirectoryRequest] = []
         self._large: list[DirectoryRequest] = []  # in the order in which they answered
         self._standby: list[Whereabouts] = []
+        self._at_authorities: list[DirectoryRequest] = []  # a user's, in this round
         self._preferred: Address | None = None
         self._in_round = self._thorough = self._fellows_asked = False
         self._began = self._ended = self._next_source_at = -math.inf
@@ -176,6 +177,8 @@ class DirectoryClient:
             address, key = self._standby.pop()
             gently = self._queues and any(key == member.key.link for member in self.network.authorities)
             self._requests.append(DirectoryRequest(self._links, address, key, self.consensus, gently))
+            if gently and self._caches is not None:
+                self._at_authorities.append(self._requests[-1])
             self._next_source_at = now + NEXT_SOURCE_AFTER
         if not self._requests or now >= self._began + MAX_ROUND:
             self._end_round(now)
@@ -274,7 +277,10 @@ class DirectoryClient:
             self._publish(now)
 
     def _end_round(self, now: float) -> None:
-        self._requests, self._large, self._standby = [], [], []
+        for request in self._at_authorities:
+            if request.link and self.current:
+                request.link.close(now)  # or it might go on pinging the authority, with nothing more to ask
+        self._requests, self._large, self._standby, self._at_authorities = [], [], [], []
         self._in_round, self._ended = False, now
         self.all_answered = self._answers == self._source_count
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
