@@ -140,7 +140,8 @@ def move_calendars(sim: Simulator, seconds: float) -> None:
     """Everybody's, at once. Days are otherwise slow to simulate."""
     for machine in sim.machines.values():
         machine.clock_error += seconds
-        machine.host.unix_offset += seconds
+        if hasattr(machine, "host"):
+            machine.host.unix_offset += seconds
 
 
 def saturate(federation, relay, towards, flow_queues=200) -> None:
