@@ -54,10 +54,12 @@ class Simulator:
         down: float = 1000 * MBIT,
         buffer: float = 0.1,
         nat: bool = False,
+        kind: "type[Machine] | None" = None,
     ) -> "Machine":
+        """Unless it is of the `kind` in `lab.processor`, a machine does any amount of work in no time."""
         if name in self.machines:
             raise ValueError(f"there is a machine called {name} already")
-        self.machines[name] = Machine(self, name, Fifo(up, buffer), Fifo(down, buffer), nat)
+        self.machines[name] = (kind or Machine)(self, name, Fifo(up, buffer), Fifo(down, buffer), nat)
         return self.machines[name]
 
     def route(self, sender: "Machine", receiver: "Machine") -> Route:
@@ -116,8 +118,8 @@ class Simulator:
             if machine.running and not machine.paused:
                 machine._end_turn()
 
-    def _send(self, sender: "Machine", outbox: list[tuple[bytes, Address]]) -> None:
-        now, up, chance, agenda, order = self.now, sender.up, self._chance, self._agenda, self._order
+    def _send(self, sender: "Machine", outbox: list[tuple[bytes, Address]], now: float) -> None:
+        up, chance, agenda, order = sender.up, self._chance, self._agenda, self._order
         mangling = self.weather.garble or self.weather.duplicate
         for datagram, address in outbox:
             if self.taps and False in [tap(sender, address, datagram, now) for tap in self.taps]:
@@ -304,7 +306,7 @@ class Machine:
         if host.outbox:
             outbox = host.outbox.copy()
             host.outbox.clear()
-            simulator._send(self, outbox)
+            simulator._send(self, outbox, now)
         if host.jobs or host.events or host.unsaved:
             self._do_chores(host, now)
 

@@ -1,0 +1,111 @@
+"""Simulated machines that need time for their work, and so can be overloaded.
+
+    with metered():
+        relay = sim.machine("relay", kind=Computer)
+        relay.cores = 0.25
+
+Work is priced from a table and not by the clock, so a seed still repeats a run.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from typing import Any
+from unittest.mock import patch
+
+from lab.simulator import SOCKET_BUFFER, Machine, N
+from lanternfish.crypto import PrivateKey, SigningKey
+from lanternfish.host import Host
+from lanternfish.runtime.loop_pacer import LoopPacer
+from lanternfish.runtime.udp import BATCH
+from lanternfish.wire import Address
+
+# Seconds on one core of a server. journal/overload-at-scale.md says how they were measured.
+DATAGRAM_COST = 18e-6  # to receive one, and again to send one, with all that is done to an ordinary cell
+COSTS = {
+    (PrivateKey, "__init__"): 24e-6,
+    (PrivateKey, "exchange"): 40e-6,  # with the hashing that Noise does after each
+    (SigningKey, "sign"): 22e-6,
+}
+
+
+class _Meter:
+    running = False
+    seconds = 0.0
+
+
+@contextmanager
+def metered() -> Iterator[None]:
+    """Makes the cryptography of handshakes count against the `Computer` that does it."""
+
+    def priced(function: Callable[..., Any], cost: float) -> Callable[..., Any]:
+        def charge(*arguments: Any) -> Any:
+            _Meter.seconds += cost
+            return function(*arguments)
+
+        return charge
+
+    with ExitStack() as patches:
+        patches.enter_context(patch.object(_Meter, "running", True))
+        for (owner, name), cost in COSTS.items():
+            patches.enter_context(patch.object(owner, name, priced(getattr(owner, name), cost)))
+        yield
+
+
+class Computer(Machine):
+    """Works in turns, as the driver does. Meanwhile timers wait, and datagrams queue in a socket."""
+
+    cores = 1.0  # its speed. A node has one loop, so more than 1 stands for a faster core
+    socket_buffer = SOCKET_BUFFER  # beyond it new datagrams are dropped
+    overflowed = 0  # datagrams that were
+    busy_s = 0.0
+    _free_at = _resume_at = 0.0
+
+    def start(self, make: Callable[[Host, float], N]) -> N:
+        assert _Meter.running, "handshakes would cost nothing outside `metered`"
+        node = super().start(make)
+        self._socket: deque[tuple[bytes, Address, Address]] = deque()
+        self._pacer = LoopPacer(self.host, self._simulator.now)
+        return node
+
+    def _deliver(self, packet: tuple[bytes, Address, Address]) -> None:
+        if self.node is None:
+            return
+        if len(self._socket) >= self.socket_buffer:
+            self.overflowed += 1
+            return
+        self._socket.append(packet)
+        if not self.paused:
+            self._end_turn()
+
+    def _end_turn(self) -> None:
+        if self._simulator.now >= self._free_at:
+            self._work(self._simulator.now)
+            if not self._socket:
+                return
+        if self._resume_at != self._free_at:
+            self._resume_at = self._free_at
+            self._simulator._schedule(self._free_at, self._resume, None)
+
+    def _resume(self, _: None) -> None:
+        if self.node is not None and not self.paused:
+            self._end_turn()
+
+    def _work(self, now: float) -> None:
+        host, socket, pacer = self.host, self._socket, self._pacer
+        if now >= pacer.review_at:
+            pacer.review(0, now)
+        _Meter.seconds = 0.0
+        batch = min(len(socket), BATCH)
+        for _ in range(batch):
+            datagram, source, _destination = socket.popleft()
+            self.node.receive(datagram, source, now)
+        host.timers.expire(now)
+        took = (_Meter.seconds + DATAGRAM_COST * (batch + len(host.outbox))) / self.cores
+        self._free_at = now + took
+        self.busy_s += took
+        pacer.busy += took
+        if host.outbox:
+            self._simulator._send(self, host.outbox, self._free_at)
+            host.outbox.clear()
+        super()._end_turn()
