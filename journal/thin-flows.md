@@ -76,7 +76,7 @@ The profile of a relay is flat: sockets 19%, sealing 17%, the loop 15%, the lab 
 | before | 52.2 |
 | sealing and the replay window in C (removed) | 46.7 |
 | one `recvmmsg` and one `sendmmsg` a turn, with addresses spelled once | 41.7, 44.2 |
-| slots in links, and `host/copies.py` | 41.6 in the second |
+| slots in links, and a copy of each hot method for each subclass (removed) | 41.6 in the second |
 | the lab holds datagrams by the tick | 41.5 in the second: no gain that we could measure |
 
 `runtime/_batches.c` is 190 lines, and holds no protocol: it copies strangers' bytes without looking at them. The same tests, with random
@@ -100,6 +100,10 @@ modem, where an idle one overlooks 35. A system whose timers are always a millis
 
 ## Tried and dropped
 
+- **A copy of each hot method for each subclass**, so that CPython's attribute caches would not miss when a relay's two kinds of link take
+  turns. It shipped for a while. Then we replayed one relay's recorded input (48,210 cells sent) under `valgrind --tool=cachegrind`:
+  4,744 million instructions with the copies, and 4,886 without. That is 2.9% of the protocol code, which is itself under two thirds of a
+  relay. In processor time it was lost in the noise: 0.53-0.59 s with, and 0.56-0.61 without.
 - **Longer turns everywhere.** At 10 ms a cell cost 45 us against 52, but downloads were 6% slower. At 20 ms, without telling the node,
   they were a third as fast.
 - **Compiling `link`, `relay` and the lab with mypyc:** 37 us against 48, for a 2.7 MB library, mypy at install time, and classes that tests

@@ -5,7 +5,6 @@ on their `Host`. A driver carries it out: `daemon` on a real machine, `lab` in v
 """
 
 from lanternfish.host.bounds import TokenBucket, trim
-from lanternfish.host.copies import give_own_copies
 from lanternfish.host.host import Event, Host, Job, Node, ignore
 from lanternfish.host.timers import Timer, Timers
 
@@ -17,7 +16,6 @@ __all__ = [
     "Timer",
     "Timers",
     "TokenBucket",
-    "give_own_copies",
     "ignore",
     "trim",
 ]

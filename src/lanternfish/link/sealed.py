@@ -8,7 +8,7 @@ import math
 from abc import abstractmethod
 from typing import Protocol
 
-from lanternfish.host import TokenBucket, give_own_copies
+from lanternfish.host import TokenBucket
 from lanternfish.link.cell import (
     CIRCUIT_MASK,
     DATA,
@@ -98,9 +98,6 @@ class SealedLink(Link):
     )
 
     _session: Session  # while open
-
-    def __init_subclass__(cls) -> None:
-        give_own_copies(cls, "receive", "transmit", "_seal", "_attend", "_read_report")
 
     def __init__(self, table: Table, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)

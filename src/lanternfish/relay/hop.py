@@ -7,7 +7,7 @@ from typing import Protocol
 
 from lanternfish.crypto import Opener, Sealer
 from lanternfish.crypto.sealing import CELLS_PER_KEY
-from lanternfish.host import Host, give_own_copies
+from lanternfish.host import Host
 from lanternfish.link import DATA, Kind, Link, Links
 from lanternfish.onion.handshake import Proposed, Verdict
 from lanternfish.onion.layers import KEEPALIVE, layer_size
@@ -42,9 +42,6 @@ class Hop:
         "closed",
         "heard_at",
     )
-
-    def __init_subclass__(cls) -> None:
-        give_own_copies(cls, "on_cell")
 
     def __init__(self, table: Table, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
         self.heard_at = now  # from the originator: nobody else can keep a circuit alive
