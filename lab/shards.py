@@ -66,7 +66,9 @@ class Shard(Simulator):
             heappush(self._agenda, (arrival, next(self._order), self._at_address[packet[2]]._arrive, packet))
 
 
-def in_shards(count: int, seed: int, weather: Weather, play: Callable[[Shard], Iterator[T]]) -> Iterator[list[T]]:
+def in_shards(
+    count: int, seed: int, weather: Weather, play: Callable[[Shard], Iterator[T]]
+) -> Iterator[list[T]]:
     """Runs `play` in that many processes, and yields what they yield, together."""
     context = multiprocessing.get_context("fork")
     pipes: list[dict[int, Connection]] = [{} for _ in range(count)]

@@ -2,10 +2,11 @@
 
 from collections.abc import Callable
 
-from lab import MBIT, Machine, Simulator
+from lab import MBIT, Machine
 from lab.population import RELAY_KINDS
 from lab.processor import Computer
 from lab.rigs.directory import consensus_of, secret
+from lab.shards import Shard
 from lab.simulator import SOCKET_BUFFER
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network, Relay, Side, show_address
@@ -20,7 +21,7 @@ STARTING = 20  # over which the relays come up
 class Founded:
     def __init__(
         self,
-        sim: Simulator,
+        sim: Shard,
         relays: int,
         *,
         scale: float = 1,
@@ -56,7 +57,7 @@ class Founded:
     def start(
         self, machine: Machine, after: float, make: Callable[[Host, float], Node], *, cold: bool = False
     ) -> None:
-        """Unless it is `cold`, the node remembers the list. In a shard, others' machines are left alone."""
+        """Unless it is `cold`, the node remembers the list. Other shards' machines are left alone."""
 
         def start(_: None) -> None:
             machine.start(make)
@@ -65,7 +66,7 @@ class Founded:
         machine.clock_error = self._list_age
         if not cold:
             machine.memory[MEMORY] = self.document
-        if not hasattr(self.sim, "owns") or self.sim.owns(machine):
+        if self.sim.owns(machine):
             self.sim._schedule(self.sim.now + after, start, None)  # `after` would visit every machine
 
     def _computer(self, name: str, up: float, down: float, buffer: float) -> Machine:
@@ -75,4 +76,6 @@ class Founded:
         return lambda host, now: AuthorityNode(host, self.network, key, now, rate)
 
     def _relay(self, key: PrivateKey, relay: Relay) -> Callable[[Host, float], Node]:
-        return lambda host, now: RelayNode(host, self.network, key, relay.address, relay.capacity, relay.side, now)
+        return lambda host, now: RelayNode(
+            host, self.network, key, relay.address, relay.capacity, relay.side, now
+        )
