@@ -89,7 +89,7 @@ def test_a_restart_reads_no_content_and_can_serve_at_once(fetch):
     fetch.fill(fetch.start(), [0, 2])
     store = fetch.start(disk=Watched())
     assert fetch.destination.stored_manifest().encoded == fetch.shared_path.manifest.encoded
-    assert names == {"manifest"}
+    assert names == {"format", "manifest"}
     assert store.unaudited() == sorted(store.pieces()) == [0, 2]
     assert store.read(2) == fetch.shared_path.read(2)
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store import LOCAL, STAGING, Holding, Kind, StoreError, below, saved_at, saved_in, walk
-from lanternfish.store.saved import Record, records_in
+from lanternfish.store.saved import Record, check_format, records_in
 
 
 def spelled(path: Path) -> Path:
@@ -51,6 +51,7 @@ def _was_shown(record: Record, path: Path) -> bool:
 
 def _holding(path: Path, record: Record, manifest: Manifest) -> Holding:
     """Whatever is there is checked. The marks only tell a lost file from one that was never chosen."""
+    check_format(LOCAL, record.path)
     every, marks = Holding(path, manifest, range(len(manifest.files))), record.marks(manifest)
     files = [f for f in every.files if any(marks[f : f + 1]) or LOCAL.stat(every.path_of(f))]
     if len(files) < len(every.files) and (len(marks) < len(every.files) or max(marks) != 1):
@@ -83,6 +84,8 @@ def refuse_near_downloads(path: Path) -> None:
 
 def _refuse_beside_damage(place: Path) -> None:
     for record in records_in(place.parent):
+        if not record.manifest():
+            check_format(LOCAL, record.path)
         if record.saved and not record.manifest():
             raise StoreError(
                 f"it may be a download whose record, {shown(record.path)}, is damaged, so it cannot be"

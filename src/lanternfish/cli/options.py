@@ -17,6 +17,7 @@ import click
 from click.core import ParameterSource
 
 from lanternfish.directory import Network, parse_address
+from lanternfish.directory.versions import Release
 from lanternfish.runtime import Home, Refused, explain, units
 
 if TYPE_CHECKING:
@@ -70,6 +71,7 @@ ADDRESS = Parsed("host:port", parse_address)
 DURATION = Parsed("duration", units.parse_duration)
 LINK = Parsed("link", _parse_link)
 RATE = Parsed("rate", units.parse_rate)
+RELEASE = Parsed("release", Release.parse)
 SECONDS = Parsed("seconds", _parse_seconds)
 SIZE = Parsed("size", units.parse_size)
 
@@ -161,6 +163,7 @@ def limits(function: Function) -> Function:
 def _enter_home(ctx: click.Context, _: click.Parameter, path: Path | None) -> Home:
     home = Home(path)
     if not ctx.resilient_parsing:
+        home.check_format()
         ctx.default_map = _read_settings(home.path / SETTINGS_FILE, ctx.command)
     return home
 

@@ -84,6 +84,7 @@ class _Inspector:
         self._patience = patience
         self._accept = accept
         self._limits = limits
+        common.home.stamp()
         self._cache = common.home.folder("hashes")
         system.touch_private(log)
         log.touch()  # so that a log that cannot be written is found before hours of reading

@@ -79,6 +79,7 @@ class Process(contextlib.ExitStack):
                 raise Refused(f"`{self._command}` answers only 'status'. Run `lanternfish daemon` for more.")
             return answer(method, params)
 
+        self._common.home.stamp()
         for number in system.STOP_SIGNALS:
             self.callback(
                 signal.signal, number, signal.signal(number, lambda *_: self.driver.post(interrupt))

@@ -19,6 +19,7 @@ from lanternfish.directory.addresses import (
 from lanternfish.directory.keys import AuthorityKey
 from lanternfish.wire import Address, Malformed, Reader
 
+FILE_FORMAT = 1  # keys that an older release may safely ignore can be added without raising it
 MAX_AUTHORITIES = 9
 
 
@@ -85,6 +86,10 @@ class Network:
             table = tomllib.loads(text)
         except (tomllib.TOMLDecodeError, RecursionError) as error:
             raise ValueError(f"not a network file ({error}): make one with `network create`") from None
+        if not isinstance(version := table.get("format", FILE_FORMAT), int):
+            raise ValueError("`format` in the network file must be a whole number")
+        if version > FILE_FORMAT:
+            raise ValueError("this network file was made by a newer Lanternfish: upgrade to use it")
         authorities, testing = table.get("directories"), table.get("testing", False)
         if not isinstance(authorities, list) or not all(isinstance(entry, str) for entry in authorities):
             raise ValueError("not a network file (it lists no directories): make one with `network create`")
@@ -95,6 +100,7 @@ class Network:
     def to_toml(self) -> str:
         lines = [
             "# A Lanternfish network. Its users trust whatever a majority of these directories sign.",
+            f"format = {FILE_FORMAT}",
             f"testing = {str(self.testing).lower()}",
             "directories = [",
             *(f'    "{authority}",' for authority in self.authorities),

@@ -1,5 +1,6 @@
 """A node's state folder, which only its owner may read.
 
+format                      the version of everything below
 directory.key, relay.key    secrets, in hexadecimal
 settings.toml               optional; written by hand
 network.toml                a copy of the network file that was named last
@@ -25,7 +26,9 @@ from pathlib import Path
 from lanternfish import system
 from lanternfish.runtime.errors import Refused, explain
 from lanternfish.runtime.saved_state import SavedState
+from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, UNSTAMPED, read_stamp, write_stamp
 
+FORMAT = 1
 SECRET_BYTES = 32
 
 
@@ -37,9 +40,34 @@ class Home:
 
             path = platformdirs.user_state_path("lanternfish", appauthor=False)
         self.path = path.absolute()
+        self._stamped = False
+
+    def check_format(self) -> int:
+        """The version of what is stored. Raises Refused if only a later release can read that."""
+        try:
+            with open(self.path / STAMP_FILE, "rb") as file:
+                version = read_stamp(file.read(MAX_STAMP))
+        except (FileNotFoundError, NotADirectoryError):
+            return UNSTAMPED
+        if version > FORMAT:
+            raise Refused(
+                f"{self.path} was last used by a newer Lanternfish, and has been left as it is."
+                " Upgrade, or name another home with --home."
+            )
+        return version
+
+    def stamp(self) -> None:
+        """Keeps earlier releases out. A command calls it once it can no longer be refused."""
+        outdated, self._stamped = self.check_format() < FORMAT, True
+        if outdated:
+            # No release misreads this version for want of a stamp, so a full disk need not stop us.
+            with contextlib.suppress(OSError):
+                self.write(STAMP_FILE, write_stamp(FORMAT).decode())
 
     def folder(self, name: str = "") -> Path:
         """The home itself or a folder in it, made if missing."""
+        if not self._stamped:
+            self.check_format()
         try:
             system.make_private_folder(self.path)
             system.make_private_folder(self.path / name)

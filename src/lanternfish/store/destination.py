@@ -1,6 +1,7 @@
 """One download's claim on a folder.
 
     DIR/NAME                           whole, verified files only
+    DIR/.lanternfish/ID/format         the version of everything in this folder
     DIR/.lanternfish/ID/lock
     DIR/.lanternfish/ID/manifest
     DIR/.lanternfish/ID/pieces.sqlite  the ledger
@@ -24,8 +25,9 @@ from lanternfish.store.ledger import Ledger
 from lanternfish.store.patience import Patience
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.places import Places
-from lanternfish.store.saved import staging_name
+from lanternfish.store.saved import FORMAT, check_format, staging_name, stored_format
 from lanternfish.store.source import STAGING, StoreError, read_or_nothing, require
+from lanternfish.wire.stamps import STAMP_FILE, write_stamp
 
 # Far above a destination there may be folders that cannot be read, or that are not on a disk at all.
 _NOT_OURS_TO_SYNC = errno.EACCES, errno.EINVAL, errno.EROFS
@@ -55,6 +57,7 @@ class Destination:
         self._patience = Patience(disk)
         if not begin:
             require(disk, self._staging)
+        check_format(disk, self._staging)
         self._fresh = not disk.stat(self._staging)
         for folder in [*reversed(self._staging.parents), self._staging]:
             entry = disk.stat(folder)
@@ -96,6 +99,10 @@ class Destination:
         store = PieceStore(disk, manifest, self._ledger, places, files, self._repair)
         if self._stored() != manifest.encoded:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
+        if stored_format(disk, self._staging) < FORMAT:
+            stamp = write_stamp(FORMAT)
+            disk.write(self._staging / STAMP_FILE, 0, stamp, len(stamp))
+            disk.sync(self._staging / STAMP_FILE)
         places.sync([path, self._staging])
         return store
 
@@ -119,6 +126,7 @@ class Destination:
             except BlockingIOError:
                 raise OSError(errno.EBUSY, "another command is using this collection") from None
             undo.callback(unlock)
+            check_format(self._disk, self._staging)
             undo.callback(self._ledger.rest)
             if hash(tuple(self._ledger.load())) != self._rested_with:
                 where = shown(self.directory)

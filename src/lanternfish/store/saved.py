@@ -8,9 +8,12 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from lanternfish.manifest import MAX_MANIFEST, Manifest, ShareUri
+from lanternfish.manifest import MAX_MANIFEST, Manifest, ShareUri, shown
 from lanternfish.store.disk import LOCAL, Disk, Kind, below
-from lanternfish.store.source import STAGING, read_or_nothing
+from lanternfish.store.source import STAGING, StoreError, read_or_nothing
+from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, read_stamp
+
+FORMAT = 1  # of a staging folder
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,6 +31,19 @@ class Holding:
 def staging_name(uri: ShareUri) -> str:
     # Paths turn up in error messages, so this must not give the link away.
     return hashlib.sha256(b"lanternfish workshop" + uri.info_hash).hexdigest()[:32]
+
+
+def stored_format(disk: Disk, staging: Path) -> int:
+    return read_stamp(read_or_nothing(disk, staging / STAMP_FILE, 0, MAX_STAMP))
+
+
+def check_format(disk: Disk, staging: Path) -> None:
+    """A later release's ledger would look damaged to us, and be begun again."""
+    if stored_format(disk, staging) > FORMAT:
+        raise StoreError(
+            f"a download in {shown(staging.parent.parent)} was last used by a newer Lanternfish, and has been"
+            " left as it is; upgrade to go on with it"
+        )
 
 
 def note_saved(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[int]) -> None:
@@ -49,7 +65,9 @@ def saved_at(path: Path, disk: Disk = LOCAL, *, since: int = 0) -> Holding | Non
 def saved_in(folder: Path, disk: Disk = LOCAL, since: int = 0) -> Iterator[Holding]:
     """The latest first."""
     for record in records_in(folder, disk):
-        if record.saved and record.saved > since and (manifest := record.manifest()):
+        if not record.saved or record.saved <= since or stored_format(disk, record.path) > FORMAT:
+            continue
+        if manifest := record.manifest():
             marks = record.marks(manifest)
             yield Holding(
                 below(folder, manifest.name), manifest, [file for file, mark in enumerate(marks) if mark]
