@@ -48,4 +48,5 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [many-machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |
 | [honest-crowds](honest-crowds.md) | How do hundreds of seeders share a topic, and thousands of newcomers a directory? |
 | **The code** | |
+| [upgrades](upgrades.md) | How do releases of different ages share a network, and a disk? |
 | [names](names.md) | Whose words does the code use, and how was it renamed without changing it? |

@@ -14,7 +14,7 @@ INTRO_CIRCUITS = [IntroCircuitAddress(b"r" * 16, b"m" * 12), IntroCircuitAddress
 
 
 def test_the_vectors_of_the_protocol_document():
-    assert (DESCRIPTOR_SIZE, SEALED_SIZE) == (219, 247)
+    assert (DESCRIPTOR_SIZE, SEALED_SIZE) == (225, 253)
     assert day_of(URI, 1_800_000_000) == 20833
     position = "b931ca8107f5e4d7a1283e60cb66b9d280fdfa6a96a942397d322c15b1dae260"
     assert Topic.of(URI, 20833).position.hex() == position

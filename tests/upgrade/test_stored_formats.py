@@ -29,7 +29,7 @@ def old(tmp_path):
     with tarfile.open(Path(__file__).with_name("79e9ced.tar.xz")) as tar:
         tar.extractall(tmp_path, filter="data")
     facts = json.loads((tmp_path / "facts.json").read_text())
-    library = tmp_path / "daemon/library.json"
+    library = tmp_path / "daemon" / "library.json"
     library.write_text(library.read_text().replace(json.dumps(facts["root"])[1:-1], tmp_path.as_posix()))
     return facts
 

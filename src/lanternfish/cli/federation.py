@@ -2,10 +2,12 @@
 
 import click
 
-from lanternfish.cli.options import ADDRESS, RATE, Common, common, setting
+from lanternfish import __version__
+from lanternfish.cli.options import ADDRESS, RATE, RELEASE, Common, common, setting
 from lanternfish.cli.output import emit, result
 from lanternfish.cli.process import Process
 from lanternfish.directory import Network, public_word
+from lanternfish.directory.versions import Advice, Release
 from lanternfish.runtime import Refused
 from lanternfish.wire import Address
 
@@ -36,8 +38,23 @@ def keygen(common: Common) -> None:
     show_default=True,
     help="The speed of this machine's link. Relays are measured through it.",
 )
+@setting(
+    "--recommend",
+    type=RELEASE,
+    default=__version__,
+    show_default=True,
+    help="Vote that older releases warn their users.",
+)
+@setting("--require", type=RELEASE, default="0.0.0", help="Vote that older releases stop using the network.")
 @common
-def run(common: Common, listen: Address, listen6: Address | None, bandwidth: float) -> None:
+def run(
+    common: Common,
+    listen: Address,
+    listen6: Address | None,
+    bandwidth: float,
+    recommend: Release,
+    require: Release,
+) -> None:
     """Check relays, and sign the list of them with the other directories."""
     from lanternfish.node.authority import AuthorityNode
 
@@ -50,7 +67,8 @@ def run(common: Common, listen: Address, listen6: Address | None, bandwidth: flo
     if public_word(secret) not in members:
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
     with Process(common, "directory", "directory", listen, listen6) as process:
-        process.run(AuthorityNode(process.host, process.network, secret, process.driver.now(), bandwidth))
+        advice, now = Advice(recommend, require), process.driver.now()
+        process.run(AuthorityNode(process.host, process.network, secret, now, bandwidth, advice))
 
 
 @click.group()

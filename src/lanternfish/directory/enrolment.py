@@ -22,6 +22,8 @@ class Ruling(Enum):
     OTHER_SIDE = "this relay, its subnet or its family is on the other side, and sides never change"
     CROWDED = "this address has as many relays as it may, or has started too many today"
     FULL = "the directories have no room for another relay just now"
+    # Always the last, since it stands for every number that a later version may use.
+    UNKNOWN = "the directories refuse this relay for a reason that only a newer Lanternfish knows: upgrade it"
 
 
 RULINGS = list(Ruling)

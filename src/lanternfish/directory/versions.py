@@ -18,7 +18,7 @@ class Protocols(NamedTuple):
         protocols = cls(reader.uint(1), reader.uint(1))
         if not 0 < protocols.oldest <= protocols.newest:
             raise Malformed("speaks no protocol")
-        return protocols
+        return PROTOCOLS if protocols == PROTOCOLS else protocols  # one object serves most of a list
 
     def encode(self) -> bytes:
         return bytes(self)
@@ -63,6 +63,28 @@ class Advice(NamedTuple):
 
     def encode(self) -> bytes:
         return self.recommended.encode() + self.required.encode()
+
+    @property
+    def demand(self) -> str | None:
+        """Why this release must stay off the network, if it must."""
+        if self.required <= RELEASE:
+            return None
+        return (
+            f"this is Lanternfish {RELEASE}, and the network now needs {self.required} or later:"
+            " upgrade to go on; your keys and downloads are kept"
+        )
+
+    @property
+    def warning(self) -> str | None:
+        """What to tell the user of this release, if anything."""
+        if self.demand:
+            return f"{self.demand[0].upper()}{self.demand[1:]}."
+        if self.recommended <= RELEASE:
+            return None
+        return (
+            f"This is Lanternfish {RELEASE}, and the network recommends {self.recommended} or later."
+            " It still works, but please upgrade soon."
+        )
 
 
 PROTOCOLS = Protocols(1, 1)

@@ -5,6 +5,7 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network
 from lanternfish.directory.authority import Authority
+from lanternfish.directory.versions import NO_ADVICE, Advice
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.wire import Address
@@ -16,7 +17,13 @@ MAX_BACKLOG = 0.25
 
 class AuthorityNode:
     def __init__(
-        self, host: Host, network: Network, secret: bytes, now: float, bandwidth: float = USUAL_BANDWIDTH
+        self,
+        host: Host,
+        network: Network,
+        secret: bytes,
+        now: float,
+        bandwidth: float = USUAL_BANDWIDTH,
+        advice: Advice = NO_ADVICE,
     ) -> None:
         """`bandwidth` is that of this machine's link, in the slower direction."""
         self.host = host
@@ -29,7 +36,7 @@ class AuthorityNode:
             longest_backlog=MAX_BACKLOG,
         )
         self.links.is_relay = self._is_listed
-        self.authority = Authority(host, self.links, network, keys, bandwidth, now)
+        self.authority = Authority(host, self.links, network, keys, bandwidth, now, advice)
         host.report("ready")
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:

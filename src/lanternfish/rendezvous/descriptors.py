@@ -7,14 +7,18 @@ from typing import Protocol
 
 from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, PrivateKey, SigningKey, derive, verify
 from lanternfish.directory import ID_SIZE
+from lanternfish.directory.versions import PROTOCOLS, Protocols
 from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed, Reader
 
 INTRO_CIRCUITS = 3
 INTRO_CIRCUIT_ID_SIZE = 12
 VERSION_SIZE = 6
+# Signed but not read, like the unassigned flags. Ring relays store one size only, so the room is kept now.
+RESERVED_SIZE = 4
+_INTRO_CIRCUITS_SIZE = INTRO_CIRCUITS * (ID_SIZE + INTRO_CIRCUIT_ID_SIZE)
 DESCRIPTOR_SIZE = (
-    2 * KEY_SIZE + VERSION_SIZE + 1 + INTRO_CIRCUITS * (ID_SIZE + INTRO_CIRCUIT_ID_SIZE) + SIGNATURE_SIZE
+    2 * KEY_SIZE + VERSION_SIZE + 1 + _INTRO_CIRCUITS_SIZE + len(PROTOCOLS) + RESERVED_SIZE + SIGNATURE_SIZE
 )
 
 _PUBLIC, _COMPLETE = 1, 2
@@ -60,6 +64,7 @@ class SeederDescriptor:
     complete: bool
     intro_circuits: tuple[IntroCircuitAddress, ...]
     _encoded: bytes = field(repr=False)
+    protocols: Protocols = PROTOCOLS
 
     def encode(self) -> bytes:
         """Always `DESCRIPTOR_SIZE` bytes."""
@@ -75,6 +80,7 @@ class SeederDescriptor:
             IntroCircuitAddress(reader.take(ID_SIZE), reader.take(INTRO_CIRCUIT_ID_SIZE))
             for _ in range(INTRO_CIRCUITS)
         ]
+        protocols, _ = Protocols.read(reader), reader.take(RESERVED_SIZE)
         signature = reader.take(SIGNATURE_SIZE)
         signed = _CONTEXT + encoded[: DESCRIPTOR_SIZE - SIGNATURE_SIZE]
         if not verify(key, signed, signature):
@@ -83,7 +89,8 @@ class SeederDescriptor:
             intro_circuit for intro_circuit in places if intro_circuit.relay_id != _NO_RELAY
         )
         public, complete = bool(flags & _PUBLIC), bool(flags & _COMPLETE)
-        return cls(key, connection_key, version, public, complete, intro_circuits, encoded[:DESCRIPTOR_SIZE])
+        encoded = encoded[:DESCRIPTOR_SIZE]
+        return cls(key, connection_key, version, public, complete, intro_circuits, encoded, protocols)
 
 
 class SeederKeys:
@@ -109,7 +116,7 @@ class SeederKeys:
             + self._version.to_bytes(VERSION_SIZE)
             + bytes([public * _PUBLIC | complete * _COMPLETE])
         )
-        body = (body + places).ljust(DESCRIPTOR_SIZE - SIGNATURE_SIZE, b"\0")
+        body = body + places.ljust(_INTRO_CIRCUITS_SIZE, b"\0") + PROTOCOLS.encode() + bytes(RESERVED_SIZE)
         encoded = body + self._signer.sign(_CONTEXT + body)
         keys = (self.key, self.connection_key.public)
         return SeederDescriptor(*keys, self._version, public, complete, tuple(intro_circuits), encoded)

@@ -13,6 +13,7 @@ from lanternfish.directory.client.client import DirectoryClient, Whereabouts
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.network import AuthorityInfo, Network
 from lanternfish.directory.relay.cache import DirectoryCache
+from lanternfish.directory.versions import Advice
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.wire import Address, Malformed, Reader
@@ -29,6 +30,7 @@ class Authority:
         secret: AuthoritySecret,
         bandwidth: float,
         now: float,
+        advice: Advice,
     ) -> None:
         self._wanted, self._key = network, secret.public
         self.directory_client = DirectoryClient(
@@ -45,6 +47,7 @@ class Authority:
             now,
             opinion=self.reachability.opinion,
             successor=self._successor,
+            advice=advice,
         )
         self.gossip.on_heard = self.reachability.hear
 

@@ -28,6 +28,7 @@ from lanternfish.directory.consensus import (
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.network import Network
 from lanternfish.directory.records import Records, by_key
+from lanternfish.directory.versions import Advice
 from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
 
@@ -69,6 +70,7 @@ class Voting:
         *,
         opinion: Callable[[float], Records],
         successor: Callable[[], Network | None],
+        advice: Advice,
     ) -> None:
         self._host, self._gossip, self._directory_client, self._secret = (
             host,
@@ -76,7 +78,7 @@ class Voting:
             directory_client,
             secret,
         )
-        self._opinion, self._successor = opinion, successor
+        self._opinion, self._successor, self._advice = opinion, successor, advice
         self._periods = directory_client.periods
         # We may have voted in this period before a crash that took our disk with it.
         self._last_vote = max(int.from_bytes(host.recall(MEMORY) or b""), self._serial(now))
@@ -130,7 +132,7 @@ class Voting:
         self._host.remember(MEMORY, voting_round.serial.to_bytes(8))
         reveal, commitment = self._randomness(base.serial), commit(self._randomness(voting_round.serial))
         records = limit_changes(base.records, opinion, voting_round.serial)
-        body = Vote(records, reveal, commitment, self._successor()).encode(base)
+        body = Vote(records, reveal, commitment, self._successor(), self._advice).encode(base)
         self._testify(voting_round, Subject.VOTE, hashlib.sha256(body).digest(), body, now)
 
     def _next_due(self) -> int:

@@ -16,6 +16,7 @@ from lanternfish.directory.messages import Heading, Part, listen
 from lanternfish.directory.network import Network
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, periods
 from lanternfish.directory.relays import Relay, RelayList
+from lanternfish.directory.versions import PROTOCOLS, Advice
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
@@ -87,9 +88,14 @@ class DirectoryClient:
         return self.consensus.trusted
 
     @property
+    def advice(self) -> Advice:
+        return self.consensus.header.advice
+
+    @property
     def waiting(self) -> str | None:
+        """Why there is no list to use, for people."""
         if self.current:
-            return None
+            return self.advice.demand
         if not self._ever_answered and not self._busy_rounds:
             return "no directory has answered: check the network file, and that UDP can leave this machine"
         if self._busy_rounds:
@@ -107,6 +113,7 @@ class DirectoryClient:
             "relays": len(self.current.relays),
             "serial": self.current.serial,
             "age_s": round(self._age(now)),
+            "upgrade": self.advice.warning,
         }
 
     def hurry(self, now: float, source: Address | None = None) -> None:
@@ -126,9 +133,10 @@ class DirectoryClient:
             return
         self._relays = decode_records(consensus.records, self._relays)
         previous, self.consensus = self.consensus, consensus
-        if (consensus.records, consensus.trusted) != (previous.records, previous.trusted) or (
-            now > self._saved_at + MINUTE
-        ):
+        if advice_changed := self.advice != previous.header.advice:
+            self._pass_on_advice()
+        changed = (consensus.records, consensus.trusted) != (previous.records, previous.trusted)
+        if changed or advice_changed or now > self._saved_at + MINUTE:
             self._host.remember(MEMORY, consensus.document())
             self._saved_at = now
         for request in list(self._requests):
@@ -147,20 +155,27 @@ class DirectoryClient:
             consensus = self.consensus.read_next(self._host.recall(MEMORY) or b"")
             self._relays = decode_records(consensus.records, {})
         except Malformed:
-            return  # a first start, or another network's list
+            return  # a first start, another network's list, or one in an earlier format
         self.consensus = consensus
-        self.current = RelayList(consensus.serial, self._relays.values(), consensus.header.shared_random)
+        self.current = self._usable()
+        self._pass_on_advice()
+
+    def _pass_on_advice(self) -> None:
+        if message := self.advice.warning:
+            needed, release = bool(self.advice.demand), str(max(self.advice))
+            self._host.report("upgrade", message=message, required=needed, release=release)
+
+    def _usable(self) -> RelayList:
+        """Users choose paths from it, so to them a relay that they cannot speak with is not listed."""
+        relays = list(self._relays.values())
+        if self._caches is not None:
+            relays = [] if self.advice.demand else [r for r in relays if r.protocols.overlaps(PROTOCOLS)]
+        return RelayList(self.consensus.serial, relays, self.consensus.header.shared_random)
 
     def _publish(self, now: float) -> None:
-        shared_random = self.consensus.header.shared_random
-        previous, self.current = (
-            self.current,
-            RelayList(self.consensus.serial, self._relays.values(), shared_random),
-        )
-        if previous is None or (previous.relays, previous.shared_random) != (
-            self.current.relays,
-            shared_random,
-        ):
+        old, new = self.current, self._usable()
+        self.current = new
+        if old is None or (old.relays, old.shared_random) != (new.relays, new.shared_random):
             for listener in list(self.listeners):
                 listener(now)
 

@@ -170,6 +170,8 @@ class RelayPublisher:
             self._host.report("waiting", stage="listing", cause=cause, retry_s=self._periods.consensus)
 
     def _explain(self, now: float) -> str:
+        if demand := self._directory_client.advice.demand:
+            return demand
         rulings = [ruling for member in self._members() if (ruling := self._contact(member).ruling)]
         if not rulings:
             return NO_ANSWER
@@ -186,19 +188,16 @@ class RelayPublisher:
         return "reaches us" if self._watched(contact, now) else "answers" if contact.ruling else "no answer"
 
     def _on_ruling(self, link: Link, reader: Reader, now: float) -> None:
-        number = reader.uint(1)
-        if number >= len(RULINGS):
-            raise Malformed("unknown ruling")
+        ruling = RULINGS[min(reader.uint(1), len(RULINGS) - 1)]
         for contact in self._contacts.values():
             if contact.knock_link is link:
-                contact.ruling = RULINGS[number]
+                contact.ruling = ruling
 
     def _on_probe(self, link: Link, reader: Reader, now: float) -> None:
         member, contact = self._authenticate(link, reader, now)
         serial = reader.uint(8)
-        link.send_message(
-            Heading.DESCRIPTION, self._name + (b"" if self._withdrawn else self._description), now
-        )
+        leaving = self._withdrawn or self._directory_client.advice.demand
+        link.send_message(Heading.DESCRIPTION, self._name + (b"" if leaving else self._description), now)
         if member and contact:
             contact.probe_link, contact.probed_at = link, now
             # Rationed, or one authority could keep us asking itself and never the others.

@@ -5,6 +5,7 @@ from typing import Any, Generic, TypeVar
 
 from lanternfish.directory import Relay
 from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.versions import PROTOCOLS
 from lanternfish.host import Host, TokenBucket, trim
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, Circuits, Closed
@@ -103,8 +104,8 @@ class Lookup(Generic[R]):
     @property
     def waiting(self) -> str:
         """Why there may be no seeder to download from, for people."""
-        if self._directory_client.current is None:
-            return self._directory_client.waiting or "there is no list of relays yet"
+        if cause := self._directory_client.waiting:
+            return cause
         if not self.answered:
             return "no relay that would know of seeders has answered yet"
         return "the seeders that were announced do not answer" if self._versions else "nobody is seeding this"
@@ -180,7 +181,20 @@ class Finder(Lookup[SeederDescriptor]):
         now: float,
         on_descriptor: Callable[[SeederDescriptor, float], object],
     ) -> None:
-        super().__init__(host, circuits, directory_client, uri, now, SeederDescriptor.decode, on_descriptor)
+        def screen(descriptor: SeederDescriptor, now: float) -> None:
+            if descriptor.protocols.overlaps(PROTOCOLS):
+                on_descriptor(descriptor, now)
+            else:
+                self._incompatible = True
+
+        self._incompatible = False
+        super().__init__(host, circuits, directory_client, uri, now, SeederDescriptor.decode, screen)
+
+    @property
+    def waiting(self) -> str:
+        if self._incompatible:
+            return f"{super().waiting}, and some run a version that this Lanternfish cannot speak with"
+        return super().waiting
 
 
 class _Reader:

@@ -193,7 +193,7 @@ class Offer:
     def waiting(self) -> str | None:
         """Why downloaders could not find it just now, for people."""
         directory_client = self._listener._directory_client
-        if directory_client.current is None:
+        if directory_client.current is None or directory_client.waiting:
             return directory_client.waiting
         if not self._intro_circuits.is_open:
             return f"no circuit can be built through the {len(directory_client.current.relays)} listed relays"
