@@ -66,10 +66,12 @@ def test_a_link_outlives_an_addition_that_cannot_be_shared(folder, cache):
         sharing.offer(folder, cache, False)
 
 
-def test_a_hidden_link_stays_hidden_and_a_withdrawn_one_stays_away(folder, cache):
+def test_a_hidden_link_is_not_served_beside_a_public_one_and_a_withdrawn_one_stays_away(folder, cache):
     sharing.offer(folder, cache, False)
     (folder / "new").touch()
-    assert [one.public for one in sharing.offer(folder, cache, True).earlier] == [False]
+    public = sharing.offer(folder, cache, True)
+    assert public.earlier == [] and "no longer served" in public.notice
+    assert [one.public for one in sharing.offer(folder, cache, False).earlier] == [False]
     sharing.withdraw(folder, cache)
     assert sharing.offer(folder, cache, True).earlier == []
 

@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 import lanternfish
+from lanternfish.cli.options import TESTING_WARNING
 
 TIMEOUT = 120
 RELAYS = 8
@@ -92,7 +93,7 @@ class Person(contextlib.ExitStack):
         """The complaint of a command that must fail, in one line."""
         done = self.run(*argv, "--json", **details)
         assert done.returncode != 0
-        [line] = done.stderr.splitlines()
+        [line] = [line for line in done.stderr.splitlines() if line != TESTING_WARNING]
         assert line.startswith("lanternfish: ")
         return line
 

@@ -111,9 +111,11 @@ def test_the_monthly_limit_holds_across_a_restart_until_it_is_raised(reader, arc
     assert reader.has("talks") == archivist.has("talks")
 
 
-def test_circuits_are_ready_before_anything_is_asked_for(reader):
+def test_circuits_are_kept_ready_only_around_downloads(reader, link):
     reader.daemon()
     assert reader.run("doctor").returncode == 0  # gives it time, and shows that the two get on
+    assert not reader.ask("status")["circuits_ready"]
+    reader.ask("get", link)
     assert reader.wait_for(lambda: reader.ask("status")["circuits_ready"])
 
 

@@ -7,6 +7,7 @@ import pytest
 
 from lanternfish.cli import main
 from lanternfish.cli.doctor import check_clock, check_folder
+from lanternfish.cli.options import TESTING_WARNING
 from lanternfish.cli.output import printable
 from lanternfish.directory import Network, public_word
 from lanternfish.manifest import ShareUri
@@ -35,7 +36,7 @@ def refusal(tmp_path, monkeypatch, capsys):
         assert ending.value.code in (1, 2)
         assert before == {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
         output = capsys.readouterr()
-        [line] = output.err.splitlines()
+        [line] = [line for line in output.err.splitlines() if line != TESTING_WARNING]
         assert not output.out
         return line
 

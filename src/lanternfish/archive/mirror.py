@@ -27,6 +27,7 @@ class CatalogueMirror:
     def __init__(
         self, user: UserNode, uri: CatalogueUri, subscriptions: Subscriptions, folder: Path, now: float
     ) -> None:
+        self.links: frozenset[str] = frozenset()  # all that the edition lists
         self._user = user
         self._uri = uri
         self._disk = subscriptions.disk
@@ -58,6 +59,7 @@ class CatalogueMirror:
             return
         self._version, self._told = version, False
         listed = dict.fromkeys(ShareUri.parse(item.link) for item in catalogue.collections)
+        self.links = frozenset(map(str, listed))
         for orders in self._fetching, self._seeding:
             for uri in [uri for uri in orders if uri not in listed]:
                 orders.pop(uri).close(now)
@@ -73,7 +75,9 @@ class CatalogueMirror:
             self._follow(known.version, known.catalogue, now)
         if self._version is None:
             cause = self._subscriber.refusal or self._subscriber.waiting
-            self._user.host.report("waiting", stage="catalogue", cause=cause, retry_s=REVIEW_INTERVAL)
+            self._user.host.report(
+                "waiting", link=str(self._uri), stage="catalogue", cause=cause, retry_s=REVIEW_INTERVAL
+            )
             return
         for uri, order in list(self._fetching.items()):
             if self._waiting and now > order.moved_at + STALL_TIMEOUT:

@@ -27,6 +27,7 @@ class Order:
         seed: bool = False,
         files: Collection[int] | None = None,
         largest: int | None = None,
+        task: str | None = None,
     ) -> None:
         self.moved_at = now  # when it last made progress
         self._user = user
@@ -35,6 +36,7 @@ class Order:
         self._seed = seed
         self._files = files
         self._largest = largest
+        self._task = task
         self._download: Download | None = None
         self._progress: object = None
         self._closed = False
@@ -51,7 +53,9 @@ class Order:
         if self._closed:
             self._user.host.run(QUEUE, destination.close, ignore)
             return
-        self._download = self._user.get(self._uri, destination, now, seed=self._seed, files=self._files)
+        self._download = self._user.get(
+            self._uri, destination, now, seed=self._seed, files=self._files, task=self._task
+        )
         self._timer.set(now)
 
     def _on_refused(self, error: Exception, now: float) -> None:
@@ -83,5 +87,6 @@ class Order:
 
     def _fail(self, message: str, now: float) -> None:
         self.close(now)
-        self._user.host.report("failed", link=str(self._uri), message=message)
+        labels = {"task": self._task} if self._task else {}
+        self._user.host.report("failed", link=str(self._uri), message=message, **labels)
         self._on_end(None, now)

@@ -3,6 +3,7 @@
 import base64
 import hashlib
 from dataclasses import dataclass, field
+from datetime import datetime, timedelta
 
 from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, derive, verify
 from lanternfish.manifest import MAX_MANIFEST, ShareUri
@@ -24,6 +25,10 @@ _STATED = VERSION_SIZE + ShareUri.SIZE
 
 def generation_of(version: int) -> int:
     return version >> TIME_BITS
+
+
+def date_of(version: int) -> str:
+    return f"{datetime(1970, 1, 1) + timedelta(seconds=time_of(version)):%Y-%m-%d %H:%M:%S} UTC"
 
 
 def time_of(version: int) -> int:

@@ -40,11 +40,11 @@ class Repair:
         self._cache = cache
         self._uri = holding.manifest.uri
         self._staging = holding.path.parent / STAGING
-        self._scratch = self._staging / f"repair-{staging_name(self._uri)}"
+        self.scratch = self._staging / f"repair-{staging_name(self._uri)}"
 
     def prepare(self) -> None:
         """Copies the good pieces of the damaged files to the side."""
-        with contextlib.closing(Destination(self._uri, self._scratch)) as destination:
+        with contextlib.closing(Destination(self._uri, self.scratch)) as destination:
             store = destination.open(self._holding.manifest, self._files)
             with contextlib.ExitStack() as stack:
                 if source := self._source(stack):
@@ -52,12 +52,12 @@ class Repair:
 
     def claim(self) -> Destination:
         """Where to download the files to."""
-        return Destination(self._uri, self._scratch)
+        return Destination(self._uri, self.scratch)
 
     def finish(self, label: str) -> Path:
         """Once they are saved there. Returns the folder, named by `label`, that holds what was replaced."""
         manifest, kept = self._holding.manifest, self._staging / REPLACED / label
-        mended = Holding(below(self._scratch, manifest.name), manifest, self._files)
+        mended = Holding(below(self.scratch, manifest.name), manifest, self._files)
         replaced = Holding(below(kept, manifest.name), manifest, self._files)
         for file in self._files:
             path, new = self._holding.path_of(file), mended.path_of(file)
@@ -68,7 +68,7 @@ class Repair:
                 self._make_way(replaced.path_of(file))
                 _move(path, replaced.path_of(file))
             _move(new, path)
-        remove_tree(LOCAL, self._scratch)
+        remove_tree(LOCAL, self.scratch)
         return kept
 
     def _source(self, stack: contextlib.ExitStack) -> Source | None:

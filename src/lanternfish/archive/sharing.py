@@ -62,7 +62,8 @@ def offer(path: Path, cache: Path, public: bool) -> Offering:
         raise
     notice = None
     if last and last.manifest.uri != shared_path.manifest.uri:
-        fate = "still" if _is_part(last.manifest, shared_path.manifest) else "no longer"
+        served = _is_part(last.manifest, shared_path.manifest) and given[0].public >= public
+        fate = "still" if served else "no longer"
         notice = (
             f"{shared_path.manifest.name} has changed, so it has a new link. The old one is {fate} served."
         )
@@ -118,10 +119,11 @@ def _offering(
     kept = [Given(shared_path, public), *others][:MAX_LINKS]
     _remember(kept, record_of(cache, shared_path.path, ".links"))
     # Those who hold a link that was hidden must not learn the address from a later one that is public.
+    # Serving both would let them, so the hidden one lapses.
     earlier = [
-        Given(one.shared_path, one.public and public)
+        Given(one.shared_path, public)
         for one in kept[1:]
-        if _is_part(one.shared_path.manifest, shared_path.manifest)
+        if _is_part(one.shared_path.manifest, shared_path.manifest) and one.public >= public
     ]
     return Offering(shared_path, earlier, notice)
 

@@ -1,31 +1,24 @@
 """`catalogue`: publishing one, following one, and reading those that are followed."""
 
-import math
 import os
 from collections.abc import Sequence
 from datetime import UTC, datetime
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
-from lanternfish import system
 from lanternfish.cli.options import DURATION, Common, Parsed, common, limits, link_text
-from lanternfish.cli.output import describe_size, emit, printable, remark, result
-from lanternfish.cli.process import Process
-from lanternfish.cli.work import Part, Work
-from lanternfish.host import Event, ignore
+from lanternfish.cli.output import Narrator, describe_size, emit, emit_event, printable, remark, result
+from lanternfish.cli.session import perform
+from lanternfish.host import Event
 from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
     from lanternfish.archive.catalogue import Item
-    from lanternfish.archive.pointer import CatalogueUri, Pointer
+    from lanternfish.archive.pointer import CatalogueUri
     from lanternfish.archive.subscriptions import Subscription, Subscriptions
     from lanternfish.client.client import Limits
-
-WATCH_INTERVAL = 0.25
-EXPLAIN_INTERVAL = 6
 
 
 def _parse_link(text: str) -> "CatalogueUri":
@@ -60,94 +53,22 @@ def publish(
     limits: "Limits",
 ) -> None:
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
-    from lanternfish.archive import bags, sharing
-    from lanternfish.archive.catalogue import Catalogue, Item
-    from lanternfish.archive.publisher import issue
-    from lanternfish.archive.publisher_startup import PublisherStartup
-    from lanternfish.client.catalogue_keys import signer_of
-    from lanternfish.store import StoreError
-    from lanternfish.swarm.upload import Seeding
+    from lanternfish.client.transfers import ResumeData
 
-    def begin(now: float) -> list[Part]:
-        seedings = [
-            work.user.share(shared_path, now, public=public)
-            for shared_path in (edition, *shared_paths.values())
-        ]
-        older = filter(
-            None, (work.user.share_quietly(one.shared_path, now, public=one.public) for one in earlier)
-        )
-        return [
-            PublisherStartup(work.user, pointer, now, partial(findable, seedings), outranked),
-            *seedings,
-            *older,
-        ]
-
-    def outranked(newer: "Pointer", now: float) -> None:
-        rivals.append(newer)
-        work.finish(now)
-
-    def findable(seedings: list[Seeding], now: float) -> None:
-        if all(seeding.findable for seeding in seedings):
-            process.host.report(
-                "published", link=str(link), edition=_time(pointer.version), signer=link.fingerprint
-            )
-        elif not seedings[0].closed:
-            process.host.timer(partial(findable, seedings), now + WATCH_INTERVAL)
+    narrator = Narrator()
 
     def narrate(event: Event, now: float) -> None:
         if event["event"] == "published":
-            remark(f"Published the edition of {_date(pointer.version)}, signed by {link.fingerprint}.")
-            remark("This link stays the same from one edition to the next. Press Ctrl-C to stop sharing.")
-            result(str(link))
+            remark(f"Published the edition of {_date(event['edition'])}, signed by {event['signer']}.")
+            remark("This link stays the same from one edition to the next.")
+            result(event["link"])
         elif event["event"] != "sharing":
-            show(event, now)
+            narrator(event, now)
 
-    for path in paths:
-        common.home.refuse_to_share(path)
-    home, subscriptions = common.home, _subscriptions(common)
-    rivals: list[Pointer] = []
-    earlier: list[sharing.Given] = []
-    with Process(common, "publish") as process, home.exclusive("catalogue"):
-        signer = signer_of(home)
-        link = signer.uri
-        if (last := subscriptions.get(link)) and last.catalogue:
-            title = title or last.catalogue.title
-            publisher = last.catalogue.publisher if publisher is None else publisher
-        if not title:
-            raise Refused("A new catalogue needs a title. Give one with --title.")
-        try:
-            shared_paths, items = {}, {}
-            for path in paths:
-                if not common.json:
-                    remark(f"Reading {path}")
-                offering = sharing.offer(Path(os.path.abspath(path)), home.folder("hashes"), public)
-                shared_path = offering.shared_path
-                earlier += offering.earlier
-                if offering.notice and not common.json:
-                    remark(offering.notice)
-                manifest, text = shared_path.manifest, bags.description(shared_path.path)
-                shared_paths[manifest.uri] = shared_path
-                items[manifest.uri] = Item(
-                    manifest.name, str(manifest.uri), len(manifest.files), manifest.total_bytes, text
-                )
-            listed = tuple(sorted(items.values(), key=lambda item: (item.name, item.link)))
-            now = process.driver.now()
-            document = Catalogue(printable(title), printable(publisher or ""), listed)
-            pointer, edition = issue(
-                signer, document, subscriptions, home.folder("edition"), process.host.unix_time(now)
-            )
-        except StoreError as error:
-            raise Refused(str(error)) from None
-        if not common.json:
-            show, process.show = process.show, narrate
-        work = Work(common, process, limits)
-        work.run(begin, lasting=True)
-    for newer in rivals:
-        subscriptions.see(newer)  # so that the next edition, or the next key, outranks it
-        raise Refused(
-            f"Readers are offered a newer edition, of {_date(newer.version)}, that this home did not know."
-            " If you made it, publish again. If not, first run `lanternfish catalogue rekey`."
-        )
+    listed = [os.path.abspath(path) for path in paths]
+    wanted = ResumeData("publish", listed[0], public=public, paths=listed)
+    wanted.name, wanted.publisher = title and printable(title), publisher and printable(publisher)
+    perform(common, "publish", [wanted], limits, emit_event if common.json else narrate)
 
 
 @catalogue.command()
@@ -159,7 +80,7 @@ def rekey(common: Common, lasting: Path) -> None:
     FILE holds the catalogue's lasting key, and belongs on a disk that you can lock away. The first time,
     that key is moved there from the home.
     """
-    from lanternfish.client.catalogue_keys import replace_key
+    from lanternfish.session.catalogue_keys import replace_key
 
     with common.home.exclusive("catalogue"):
         link = replace_key(common.home, lasting, _subscriptions(common), datetime.now(UTC).timestamp())
@@ -176,7 +97,7 @@ def rekey(common: Common, lasting: Path) -> None:
 @limits
 def subscribe(common: Common, link: "CatalogueUri", limits: "Limits") -> None:
     """Fetch a catalogue's newest edition, and remember the catalogue. Give - to read LINK from stdin."""
-    _refresh(common, [link], math.inf, limits)
+    _refresh(common, [link], None, limits)
 
 
 @catalogue.command()
@@ -238,82 +159,49 @@ def unsubscribe(common: Common, which: str) -> None:
 @limits
 def mirror(common: Common, link: "CatalogueUri", to: Path, limits: "Limits") -> None:
     """Download and seed all that a catalogue lists, and follow its new editions, until stopped."""
-    from lanternfish.archive.mirror import CatalogueMirror
-    from lanternfish.runtime.disks import missing_disk, remember_disk
+    from lanternfish.client.transfers import ResumeData
+
+    narrator = Narrator()
 
     def narrate(event: Event, now: float) -> None:
-        if event["event"] == "failed":
+        if event["event"] == "failed" and event["link"] != str(link):
             remark(f"{event['message']} (to be tried again)")
         elif event["event"] != "sharing":
-            show(event, now)
+            narrator(event, now)
 
-    with Process(common, "mirror") as process:
-        if not missing_disk(common.home, to):  # or else it is waited for
-            to.mkdir(parents=True, exist_ok=True)
-            remember_disk(common.home, to)
-        if not common.json:
-            show, process.show = process.show, narrate
-        work, subscriptions = Work(common, process, limits), _subscriptions(common)
-        work.run(
-            lambda now: [CatalogueMirror(work.user, link, subscriptions, to.absolute(), now)], lasting=True
-        )
+    wanted = ResumeData("mirror", os.path.abspath(to), str(link))
+    perform(common, "mirror", [wanted], limits, emit_event if common.json else narrate)
 
 
-def _refresh(common: Common, links: list["CatalogueUri"], patience: float, limits: "Limits") -> None:
-    import tempfile
+def _refresh(common: Common, links: list["CatalogueUri"], patience: float | None, limits: "Limits") -> None:
+    from lanternfish.client.errands import UpdateCatalogues
 
-    from lanternfish.archive.subscriber import Subscriber
+    narrate = emit_event if common.json else Narrator()
+    outdated: list[Event] = []
 
-    def begin(now: float) -> list[Subscriber]:
-        subscribers.extend(Subscriber(work.user, link, subscriptions, Path(scratch), now) for link in links)
-        process.host.timer(watch, now)
-        process.host.timer(explain, now + EXPLAIN_INTERVAL)
-        return subscribers
+    def show(event: Event, now: float) -> None:
+        """How editions travel is of no interest."""
+        if event["event"] == "outdated":
+            outdated.append(event)
+        elif event["event"] == "waiting" and "link" not in event:
+            narrate(event, now)
 
-    def watch(now: float) -> None:
-        if now > began + patience or all(subscriber.is_settled(now) for subscriber in subscribers):
-            work.finish(now)
-        else:
-            process.host.timer(watch, now + WATCH_INTERVAL)
-
-    def explain(now: float) -> None:
-        for subscriber in subscribers:
-            if not (subscriber.heard and subscriber.subscription and subscriber.subscription.up_to_date):
-                wait = {"stage": "catalogue", "cause": subscriber.waiting, "retry_s": EXPLAIN_INTERVAL}
-                show({"event": "waiting", **wait}, now)
-        process.host.timer(explain, now + EXPLAIN_INTERVAL)
-
-    with (
-        Process(common, "catalogue") as process,
-        tempfile.TemporaryDirectory(dir=common.home.folder("edition"), ignore_cleanup_errors=True) as scratch,
-    ):
-        show, process.show = process.show, ignore  # how editions travel is of no interest
-        began, subscriptions = process.driver.now(), _subscriptions(common)
-        subscribers: list[Subscriber] = []
-        work = Work(common, process, limits)
-        work.run(begin, lasting=False)
-    troubles = []
-    for subscriber in subscribers:
-        known, heard = subscriber.subscription, subscriber.heard
-        if known:
-            _show_heading(common, known)
-        if subscriber.refusal or not (heard and known and known.up_to_date):
-            troubles.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.waiting}")
-        elif heard.version < known.newest.version:
-            message = f"Only an older edition, of {_date(heard.version)}, was on offer. It was ignored."
-            show({"event": "outdated", "link": str(known.uri), "message": message}, began)
-    if troubles:
-        raise Refused(f"Not brought up to date. {'; '.join(troubles)}. Try again later.")
+    try:
+        done = perform(common, "catalogue", [UpdateCatalogues([*map(str, links)], patience)], limits, show)
+    finally:
+        if (common.home.path / "catalogues.db").exists():
+            for known in filter(None, map(_subscriptions(common).get, links)):
+                _show_heading(common, known)
+        for event in outdated:
+            narrate(event, 0)
+    if not done:
+        raise Refused("Not brought up to date, since it was stopped.")
 
 
 def _subscriptions(common: Common) -> "Subscriptions":
-    from lanternfish.archive.subscriptions import Subscriptions
-    from lanternfish.runtime.disks import WaryDisk
+    from lanternfish.session.storage import HomeStorage
 
-    system.touch_private(
-        common.home.folder() / "catalogues.db"
-    )  # the home may be older than we are, and open
-    return Subscriptions(common.home.folder(), WaryDisk(common.home))
+    return HomeStorage(common.home).subscriptions()
 
 
 def _chosen(common: Common, which: str | None) -> list["Subscription"]:
@@ -352,9 +240,10 @@ def _show_heading(common: Common, subscription: "Subscription") -> None:
     claim = f", who gives the name {document.publisher}" if document and document.publisher else ""
     result(f"  Signed by {link.fingerprint}{claim}")
     if document and subscription.version is not None:
-        result(f"  Edition of {_date(subscription.version)}, listing {len(document.collections):,}")
+        result(f"  Edition of {_date(_time(subscription.version))}, listing {len(document.collections):,}")
     if not subscription.up_to_date:
-        result(f"  There is a newer edition, of {_date(subscription.newest.version)}, that has not arrived")
+        newest = _date(_time(subscription.newest.version))
+        result(f"  There is a newer edition, of {newest}, that has not arrived")
     result(f"  {link}")
 
 
@@ -380,8 +269,8 @@ def _time(version: int) -> int:
     return time_of(version)
 
 
-def _date(version: int) -> str:
-    return datetime.fromtimestamp(_time(version), UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
+def _date(unix_time: int) -> str:
+    return datetime.fromtimestamp(unix_time, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
 
 
 COMMANDS = (catalogue,)

@@ -1,19 +1,20 @@
 """`daemon`, and the commands that look after what it keeps."""
 
 import logging
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
 from lanternfish.cli.options import Common, common, limits, setting
-from lanternfish.cli.output import describe_wait, emit, printable, remark, result
+from lanternfish.cli.output import describe_wait, emit, emit_event, printable, remark, result
 from lanternfish.cli.process import Process
-from lanternfish.cli.remote import Remote
-from lanternfish.host import Event
+from lanternfish.host import Event, ignore
 from lanternfish.runtime import Home, Refused, ask
 from lanternfish.runtime.control_socket import daemon_socket
 from lanternfish.runtime.units import show_duration, show_size
+from lanternfish.session.remote import Remote
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
@@ -32,12 +33,14 @@ log = logging.getLogger(__name__)
 def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, limits: "Limits") -> None:
     """Keep downloads and shares going, across restarts.
 
-    While it runs, `get` and `share` in the same home hand their work to it.
+    While it runs, other commands in the same home hand their work to it.
     """
     import platformdirs
 
-    from lanternfish.client.client import Client
+    from lanternfish.client.events import to_json
     from lanternfish.daemon.api import Api
+    from lanternfish.daemon.library import STAND_BY, Library
+    from lanternfish.session.local import LocalSession
 
     def stop(now: float) -> None:
         client.stop(now)
@@ -45,14 +48,17 @@ def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, l
 
     with Process(common, "daemon") as process:
         process.enter_context(common.home.exclusive("daemon"))
-        client = Client(process.driver, common.home, process.network, limits, lasting=True)
-        process.callback(client.close)
+        driver, network = process.driver, process.network
+        session = LocalSession(driver, common.home, network, limits, metered=True, stand_by=STAND_BY)
+        process.callback(session.close)
+        client, library = session.client, Library(session)
+        process.callback(library.close)
         folder = (downloads or platformdirs.user_downloads_path()).expanduser().absolute()
-        api = Api(process.driver, client, process.network, folder, page_port)
+        api = Api(library, network, folder, page_port)
         process.host.report("ready", **({"page": api.page_url()} if page else {}))
-        if not common.json:
-            process.show = _log
-        process.run(client.user, on_signal=stop, answer=api.answer)
+        process.show, show = ignore, emit_event if common.json else _log
+        client.listeners.append(lambda event, _, now: show(to_json(event), now))
+        process.run(client, on_signal=stop, answer=partial(api.answer, streams=True))
 
 
 def _log(event: Event, now: float) -> None:
@@ -75,7 +81,7 @@ def _log(event: Event, now: float) -> None:
 @common
 def page(common: Common) -> None:
     """Print the address of the daemon's web page."""
-    answer = Remote(common).call("page")
+    answer = Remote(common.home).call("page")
     emit(answer) if common.json else result(answer["url"])
 
 
@@ -84,7 +90,7 @@ def page(common: Common) -> None:
 @common
 def list_(common: Common, links: bool) -> None:
     """List the daemon's downloads and shares."""
-    overview = Remote(common).call("list")
+    overview = Remote(common.home).call("list")
     if common.json:
         emit(overview)
         return
@@ -123,7 +129,7 @@ which = click.argument("which", metavar="ID_OR_NAME", shell_complete=_complete)
 
 
 def _act(common: Common, method: str, done: str, **params: Any) -> None:
-    transfer = Remote(common).call(method, **params)
+    transfer = Remote(common.home).call(method, **params)
     emit(transfer) if common.json else result(done.format(transfer["name"] or transfer["id"]))
 
 

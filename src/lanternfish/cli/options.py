@@ -4,6 +4,7 @@ A setting is an option that can also be given in the environment or in the home'
 `--upload-limit` is `LANTERNFISH_UPLOAD_LIMIT` and `upload-limit`. The flag wins, and then the environment.
 """
 
+import contextlib
 import functools
 import math
 import sys
@@ -16,6 +17,7 @@ from typing import TYPE_CHECKING, Any
 import click
 from click.core import ParameterSource
 
+from lanternfish.cli.output import remark
 from lanternfish.directory import Network, parse_address
 from lanternfish.directory.versions import Release
 from lanternfish.runtime import Home, Refused, explain, units
@@ -29,6 +31,8 @@ SETTINGS_FILE = "settings.toml"
 NETWORK_FILE = "network.toml"
 MAX_NETWORK_FILE = 1 << 16
 MAX_LINK = 1024
+
+TESTING_WARNING = "Warning: this is a --testing network. Do not rely on it to hide anybody."
 
 _setting_names: set[str] = set()
 
@@ -94,13 +98,18 @@ def setting(flag: str, **details: Any) -> Callable[[Function], Function]:
     return click.option(flag, cls=_Setting, envvar=f"LANTERNFISH_{name.upper().replace('-', '_')}", **details)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Common:
     home: Home
     network_file: Path | None  # None if not named this time
     json: bool
 
     def network(self) -> Network:
+        return self._network
+
+    @functools.cached_property
+    def _network(self) -> Network:
+        """Read only once, since the file may be a pipe."""
         path = self.network_file or self.home.path / NETWORK_FILE
         if self.network_file is None and not path.exists():
             raise Refused("No network is known yet. Name its file once, with --network FILE.")
@@ -134,7 +143,11 @@ def common(function: Function) -> Function:
     @click.option("--json", is_flag=True, help="Print one JSON object a line, for scripts.")
     @functools.wraps(function)
     def command(home: Home, network: Path | None, json: bool, **rest: Any) -> Any:
-        return function(Common(home, network, json), **rest)
+        common = Common(home, network, json)
+        with contextlib.suppress(Refused, OSError):  # a command that needs the network will say what is wrong
+            if common.network().testing:
+                remark(TESTING_WARNING)
+        return function(common, **rest)
 
     return command
 

@@ -4,7 +4,6 @@ import os
 import time
 from collections.abc import Sequence
 from datetime import UTC, datetime
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -13,9 +12,9 @@ from click.core import ParameterSource
 
 from lanternfish import system
 from lanternfish.cli.options import DURATION, Common, common, limits
-from lanternfish.cli.output import describe_size, emit, remark, result
-from lanternfish.cli.process import Process
-from lanternfish.cli.work import Work
+from lanternfish.cli.output import Narrator, describe_size, emit, emit_event, remark, result
+from lanternfish.cli.session import perform
+from lanternfish.host import Event
 from lanternfish.runtime import Refused, explain
 from lanternfish.runtime.units import show_duration
 
@@ -152,40 +151,23 @@ class _Inspector:
             return False
 
     def _mend(self, holding: "Holding", files: list[int]) -> Path:
-        from lanternfish.archive.order import Order
         from lanternfish.archive.repair import Repair
-        from lanternfish.host import Event
+        from lanternfish.client.errands import FetchCopies
+
+        narrate = emit_event if self._common.json else Narrator()
+
+        def show(event: Event, now: float) -> None:
+            # How the copy on the side ends is our own business.
+            if event["event"] == "waiting" or (
+                self._common.json and event["event"] not in ("saved", "failed")
+            ):
+                narrate(event, now)
 
         repair = Repair(holding, files, self._cache)
         repair.prepare()
-        outcome: Event = {"message": "not repaired, since no sound copy could be reached; try again later"}
-
-        def hear(event: Event, now: float) -> None:
-            if event["event"] in ("saved", "failed"):  # of the copy on the side, which is our own business
-                outcome.update(event)
-            elif event["event"] == "waiting" or self._common.json:
-                show(event, now)
-
-        def begin(now: float) -> list[Order]:
-            link = holding.manifest.uri
-            order = Order(work.user, link, repair.claim, now, lambda _, now: work.finish(now), files=files)
-            watch(order, now)
-            return [order]
-
-        def watch(order: Order, now: float) -> None:
-            if now >= order.moved_at + self._patience:
-                work.finish(now)
-            else:
-                process.host.timer(partial(watch, order), order.moved_at + self._patience)
-
-        with Process(self._common, "verify") as process:
-            show, process.show = process.show, hear
-            work = Work(self._common, process, self._limits)
-            work.run(begin, lasting=False)
-        if process.signalled:
+        request = FetchCopies(str(holding.manifest.uri), str(repair.scratch), files, self._patience)
+        if not perform(self._common, "verify", [request], self._limits, show):
             raise click.Abort
-        if outcome.get("event") != "saved":
-            raise Refused(outcome["message"])
         return repair.finish(datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ"))
 
     def _record(self, event: str, path: Path, lines: list[str], **fields: Any) -> None:

@@ -1,28 +1,24 @@
-"""`get`, `share`, `files` and `ping`. The first two hand their work to the daemon, if one is running."""
+"""`get`, `share`, `files` and `ping`."""
 
 import contextlib
 import os
-from collections.abc import Callable, Iterator
-from time import monotonic
+from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 import click
 
 from lanternfish.cli.options import LINK, SECONDS, Common, common, limits
 from lanternfish.cli.output import Narrator, emit, emit_event, remark, result
-from lanternfish.cli.process import Process
-from lanternfish.cli.remote import Remote
+from lanternfish.cli.session import Show, daemon_of, perform, perform_here
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.units import show_size
+from lanternfish.session.remote import Remote
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
-    from lanternfish.client.transfers import ResumeData, Transfer
     from lanternfish.manifest import ShareUri
-
-Show = Callable[[Event, float], object]
 
 
 @click.command()
@@ -59,25 +55,15 @@ def get(
     """
     from lanternfish.client.transfers import ResumeData
 
-    daemon, to = Remote(common), os.path.abspath(to)
-    if daemon.takes_over() or detach:
-        added = daemon.call("get", link=str(link), to=to, only=only, seed=seed, circuits=circuits)
-        if detach:
-            emit({"event": "added"} | added) if common.json else result(added["id"])
-            return
-        if not common.json:
-            remark(f"The daemon has this download, as {added['id']}. It carries on if you press Ctrl-C.")
-        with _progress(common) as show:
-            for event in daemon.follow(added["id"]):
-                show(event, monotonic())
+    resume_data = ResumeData("get", os.path.abspath(to), str(link), seed=seed, circuits=circuits)
+    resume_data.files, resume_data.only = [] if only else None, [*only]
+    if detach:
+        added = (daemon_of(common) or Remote(common.home)).add(resume_data)
+        emit({"event": "added"} | added) if common.json else result(added["id"])
         return
-    resume_data = ResumeData(
-        "get", to, str(link), seed=seed, circuits=circuits, files=[] if only else None, only=[*only]
-    )
     with _progress(common) as show:
-        _alone(common, "get", [resume_data], limits, show, until=None if seed else "saved")
-    if not resume_data.saved:
-        raise Refused("Stopped before the end. Run the same command again to resume.")
+        if not perform(common, "get", [resume_data], limits, show):
+            raise Refused("Stopped before the end. Run the same command again to resume.")
 
 
 @click.command()
@@ -92,16 +78,8 @@ def share(common: Common, paths: tuple[str, ...], public: bool, limits: "Limits"
     """
     from lanternfish.client.transfers import ResumeData
 
-    daemon, show = Remote(common), emit_event if common.json else Narrator()
     wanted = [ResumeData("share", os.path.abspath(path), public=public) for path in paths]
-    if not daemon.takes_over():
-        _alone(common, "share", wanted, limits, show)
-        return
-    for added in [daemon.call("share", path=resume_data.path, public=public) for resume_data in wanted]:
-        for event in daemon.follow(added["id"]):
-            show(event, monotonic())
-    if not common.json:
-        remark("The daemon goes on seeding, until you say `lanternfish remove`.")
+    perform(common, "share", wanted, limits, emit_event if common.json else Narrator())
 
 
 @click.command()
@@ -110,22 +88,24 @@ def share(common: Common, paths: tuple[str, ...], public: bool, limits: "Limits"
 @limits
 def files(common: Common, link: "ShareUri", limits: "Limits") -> None:
     """List a collection's files without fetching them."""
-    from lanternfish.client.transfers import ResumeData
+    from lanternfish.client.errands import ListFiles
 
-    resume_data = ResumeData("get", str(common.home.path), str(link), files=[])
-    limits = Remote(common).completes(limits)
-    [transfer] = _alone(
-        common, "files", [resume_data], limits, emit_event if common.json else Narrator(), "manifest"
-    )
-    if transfer.manifest is None:
+    narrate = emit_event if common.json else Narrator()
+
+    def show(event: Event, now: float) -> None:
+        if event["event"] != "listed":
+            narrate(event, now)
+            return
+        for index, (path, size) in enumerate(event["files"]):
+            if common.json:
+                emit({"event": "file", "index": index, "path": path, "size": size})
+            else:
+                result(f"{show_size(size):>9}  {path}")
+        if not common.json:
+            remark(f"{show_size(sum(size for _, size in event['files'])):>9}  in all, in {event['name']}")
+
+    if not perform(common, "files", [ListFiles(str(link))], limits, show):
         raise Refused("Stopped before the list of files arrived.")
-    for index, (path, size, _) in enumerate(transfer.manifest.files):
-        if common.json:
-            emit({"event": "file", "index": index, "path": "/".join(path), "size": size})
-        else:
-            result(f"{show_size(size):>9}  {'/'.join(path)}")
-    if not common.json:
-        remark(f"{show_size(transfer.manifest.total_bytes):>9}  in all, in {transfer.manifest.name}")
 
 
 @click.command()
@@ -134,48 +114,13 @@ def files(common: Common, link: "ShareUri", limits: "Limits") -> None:
 @common
 def ping(common: Common, link: "ShareUri", interval: float) -> None:
     """Time single cells to a seeder and back."""
-    from lanternfish.node.user import UserNode
+    from lanternfish.client.client import Limits
+    from lanternfish.client.errands import Ping
 
-    with Process(common, "ping") as process:
-        now = process.driver.now()
-        user = UserNode(process.host, process.network, now)
-        user.ping(link, interval, now)
-        process.run(user)
-
-
-def _alone(
-    common: Common,
-    command: str,
-    wanted: "list[ResumeData]",
-    limits: "Limits",
-    show: Show,
-    until: str | None = None,
-) -> "list[Transfer]":
-    """Runs transfers in this process, until that event, a failure or a signal."""
-    from lanternfish.client.client import Client
-
-    failures = []
-
-    def stop(now: float) -> None:
-        client.stop(now)
-        process.finish(now)
-
-    def watch(event: Event, now: float) -> None:
-        if event["event"] == "failed":
-            failures.append(event["message"])
-        if event["event"] in ("failed", until):
-            stop(now)
-
-    with Process(common, command) as process:
-        process.show = show
-        client = Client(process.driver, common.home, process.network, limits, lasting=False)
-        process.callback(client.close)
-        process.driver.listeners.append(watch)
-        transfers = [client.add(resume_data, process.driver.now()) for resume_data in wanted]
-        process.run(client.user, on_signal=stop)
-    if failures:
-        raise Refused(failures[0])
-    return transfers
+    # Never the daemon's client, where the probes would queue behind its transfers and time those instead.
+    perform_here(
+        common, "ping", [Ping(str(link), interval)], Limits(), emit_event if common.json else Narrator()
+    )
 
 
 @contextlib.contextmanager

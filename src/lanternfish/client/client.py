@@ -1,29 +1,24 @@
-"""A user's transfers, and which of them should be running.
+"""A user's tasks, which of them should be running, and who hears of them.
 
-The daemon keeps its library in `library.json`. A command that works alone has one too, and forgets it.
+Whoever drives the node passes its reports to `hear`, and gets typed events through `listeners`.
 """
 
-import contextlib
-import logging
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from pathlib import Path
-from typing import TypeVar
+from typing import Any
 
-from lanternfish.client.download_queue import MAX_CHECKS_AT_ONCE, DownloadQueue
-from lanternfish.client.transfer_list import TransferList
-from lanternfish.client.transfers import Get, ResumeData, Share, Transfer, new_id
+from lanternfish.client.download_queue import MAX_AT_ONCE, MAX_CHECKS_AT_ONCE, DownloadQueue
+from lanternfish.client.errands import Errand, Request
+from lanternfish.client.events import Event, Waiting, from_json
+from lanternfish.client.storage import MIXED_SHARES, Storage
+from lanternfish.client.task import Task, new_id
+from lanternfish.client.transfers import Get, ResumeData, Share, Transfer
 from lanternfish.directory import Network, Side
-from lanternfish.host import Event, ignore
+from lanternfish.host import Event as Report
+from lanternfish.host import Host, ignore
 from lanternfish.node.user import UserNode
-from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.home import Home
-from lanternfish.runtime.traffic_meter import TrafficMeter
-
-log = logging.getLogger(__name__)
-
-T = TypeVar("T")
 
 # A disk may be plugged in again, or a folder cleared, with nobody there to say `resume`.
 RETRY_AFTER = 120
@@ -31,6 +26,8 @@ REVIEW_INTERVAL = 10
 
 # `changed` looks at every transfer, so for each hundred of them, news is gathered for this long first.
 GATHERING_TIME = 0.005
+
+Listener = Callable[[Event, list[Task], float], object]  # the tasks are those whose news it is, if any
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,54 +39,68 @@ class Limits:
 
 class Client:
     def __init__(
-        self, driver: Driver, home: Home, network: Network, limits: Limits, *, lasting: bool
+        self,
+        host: Host,
+        network: Network,
+        storage: Storage,
+        limits: Limits,
+        now: float,
+        *,
+        stand_by: float = 0,
     ) -> None:
-        now = driver.now()
-        self.home = home
+        """For `stand_by` seconds after a download has been running, circuits are kept ready for the next."""
+        self.host = host
+        self.storage = storage
         self.limits = limits
-        self.user = UserNode(driver.host, network, now)
+        self.user = UserNode(host, network, now)
         self.user.limit(limits.upload, limits.download)
+        self.receive = self.user.receive
         self.transfers: dict[str, Transfer] = {}  # by id, oldest first
-        self.meter = (
-            TrafficMeter(driver, home, "user", limits.monthly, self.changed)
-            if lasting or limits.monthly
-            else None
-        )
-        self._host = driver.host
-        self._call = driver.call
-        self._lasting = lasting
+        self.errands: dict[str, Errand] = {}
+        self.listeners: list[Listener] = []
+        self.on_change: Callable[[float], object] = ignore  # tasks or their resume data may have changed
+        self._stand_by = stand_by
+        self._downloading = False
+        self._stand_by_until = -math.inf
         self._closed = False
-        self._held_back = False
+        self._suspension: Waiting | None = None
+        self._suspended_at = now
+        self._held: dict[Task, str] = {}  # those that are paused or queued, with which of the two
         self._queue = DownloadQueue(Get.is_stuck)
         self._checks = DownloadQueue(Get.is_stuck, MAX_CHECKS_AT_ONCE)
-        self._transfer_list = TransferList(home)
-        self._timer = self._host.timer(self._review, now)
-        driver.listeners.append(self._hear)
-        if lasting:
-            self._enter(Side.DOWNLOAD)
-            for resume_data in self._transfer_list.load():
-                self._admit(resume_data)
+        self._timer = host.timer(self._review, now)
+
+    def restore(self, transfers: Iterable[ResumeData]) -> None:
+        for resume_data in transfers:
+            self._admit(resume_data)
 
     def add(self, resume_data: ResumeData, now: float) -> Transfer:
         """Asking again for what is there already resumes it, and widens it if more is asked for."""
-        if resume_data.kind == "share":
-            self.home.refuse_to_share(Path(resume_data.path))
-        old = self.with_link(resume_data.link) if resume_data.link else self._share_of(resume_data.path)
+        old = self._same_as(resume_data)
+        for other in self.transfers.values():
+            if {resume_data.visibility, other.resume_data.visibility} == {"public", "hidden"}:
+                raise Refused(MIXED_SHARES.format(other.resume_data.visibility))
         if old is None:
             old = self._admit(resume_data)
+        elif resume_data.kind == "publish":
+            old.stop(now)
+            resume_data.id, old.resume_data = old.id, resume_data
         elif (old.resume_data.kind, old.resume_data.path) != (resume_data.kind, resume_data.path):
-            raise Refused(
-                f"That collection is already in {old.resume_data.path}. First: remove {old.resume_data.id}"
-            )
-        elif old.resume_data.public != resume_data.public:
-            raise Refused(f"That is already shared, in the other way. First: remove {old.resume_data.id}")
+            raise Refused(f"That collection is already in {old.resume_data.path}. First: remove {old.id}")
         elif isinstance(old, Get) and (resume_data.files != [] or resume_data.only):
-            self._widen(old, resume_data, now)
+            old.widen(resume_data, now)
             old.insist(now)
         elif isinstance(old, Share):
             old.read_again(now)
         self.pause(old, False, now)
         return old
+
+    def begin(self, request: Request, now: float) -> Errand:
+        """The errand is kept until it is removed, even once it has ended."""
+        errand = Errand.of(request, self, self._unused(new_id()))
+        self.errands[errand.id] = errand
+        self.changed(now)
+        return errand
 
     def pause(self, transfer: Transfer, paused: bool, now: float) -> None:
         if isinstance(transfer, Get) and transfer.running and not paused:
@@ -97,43 +108,80 @@ class Client:
         transfer.resume_data.paused, transfer.error = paused, None
         self.changed(now)
 
-    def remove(self, transfer: Transfer, now: float) -> None:
-        transfer.stop(now)
-        if isinstance(transfer, Share):
-            transfer.withdraw()
-        del self.transfers[transfer.resume_data.id]
+    def remove(self, task: Task, now: float) -> None:
+        task.stop(now)
+        if isinstance(task, Share):
+            task.withdraw()
+        del (self.errands if isinstance(task, Errand) else self.transfers)[task.id]
         self.changed(now)
+
+    def task(self, id: str) -> Task | None:
+        return self.transfers.get(id) or self.errands.get(id)
 
     def with_link(self, uri: str) -> Transfer | None:
         return next((one for one in self.transfers.values() if one.resume_data.link == uri), None)
 
-    def limit_wait(self, now: float) -> dict[str, object] | None:
-        """Why nothing is running, if the month's limit is the reason."""
-        return self.meter.wait(now) if self.meter else None
+    def suspend(self, reason: Waiting | None, now: float) -> None:
+        """Nothing runs until this is called with None. Errands, which somebody is waiting for, fail."""
+        self._suspension, self._suspended_at = reason, now
+        if reason:
+            self.host.report("waiting", stage=reason.stage, cause=reason.cause, retry_s=reason.retry_s)
+        self.changed(now)
+
+    def held_back(self, task: Task, now: float) -> Waiting | None:
+        """Why a task that has neither failed nor finished is not running."""
+        if task.running or task.error or task.finished:
+            return None
+        if task.paused:
+            return Waiting("paused", f"go on with `lanternfish resume {task.id}`", None, task.link)
+        if reason := self._suspension:
+            retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
+            return Waiting(reason.stage, reason.cause, retry_s)
+        checks = "other saved downloads are being checked first"
+        return Waiting(
+            "queue", checks if task.settled else f"{MAX_AT_ONCE} downloads are running", None, task.link
+        )
+
+    def recap(self, task: Task, now: float) -> list[Event]:
+        """What somebody who begins to listen now has missed, in short."""
+        wait = self.held_back(task, now)
+        return task.recap() + ([wait] if wait else [])
+
+    def hear(self, report: Report, now: float) -> None:
+        event = from_json(report)
+        if "task" in report:
+            if (task := self.task(report["task"])) is None:
+                return
+            tasks = [task]
+        else:
+            link = report.get("link")
+            tasks = [one for one in self.transfers.values() if one.concerns(event, link)] if link else []
+        for task in tasks:
+            with task.contained(now):
+                task.hear(event, now)
+        for listener in self.listeners:
+            listener(event, tasks, now)
 
     def changed(self, now: float) -> None:
-        """Starts and stops whatever should be, and has the intents saved."""
+        """Starts and stops whatever should be."""
         if self._closed:
             return
-        wait = self.limit_wait(now)
-        if wait and not self._held_back:
-            self._host.report("waiting", **wait)
-        self._held_back = bool(wait)
-        ready = [
-            t for t in self.transfers.values() if not (wait or t.resume_data.paused or t.error or t.finished)
-        ]
-        fetching = [transfer for transfer in ready if isinstance(transfer, Get) and transfer.needs_seeders]
-        checking = [transfer for transfer in ready if isinstance(transfer, Get) and transfer.needs_checking]
+        tasks: list[Task] = [*self.transfers.values(), *self.errands.values()]
+        unfinished = [task for task in tasks if not (task.error or task.finished)]
+        if self._suspension:
+            for errand in [task for task in unfinished if isinstance(task, Errand)]:
+                errand.fail(f"Stopped, since {self._suspension.cause}", now)
+        ready = [task for task in unfinished if not (self._suspension or task.paused)]
+        fetching = [task for task in ready if isinstance(task, Get) and task.needs_seeders]
+        checking = [task for task in ready if isinstance(task, Get) and task.needs_checking]
         wanted = set(ready) - self._queue.must_wait(fetching, now) - self._checks.must_wait(checking, now)
-        for transfer in self.transfers.values():
-            if (transfer in wanted) != transfer.running:
-                with transfer.contained(now):
-                    (transfer.start if transfer in wanted else transfer.stop)(now)
-        if self._lasting:
-            self.user.stand_by(not wait, now)
-            self._note_resume_data()
-            if self._transfer_list.behind:
-                self._host.run("library", self.save, ignore, lambda error, _: log.warning("%s", error))
+        for task in tasks:
+            if (task in wanted) != task.running:
+                with task.contained(now):
+                    (task.start if task in wanted else task.stop)(now)
+        self._explain_holds(unfinished, now)
+        self._choose_sides(tasks, bool(fetching), now)
+        self.on_change(now)
 
     def advanced(self, now: float) -> None:
         """`changed`, for news that nobody is waiting to have saved."""
@@ -142,83 +190,61 @@ class Client:
         else:
             self.changed(now)
 
-    def save(self) -> None:
-        """Blocks until the intents, as they last changed, are safely on disk."""
-        self._transfer_list.save()
-
-    def tell(self, describe: Callable[[float], T]) -> T:
-        """Off the loop. What `describe` saw on the loop is on disk before it is returned, so that no figure
-        that somebody was shown is taken back by a crash."""
-
-        def look(now: float) -> T:
-            self._transfer_list.note_progress(one.resume_data for one in self.transfers.values())
-            return describe(now)
-
-        description = self._call(look)
-        with contextlib.suppress(Refused):  # a full home must not hide the transfers as well
-            self.save()
-        return description
+    def status(self, now: float) -> dict[str, Any]:
+        return self.user.status(now)
 
     def stop(self, now: float) -> None:
         self._closed = True
         self.user.stand_by(False, now)
-        for transfer in self.transfers.values():
-            transfer.stop(now)
-
-    def close(self) -> None:
-        """After the loop has ended."""
-        if self.meter:
-            self.meter.close()
-        if self._lasting:
-            self._note_resume_data()
-            self.save()
+        for task in *self.transfers.values(), *self.errands.values():
+            task.stop(now)
 
     def _admit(self, resume_data: ResumeData) -> Transfer:
-        self._enter(Side.DOWNLOAD if resume_data.kind == "get" else Side.SEED)
-        while resume_data.id in self.transfers:
-            resume_data.id = new_id()
-        self.transfers[resume_data.id] = transfer = (Get if resume_data.kind == "get" else Share)(
-            self, resume_data
-        )
+        kind: Callable[[Client, ResumeData], Transfer] = Get if resume_data.kind == "get" else Share
+        if resume_data.kind in ("publish", "mirror"):
+            from lanternfish.client import catalogues  # not above, where every download would wait for it
+
+            kind = catalogues.Publication if resume_data.kind == "publish" else catalogues.Mirror
+        resume_data.id = self._unused(resume_data.id)
+        self.transfers[resume_data.id] = transfer = kind(self, resume_data)
         return transfer
 
-    def _enter(self, side: Side) -> None:
-        """Even while nothing runs: a node with no guards would fetch each list from a directory."""
-        self.user.circuits(side)
+    def _unused(self, id: str) -> str:
+        while self.task(id):
+            id = new_id()
+        return id
 
-    def _share_of(self, path: str) -> Transfer | None:
+    def _same_as(self, asked: ResumeData) -> Transfer | None:
+        if asked.link:
+            return self.with_link(asked.link)
+        alike = (one for one in self.transfers.values() if one.resume_data.kind == asked.kind)
         return next(
-            (t for t in self.transfers.values() if isinstance(t, Share) and t.resume_data.path == path), None
+            (one for one in alike if asked.kind == "publish" or one.resume_data.path == asked.path), None
         )
 
-    @staticmethod
-    def _widen(old: Get, asked: ResumeData, now: float) -> None:
-        resume_data = old.resume_data
-        if (
-            resume_data.saved
-            or asked.only
-            or (asked.seed, asked.circuits) != (resume_data.seed, resume_data.circuits)
-        ):
-            old.stop(now)  # to be started afresh, which also checks again whatever was saved
-        resume_data.seed, resume_data.circuits, resume_data.saved = (
-            resume_data.seed or asked.seed,
-            asked.circuits,
-            None,
-        )
-        resume_data.only, resume_data.notice = resume_data.only + asked.only, None
-        old.choose(asked.files, now)
+    def _explain_holds(self, tasks: list[Task], now: float) -> None:
+        before, self._held = self._held, {}
+        for task in tasks:
+            if (wait := self.held_back(task, now)) and (task.paused or not self._suspension):
+                self._held[task] = wait.stage
+                if before.get(task) != wait.stage:
+                    task.report(wait)
 
-    def _note_resume_data(self) -> None:
-        self._transfer_list.note(one.resume_data for one in self.transfers.values())
-
-    def _hear(self, event: Event, now: float) -> None:
-        if "link" in event and isinstance(transfer := self.with_link(event["link"]), Get):
-            with transfer.contained(now):
-                transfer.hear(event, now)
+    def _choose_sides(self, tasks: list[Task], downloading: bool, now: float) -> None:
+        """A guard can time its users' links, so a seeder must not be among those of a download-side guard."""
+        if downloading or self._downloading:
+            self._stand_by_until = now + self._stand_by
+        self._downloading = downloading
+        standing_by = now < self._stand_by_until and not self._suspension
+        self.user.stand_by(standing_by, now)
+        seeds = any(one.resume_data.visibility for one in self.transfers.values())
+        fetches = standing_by or any(task.running and task.fetches for task in tasks)
+        # An idle node still needs some guards, or it would fetch each consensus from an authority.
+        self.user.use_sides([Side.DOWNLOAD] * (fetches or not seeds) + [Side.SEED] * seeds, now)
 
     def _review(self, now: float) -> None:
         self._timer.set(now + REVIEW_INTERVAL)
         for transfer in self.transfers.values():
-            if transfer.error and now >= transfer.failed_at + RETRY_AFTER:
+            if transfer.error and now >= transfer.failed_at + RETRY_AFTER and not transfer.paused:
                 transfer.error = None
         self.changed(now)

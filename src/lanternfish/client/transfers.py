@@ -1,25 +1,19 @@
-"""One collection that is being got or shared: starting it, stopping it, and knowing how it stands.
+"""The tasks that a daemon keeps across restarts, and the two that are one collection: a download, a share."""
 
-Everything here runs on the loop, except what is handed to `host.run`. A transfer can be stopped at any
-moment, so the result of each job is ignored unless it belongs to the current attempt.
-"""
-
-import contextlib
-import os
-from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Iterable, Iterator
+from abc import abstractmethod
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Protocol, TypeVar
+from typing import TYPE_CHECKING, Any
 
-from lanternfish.host import Event, ignore
+from lanternfish.client import events
+from lanternfish.client.events import Event
+from lanternfish.client.storage import Role
+from lanternfish.client.task import Owner, Task, new_id
+from lanternfish.host import ignore
 from lanternfish.manifest import Manifest, ShareUri
-from lanternfish.node.user import UserNode
-from lanternfish.runtime.disks import missing_disk, remember_disk
-from lanternfish.runtime.errors import Refused, excuse, explain
-from lanternfish.runtime.home import Home
 from lanternfish.store import (
     STAGING,
     Destination,
@@ -36,7 +30,6 @@ from lanternfish.swarm.upload import Seeding
 if TYPE_CHECKING:
     from lanternfish.archive.sharing import Condition, Given, Offering
 
-T = TypeVar("T")
 ParcelReader = tuple[str, Callable[[int], bytes]]  # a job queue, and what to run on it
 
 # A stopped download is opened to be played, and let go of again so that other commands can have it.
@@ -50,16 +43,11 @@ SURVEY_TIME_PER_FILE = 0.002
 LOOK_AGAIN = 3.0
 
 
-def new_id() -> str:
-    """Short enough to type, and so not certain to be unique."""
-    return os.urandom(3).hex()
-
-
 @dataclass(slots=True)
 class ResumeData:
     """What is kept of a transfer across restarts."""
 
-    kind: str  # "get" or "share"
+    kind: str  # "get", "share", "publish" or "mirror"
     path: str  # the folder to save in, or what is shared
     link: str | None = field(default=None, repr=False)  # a share has none until it has been read
     id: str = field(default_factory=new_id)
@@ -75,84 +63,58 @@ class ResumeData:
     saved: str | None = None
     mount: str | None = None  # where the disk that it saves to is mounted
     notice: str | None = None  # of a changed file that was set aside, or of a share's new link
-
-
-class Owner(Protocol):
-    user: UserNode
-    home: Home
-
-    def changed(self, now: float) -> None: ...
-
-    def advanced(self, now: float) -> None: ...
-
-    def with_link(self, uri: str) -> "Transfer | None": ...
-
-
-class Transfer(ABC):
-    def __init__(self, owner: Owner, resume_data: ResumeData) -> None:
-        self.resume_data = resume_data
-        self.manifest: Manifest | None = None
-        self.error: str | None = None
-        self.failed_at = 0.0
-        self._owner = owner
-        self._host = owner.user.host
-        self._attempt: object | None = None
+    paths: list[str] = field(default_factory=list)  # all that a catalogue is to list; its title is `name`
+    links: list[str] = field(default_factory=list, repr=False)  # theirs, once the edition has been signed
+    publisher: str | None = None
 
     @property
-    def running(self) -> bool:
-        return self._attempt is not None
+    def visibility(self) -> Role | None:
+        """How it seeds, if it does."""
+        if self.kind == "get" and not self.seed:
+            return None
+        return "public" if self.public else "hidden"
+
+
+class Transfer(Task):
+    def __init__(self, owner: Owner, resume_data: ResumeData) -> None:
+        super().__init__(owner, resume_data.id)
+        self.resume_data = resume_data
+        self.manifest: Manifest | None = None
+
+    @property
+    def link(self) -> str | None:
+        return self.resume_data.link
 
     @property
     def finished(self) -> bool:
-        """There is nothing left to run for."""
         return self.resume_data.saved is not None and not self.resume_data.seed
 
-    def start(self, now: float) -> None:
-        self._attempt, self.error = object(), None
+    @property
+    def paused(self) -> bool:
+        return self.resume_data.paused
 
-    def stop(self, now: float) -> None:
-        self._attempt = None
+    @property
+    def roles(self) -> list[Role]:
+        return [visibility] if (visibility := self.resume_data.visibility) else []
+
+    def concerns(self, event: Event, link: str) -> bool:
+        return link == self.resume_data.link and self._is_of_a_seeding(event)
 
     @abstractmethod
     def activity(self, now: float) -> dict[str, Any]:
         """While running: the state, and whichever of rate, sent_bytes, waiting and circuits apply."""
 
-    @abstractmethod
-    def held(self) -> Collection[int]: ...
+    def held(self) -> Collection[int]:
+        return ()
 
-    @abstractmethod
     def reader(self, now: float) -> ParcelReader | None:
         """A job queue, and a function to run on it that reads a held piece's parcel and checks it."""
+        return None
 
-    @contextlib.contextmanager
-    def contained(self, now: float) -> Iterator[None]:
-        """Whatever goes wrong inside fails this transfer, and no other."""
-        try:
-            yield
-        except OSError as error:
-            self._fail(explain(error), now)
-        except Exception as error:
-            self._fail(str(error) if isinstance(error, StoreError | Refused) else excuse(error), now)
-
-    def _run(self, queue: str, work: Callable[[], T], done: Callable[[T, float], object]) -> None:
-        attempt = self._attempt
-
-        def succeeded(result: T, now: float) -> None:
-            if attempt is self._attempt:
-                with self.contained(now):
-                    done(result, now)
-
-        def failed(error: Exception, now: float) -> None:
-            if attempt is self._attempt:
-                with self.contained(now):
-                    raise error
-
-        self._host.run(queue, work, succeeded, failed)
-
-    def _fail(self, message: str, now: float) -> None:
-        self.stop(now)
-        self.error, self.failed_at = message, now
-        self._host.report("failed", link=self.resume_data.link, message=message)
+    @staticmethod
+    def _is_of_a_seeding(event: Event) -> bool:
+        announcing = isinstance(event, events.Waiting) and event.stage == "announcing"
+        return announcing or isinstance(event, events.Sharing | events.Damaged)
 
 
 class Share(Transfer):
@@ -175,12 +137,19 @@ class Share(Transfer):
     def withdraw(self) -> None:
         from lanternfish.archive.sharing import withdraw
 
-        home, path = self._owner.home, Path(self.resume_data.path)
-        self._host.run("hashing", lambda: withdraw(path, home.folder("hashes")), ignore, ignore)
+        storage, path = self._owner.storage, Path(self.resume_data.path)
+        self._host.run("hashing", lambda: withdraw(path, storage.folder("hashes")), ignore, ignore)
 
-    def start(self, now: float) -> None:
-        super().start(now)
-        self._host.report("reading", message=f"Reading {self.resume_data.path}")
+    @property
+    def settled(self) -> bool:
+        return bool(self._seeding and self._seeding.findable)
+
+    @property
+    def fetches(self) -> bool:
+        return False
+
+    def _begin(self, now: float) -> None:
+        self.report(events.Reading(f"Reading {self.resume_data.path}"))
         self._run("hashing", self._open, self._on_open)  # one queue, since disks dislike being hurried
 
     def stop(self, now: float) -> None:
@@ -190,9 +159,9 @@ class Share(Transfer):
             seeding.close(now)
         self._seeding, self._earlier = None, {}
 
-    def _fail(self, message: str, now: float) -> None:
+    def fail(self, message: str, now: float) -> None:
         self._afresh = False  # so the next try goes back to the link that it had
-        super()._fail(message, now)
+        super().fail(message, now)
 
     @property
     def is_reading(self) -> bool:
@@ -212,7 +181,7 @@ class Share(Transfer):
     def _open(self) -> "Offering":
         from lanternfish.archive import sharing  # not above, where every download would wait for it
 
-        resume_data, cache = self.resume_data, self._owner.home.folder("hashes")
+        resume_data, cache = self.resume_data, self._owner.storage.folder("hashes")
         if resume_data.link and not self._afresh:
             return sharing.resume(Path(resume_data.path), cache, resume_data.link, resume_data.public)
         return sharing.offer(Path(resume_data.path), cache, resume_data.public)
@@ -225,7 +194,7 @@ class Share(Transfer):
         )
         if (twin := self._owner.with_link(str(manifest.uri))) not in (None, self):
             assert twin
-            self._fail(
+            self.fail(
                 f"{resume_data.path} is the same collection as in {twin.resume_data.path}; keep only one", now
             )
             return
@@ -239,7 +208,7 @@ class Share(Transfer):
             self._remark,
         )
         if resume_data.notice:
-            self._host.report("changed", link=resume_data.link, message=resume_data.notice)
+            self.report(events.Changed(resume_data.link, resume_data.notice))
         resume_data.total_bytes = resume_data.verified_bytes = manifest.total_bytes
         self._seeding = self._owner.user.share(shared_path, now, public=resume_data.public)
         self._earlier = dict.fromkeys(offering.earlier)
@@ -264,7 +233,7 @@ class Share(Transfer):
         if condition.notice != self._trouble:
             self._trouble, self.resume_data.notice = condition.notice, condition.notice or self._remark
             if self._trouble:
-                self._host.report("changed", link=self.resume_data.link, message=self._trouble)
+                self.report(events.Changed(str(self.manifest.uri), self._trouble))
             for seeding in filter(None, [self._seeding, *self._earlier.values()]):
                 seeding.recheck(now)
 
@@ -286,8 +255,7 @@ class Get(Transfer):
         self._claim: Destination | None = None
         self._store: PieceStore | None = None
 
-    def start(self, now: float) -> None:
-        super().start(now)
+    def _begin(self, now: float) -> None:
         self._visit_timer.cancel()
         self._seek_claim(now)
 
@@ -301,6 +269,14 @@ class Get(Transfer):
             self._download.close(now)
             self._download = None
         self._release(now)
+
+    @property
+    def settled(self) -> bool:
+        return self.resume_data.saved is not None
+
+    @property
+    def fetches(self) -> bool:
+        return self.needs_seeders
 
     @property
     def needs_seeders(self) -> bool:
@@ -337,6 +313,16 @@ class Get(Transfer):
         """Once stopped: deletes the unfinished data."""
         self._host.run(self._queue, lambda: self._take_claim().discard(), ignore, ignore)
 
+    def widen(self, asked: ResumeData, now: float) -> None:
+        """Takes on a second request for the same download."""
+        resume_data = self.resume_data
+        same_way = (asked.seed, asked.circuits) == (resume_data.seed, resume_data.circuits)
+        if resume_data.saved or asked.only or not same_way:
+            self.stop(now)  # to be started afresh, which also checks again whatever was saved
+        resume_data.seed, resume_data.circuits = resume_data.seed or asked.seed, asked.circuits
+        resume_data.only, resume_data.saved, resume_data.notice = resume_data.only + asked.only, None, None
+        self.choose(asked.files, now)
+
     def choose(self, files: Iterable[int] | None, now: float) -> None:
         """Adds to the choice of files. None is all of them."""
         resume_data, was_choosing = self.resume_data, self.resume_data.files == []
@@ -370,12 +356,12 @@ class Get(Transfer):
             self._release(now)
 
     def hear(self, event: Event, now: float) -> None:
-        """Something that the node reported about this link."""
+        super().hear(event, now)
         resume_data, download = self.resume_data, self._download
         if download is None:
             return
-        match event["event"]:
-            case "manifest" if download.manifest:
+        match event:
+            case events.ManifestArrived() if download.manifest:
                 self.manifest, resume_data.name = download.manifest, download.manifest.name
                 if resume_data.files == []:
                     resume_data.total_bytes = download.manifest.total_bytes
@@ -384,22 +370,25 @@ class Get(Transfer):
                         self._queue, partial(_match, download.manifest, resume_data.only), self._on_matched
                     )
                 self._owner.advanced(now)
-            case "progress":
-                resume_data.verified_bytes, resume_data.total_bytes = (
-                    event["verified_bytes"],
-                    event["total_bytes"],
-                )
+            case events.Progress():
+                resume_data.verified_bytes, resume_data.total_bytes = event.verified_bytes, event.total_bytes
                 if resume_data.verified_bytes < resume_data.total_bytes:
                     resume_data.saved = None
-            case "set_aside":
-                resume_data.notice = event["message"]
+            case events.SetAside():
+                resume_data.notice = event.message
                 self._owner.changed(now)
-            case "saved" if not resume_data.only:
-                resume_data.saved = event["path"]
+            case events.Saved() if not resume_data.only:
+                resume_data.saved = event.path
                 self._owner.advanced(now)
-            case "failed":
+            case events.Failed():
                 self.stop(now)
-                self.error, self.failed_at = event["message"], now
+                self.error, self.failed_at = event.message, now
+
+    def recap(self) -> list[Event]:
+        """Whether it is saved is known even after a restart, and may have changed since it was said."""
+        said: list[Event] = [event for event in super().recap() if not isinstance(event, events.Saved)]
+        saved = self.resume_data.saved
+        return said + ([events.Saved(str(self._uri), saved)] if saved else [])
 
     def activity(self, now: float) -> dict[str, Any]:
         download = self._download
@@ -443,7 +432,7 @@ class Get(Transfer):
             self._claim_timer.set(now + LOOK_AGAIN)
             if absence != self._absence:
                 self._absence = absence
-                self._host.report("waiting", link=resume_data.link, **absence)
+                self.report(events.Waiting("disk", found, LOOK_AGAIN, resume_data.link))
                 self._owner.advanced(now)
             return
         destination, resume_data.mount, staged = found
@@ -462,12 +451,13 @@ class Get(Transfer):
             seed=resume_data.seed,
             circuits=resume_data.circuits,
             files=resume_data.files,
+            task=self.id,
         )
 
     def _on_matched(self, matches: dict[str, list[int]], now: float) -> None:
         self.resume_data.only = []
         if unmatched := [pattern for pattern, files in matches.items() if not files]:
-            self._fail(
+            self.fail(
                 f"no file of {self.resume_data.name} matches {unmatched[0]!r}; list them with `files`", now
             )
         else:
@@ -491,7 +481,7 @@ class Get(Transfer):
                     f"it was being saved to the disk at {resume_data.mount}, where {folder} no longer leads. "
                     "Nothing is lost: reconnect its disk, or remove this download to get it elsewhere"
                 )
-            if cause := missing_disk(self._owner.home, folder):
+            if cause := self._owner.storage.missing_disk(folder):
                 return cause
             # An emptied folder cannot be told from another disk in the same place, so its owner decides.
             if resume_data.verified_bytes and not (
@@ -501,7 +491,7 @@ class Get(Transfer):
                     f"what had been fetched has gone from {folder}: reconnect its disk or put it back. "
                     f"To begin again there: lanternfish resume {resume_data.id}"
                 )
-        remember_disk(self._owner.home, folder)
+        self._owner.storage.remember_disk(folder)
         return self._take_claim(begin=not staged), mount, staged
 
     def _take_claim(self, begin: bool = False) -> Destination:

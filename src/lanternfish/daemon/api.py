@@ -8,24 +8,29 @@ import contextlib
 import itertools
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 
-from lanternfish.client.client import Client
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.client.errands import FetchCopies, ListFiles, Request, UpdateCatalogues
 from lanternfish.client.transfers import Get, ResumeData, Transfer
+from lanternfish.daemon.followers import Followers
+from lanternfish.daemon.library import Library
 from lanternfish.daemon.views import Views, list_files
 from lanternfish.directory import Network
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.disks import missing_disk
-from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.errors import Refused, explain
 from lanternfish.store import Destination, StoreError, mount_point
 
 MAX_SUGGESTIONS = 50
+
+T = TypeVar("T")
+Seconds = Annotated[float, msgspec.Meta(ge=0)]
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 
@@ -52,6 +57,32 @@ class ShareParams(Params):
     public: bool = False
 
 
+class PublishParams(Params):
+    paths: Annotated[list[str], msgspec.Meta(min_length=1)]
+    title: str | None = None
+    publisher: str | None = None
+    public: bool = False
+
+
+class LinkParams(Params):
+    link: str
+
+
+class MirrorParams(LinkParams):
+    to: str
+
+
+class CopiesParams(LinkParams):
+    folder: str
+    files: Annotated[list[Count], msgspec.Meta(min_length=1)]
+    patience: Seconds
+
+
+class UpdateParams(Params):
+    links: list[str]
+    patience: Seconds | None = None
+
+
 class FilesParams(Which):
     search: str = ""
     offset: Count = 0
@@ -71,13 +102,14 @@ class FoldersParams(Params):
 
 
 class Api:
-    def __init__(
-        self, driver: Driver, client: Client, network: Network, folder: Path, page_port: int
-    ) -> None:
+    def __init__(self, library: Library, network: Network, folder: Path, page_port: int) -> None:
         """`folder` is where the page proposes to save things."""
-        self.driver = driver
-        self._client = client
-        self._views = Views(driver, client)
+        self._library = library
+        self._session = library.session
+        self.driver = self._session.driver
+        self._client = self._session.client
+        self._views = Views(self._session)
+        self._followers = Followers(library)
         self._folder = folder
         self._methods: dict[str, tuple[type[Params], Callable[[Any], Any]]] = {
             "list": (Params, self._list),
@@ -86,6 +118,8 @@ class Api:
             "files": (FilesParams, self._files),
             "get": (GetParams, self._get),
             "share": (ShareParams, self._share),
+            "publish": (PublishParams, self._publish),
+            "mirror": (MirrorParams, self._mirror),
             "choose": (ChooseParams, self._choose),
             "pause": (Which, lambda which: self._pause(which, True)),
             "resume": (Which, lambda which: self._pause(which, False)),
@@ -94,15 +128,25 @@ class Api:
             "network": (Params, lambda _: network.to_toml()),
             "page": (Params, lambda _: {"url": self.page_url()}),
         }
+        self._streams: dict[str, tuple[type[Params], Callable[[Any], Any]]] = {
+            "follow": (Which, lambda which: self._followers.stream(lambda now: self.find(which.id))),
+            "list_files": (LinkParams, self._list_files),
+            "fetch_copies": (CopiesParams, self._fetch_copies),
+            "update_catalogues": (UpdateParams, self._update_catalogues),
+        }
         self._page_port = page_port
         self._page_url: str | None = None
         self._starting_page = threading.Lock()
 
-    def answer(self, method: str, params: dict[str, Any]) -> Any:
-        """Blocks, so it is for any thread but the loop's. Raises Refused."""
-        if method not in self._methods:
-            raise Refused(f"There is no method {method[:40]!r}. The methods are {', '.join(self._methods)}.")
-        kind, handle = self._methods[method]
+    def answer(self, method: str, params: dict[str, Any], *, streams: bool = False) -> Any:
+        """Blocks, so it is for any thread but the loop's. Raises Refused.
+
+        With `streams`, the answer may be a generator of events.
+        """
+        methods = self._methods | self._streams if streams else self._methods
+        if method not in methods:
+            raise Refused(f"There is no method {method[:40]!r}. The methods are {', '.join(methods)}.")
+        kind, handle = methods[method]
         try:
             checked = msgspec.convert(params, kind)
         except (msgspec.ValidationError, UnicodeError) as error:
@@ -131,17 +175,21 @@ class Api:
 
     def _change(self, change: Callable[[float], Transfer]) -> dict[str, Any]:
         summary = self.driver.call(lambda now: self._views.summary(change(now), now))
-        self._client.save()
+        self._library.save()
         return summary
 
+    def _add(self, resume_data: ResumeData) -> dict[str, Any]:
+        self._session.vet(resume_data)
+        return self._change(lambda now: self._client.add(resume_data, now))
+
     def _list(self, _: Params) -> dict[str, Any]:
-        return self._client.tell(self._views.overview) | {"folder": str(self._folder)}
+        return self._library.tell(self._views.overview) | {"folder": str(self._folder)}
 
     def _summary(self, which: Which) -> dict[str, Any]:
-        return self._client.tell(lambda now: self._views.summary(self.find(which.id), now))
+        return self._library.tell(lambda now: self._views.summary(self.find(which.id), now))
 
     def _show(self, which: Which) -> dict[str, Any]:
-        finish = self._client.tell(lambda now: self._views.detail(self.find(which.id), now))
+        finish = self._library.tell(lambda now: self._views.detail(self.find(which.id), now))
         return finish()
 
     def _files(self, asked: FilesParams) -> dict[str, Any]:
@@ -151,16 +199,13 @@ class Api:
         return list_files(contents, asked.search, asked.offset, asked.limit)
 
     def _get(self, asked: GetParams) -> dict[str, Any]:
-        try:
-            link = ShareUri.parse(asked.link)
-        except ValueError as error:
-            raise Refused(_capital(str(error))) from None
+        link = _parsed(ShareUri.parse, asked.link)
         if asked.files:
             raise Refused("Pass `files` as [] and then call `choose`, or name the files in `only`.")
         folder = _absolute(asked.to)
         if not self.driver.call(lambda now: self._client.with_link(str(link))):
             try:
-                if cause := missing_disk(self._client.home, folder):
+                if cause := missing_disk(self._session.home, folder):
                     raise Refused(_capital(cause))
                 Destination(link, folder).close()  # so that a folder that will not do is refused at once
             except StoreError as error:
@@ -170,15 +215,44 @@ class Api:
         resume_data = ResumeData("get", str(folder), str(link), seed=asked.seed, circuits=asked.circuits)
         resume_data.mount = mount_point(folder)
         resume_data.files, resume_data.only = [] if asked.only else asked.files, asked.only
-        return self._change(lambda now: self._client.add(resume_data, now))
+        return self._add(resume_data)
 
     def _share(self, asked: ShareParams) -> dict[str, Any]:
-        path = _absolute(asked.path)
-        if not os.access(path, os.R_OK):
-            raise Refused(f"{path} is missing or unreadable. Give the path of a file or folder.")
+        path = _readable(asked.path)
         # It is named at once, so that one which cannot be read can still be listed and removed by name.
         resume_data = ResumeData("share", str(path), public=asked.public, name=path.name)
-        return self._change(lambda now: self._client.add(resume_data, now))
+        return self._add(resume_data)
+
+    def _publish(self, asked: PublishParams) -> dict[str, Any]:
+        paths = [str(_readable(path)) for path in asked.paths]
+        return self._add(
+            ResumeData(
+                "publish",
+                paths[0],
+                public=asked.public,
+                name=asked.title,
+                paths=paths,
+                publisher=asked.publisher,
+            )
+        )
+
+    def _mirror(self, asked: MirrorParams) -> dict[str, Any]:
+        link = _parsed(CatalogueUri.parse, asked.link)
+        return self._add(ResumeData("mirror", str(_absolute(asked.to)), str(link)))
+
+    def _errand(self, request: Request) -> Iterator[Any]:
+        return self._followers.stream(lambda now: self._client.begin(request, now))
+
+    def _list_files(self, asked: LinkParams) -> Iterator[Any]:
+        return self._errand(ListFiles(str(_parsed(ShareUri.parse, asked.link))))
+
+    def _fetch_copies(self, asked: CopiesParams) -> Iterator[Any]:
+        link, folder = _parsed(ShareUri.parse, asked.link), _absolute(asked.folder)
+        return self._errand(FetchCopies(str(link), str(folder), asked.files, asked.patience))
+
+    def _update_catalogues(self, asked: UpdateParams) -> Iterator[Any]:
+        links = [str(_parsed(CatalogueUri.parse, link)) for link in asked.links]
+        return self._errand(UpdateCatalogues(links, asked.patience))
 
     def _choose(self, asked: ChooseParams) -> dict[str, Any]:
         def choose(now: float) -> Transfer:
@@ -217,6 +291,19 @@ def _absolute(text: str) -> Path:
         if os.path.isabs(path) and b"\0" not in os.fsencode(path):
             return Path(os.path.normpath(path))
     raise Refused(f"Give a whole path, such as {Path.home() / 'Archive'}.")
+
+
+def _readable(text: str) -> Path:
+    if not os.access(path := _absolute(text), os.R_OK):
+        raise Refused(f"{path} is missing or unreadable. Give the path of a file or folder.")
+    return path
+
+
+def _parsed(parse: Callable[[str], T], text: str) -> T:
+    try:
+        return parse(text)
+    except ValueError as error:
+        raise Refused(_capital(str(error))) from None
 
 
 def _capital(text: str) -> str:

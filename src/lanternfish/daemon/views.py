@@ -5,12 +5,11 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import Any
 
-from lanternfish.client.client import RETRY_AFTER, Client
-from lanternfish.client.download_queue import MAX_AT_ONCE
+from lanternfish.client.client import RETRY_AFTER
 from lanternfish.client.transfers import Get, Transfer
 from lanternfish.manifest import PIECE, Manifest
-from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.traffic_meter import DATAGRAM_BYTES
+from lanternfish.session.local import LocalSession
 from lanternfish.store import PieceSet
 
 HISTORY_SPAN = 120
@@ -68,9 +67,11 @@ class _Rates:
 
 
 class Views:
-    def __init__(self, driver: Driver, client: Client) -> None:
+    def __init__(self, session: LocalSession) -> None:
+        driver = session.driver
+        self._meter = session.meter
         self._udp = driver.udp
-        self._client = client
+        self._client = session.client
         self._rates: dict[str, _Rates] = {}  # by transfer
         self._up, self._down = _Rates(), _Rates()
         self._timer = driver.host.timer(self._sample, driver.now() + 1)
@@ -86,7 +87,7 @@ class Views:
             "download_limit": client.limits.download,
             "upload_limit": client.limits.upload,
             "month": {
-                "used_bytes": client.meter and client.meter.used,
+                "used_bytes": self._meter and self._meter.used,
                 "limit_bytes": client.limits.monthly,
             },
         }
@@ -146,14 +147,12 @@ class Views:
             return {"state": "saved"}
         if transfer.resume_data.paused:
             return {"state": "paused"}
-        queued = {
-            "stage": "queue",
-            "cause": "other saved downloads are being checked first"
-            if transfer.resume_data.saved
-            else f"{MAX_AT_ONCE} downloads are running",
-            "retry_s": None,
+        wait = self._client.held_back(transfer, now)
+        assert wait
+        return {
+            "state": "waiting",
+            "waiting": {"stage": wait.stage, "cause": wait.cause, "retry_s": wait.retry_s},
         }
-        return {"state": "waiting", "waiting": self._client.limit_wait(now) or queued}
 
     def _sample(self, now: float) -> None:
         self._timer.set(now + 1)

@@ -110,6 +110,11 @@ class Links:
             self._outgoing[address, key] = OutgoingLink(self, address, key, now, gently=gently)
         return self._outgoing[address, key]
 
+    def hang_up(self, address: Address, key: bytes, now: float) -> None:
+        """Closes the link to that neighbour, unless a circuit is using it."""
+        if (link := self._outgoing.get((address, key))) and not link.circuits:
+            link.close(now)
+
     def handshake(
         self, address: Address, key: bytes, now: float, done: Callable[[bool, float], object]
     ) -> None:

@@ -28,14 +28,15 @@ class UserNode:
         self.receive = self.links.receive
         self._circuits: dict[Side, Circuits] = {}
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
-        self._listeners: dict[bool, Listener] = {}  # by whether it is public
+        self._listeners: dict[tuple[bool, int], Listener] = {}  # by whether it is public, and by slot
+        self._sides: list[Side] | None = None
         self._seeder = Seeder(host, self.links.uplink)
         self._downlink = Downlink(host, self.links.downlink_delay)
         self._throttle = Throttle()
         self._preemptive_circuits: PreemptiveCircuits | None = None
         self._downloads: list[Download] = []
         self._shares: list[Seeding] = []
-        self._seedings: WeakValueDictionary[ShareUri, Seeding] = WeakValueDictionary()  # of downloads too
+        self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()
 
     def circuits(self, side: Side) -> Circuits:
         """Made on first use: someone who only downloads must never contact the other side's relays."""
@@ -45,6 +46,19 @@ class UserNode:
             )
         return self._circuits[side]
 
+    def use_sides(self, sides: list[Side], now: float) -> None:
+        """The consensus is fetched only from these sides' guards, and idle links to the others are closed.
+
+        A guard could keep such a link open for ever, by pinging it.
+        """
+        self._sides = sides
+        for side in Side:
+            if side in sides:
+                self.circuits(side)
+            elif side in self._circuits:
+                for guard in self._circuits[side].paths.guards(now):
+                    self.links.hang_up(guard.address, guard.key, now)
+
     def share(self, source: Source, now: float, *, public: bool = False) -> Seeding:
         seeding = self._seed(source, bits.first(source.manifest.piece_count), now, public=public)
         self._shares = [share for share in self._shares if not share.closed] + [seeding]
@@ -52,7 +66,7 @@ class UserNode:
 
     def share_quietly(self, source: Source, now: float, *, public: bool) -> Seeding | None:
         """For a folder's earlier link. It gives way to any other seeding of that link, now or later."""
-        if (other := self._seedings.get(source.manifest.uri)) and not other.closed:
+        if (other := self._seedings.get((source.manifest.uri, 0))) and not other.closed:
             return None
         seeding = self.share(source, now, public=public)
         seeding.quiet = True
@@ -67,6 +81,7 @@ class UserNode:
         seed: bool = False,
         circuits: int | None = None,
         files: Collection[int] | None = None,
+        task: str | None = None,
     ) -> Download:
         def new_pool(owner: PoolOwner, now: float) -> ConnectionPool:
             circuit_pool = (
@@ -88,6 +103,8 @@ class UserNode:
             circuits=circuits,
             files=files,
         )
+        if task:
+            download.labels["task"] = task
         self._downloads = [other for other in self._downloads if not other.closed] + [download]
         return download
 
@@ -118,7 +135,8 @@ class UserNode:
         }
 
     def _guards(self, now: float) -> list[Relay]:
-        return [relay for circuits in self._circuits.values() for relay in circuits.paths.guards(now)]
+        sides = self._sides or self._circuits
+        return [relay for side in sides for relay in self._circuits[side].paths.guards(now)]
 
     def _seed(
         self,
@@ -128,13 +146,18 @@ class UserNode:
         on_damage: Callable[[int, float], None] | None = None,
         public: bool = False,
     ) -> Seeding:
-        if public not in self._listeners:
-            secret = self.host.secret(SECRET)
-            circuits = self.circuits(Side.SEED)
-            self._listeners[public] = Listener(self.host, circuits, self.directory_client, secret, public)
-        uri = source.manifest.uri
-        if (other := self._seedings.get(uri)) and other.quiet and not other.closed:
+        # A listener offers a link only once. A second copy, such as a mirror's, is seeded under other keys.
+        uri, slot = source.manifest.uri, 0
+        while (other := self._seedings.get((uri, slot))) and not (other.closed or other.quiet):
+            slot += 1
+        if other:
             other.close(now)
-        seeding = Seeding(self._seeder, self._listeners[public], source, pieces, now, on_damage)
-        self._seedings[uri] = seeding
+        if (public, slot) not in self._listeners:
+            secret = self.host.secret(f"{SECRET} {slot}" if slot else SECRET)
+            circuits = self.circuits(Side.SEED)
+            self._listeners[public, slot] = Listener(
+                self.host, circuits, self.directory_client, secret, public
+            )
+        seeding = Seeding(self._seeder, self._listeners[public, slot], source, pieces, now, on_damage)
+        self._seedings[uri, slot] = seeding
         return seeding

@@ -1,7 +1,7 @@
 """The private socket on which a running command answers questions (docs/api.md).
 
-A connection carries one line of JSON each way. The sockets are in the home's `run` folder, and the
-system's permissions are the whole of the access control.
+A connection carries one line of JSON each way, or a stream of events back. The sockets are in the home's
+`run` folder, and the system's permissions are the whole of the access control.
 """
 
 import contextlib
@@ -9,7 +9,7 @@ import json
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +23,7 @@ Answerer = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> resul
 MAX_REQUEST = 16 << 20  # room to choose among 100,000 files
 MAX_FIXED_CIRCUITS = 64  # that a download may be told to use
 MAX_CONVERSATIONS = 64  # any more wait in the socket's backlog
+MAX_STREAMS = 128  # beside those; any more are cut at their first pause, and their commands ask again
 ACCEPT_RETRY_AFTER = 0.1
 TIMEOUT = 30
 SURVEY_TIMEOUT = 5
@@ -38,6 +39,7 @@ class ControlServer:
     def __init__(self, home: Home, name: str, answer: Answerer) -> None:
         self._answer = answer
         self._room = threading.Semaphore(MAX_CONVERSATIONS)
+        self._streams = threading.Semaphore(MAX_STREAMS)
         self._closed = False
         self._path = home.folder("run") / f"{name}.sock"
         # `survey` deletes sockets that refuse connections, so this one gets its name once it accepts them.
@@ -62,11 +64,19 @@ class ControlServer:
                 time.sleep(ACCEPT_RETRY_AFTER)
 
     def _converse(self, channel: Channel) -> None:
+        place = self._room
         try:
             with contextlib.suppress(OSError), contextlib.closing(channel):
-                channel.send(_line(self._reply(channel.receive(MAX_REQUEST))))
+                reply = self._reply(channel.receive(MAX_REQUEST))
+                if not isinstance(stream := reply.get("result"), Generator):
+                    channel.send(_line(reply))
+                    return
+                if self._streams.acquire(blocking=False):
+                    place.release()
+                    place = self._streams
+                _send_stream(stream, channel, may_pause=place is self._streams)
         finally:
-            self._room.release()
+            place.release()
 
     def _reply(self, line: bytes) -> dict[str, Any]:
         try:
@@ -77,12 +87,40 @@ class ControlServer:
             case {"method": str(method)} if isinstance(params := request.get("params", {}), dict):
                 try:
                     return {"result": self._answer(method, params)}
-                except Refused as refusal:
-                    return {"error": str(refusal)}
                 except Exception as error:
-                    reason = explain(error) if isinstance(error, OSError) else excuse(error)
-                    return {"error": f"That failed: {reason}."}
+                    return _refusal(error)
         return {"error": 'Send one line of JSON, such as {"method": "status", "params": {}}.'}
+
+
+def _refusal(error: Exception) -> dict[str, Any]:
+    if isinstance(error, Refused):
+        return {"error": str(error)}
+    return {"error": f"That failed: {explain(error) if isinstance(error, OSError) else excuse(error)}."}
+
+
+def _send_stream(stream: Generator[Any, None, None], channel: Channel, may_pause: bool) -> None:
+    """The stream yields None whenever it has nothing to say, and that is sent as an empty line."""
+    with contextlib.closing(stream):
+        try:
+            for item in stream:
+                if item is None and not may_pause:
+                    return
+                channel.send(b"\n" if item is None else _line(item))
+        except OSError:
+            raise
+        except Exception as error:
+            channel.send(_line(_refusal(error)))
+
+
+def listen(path: Path, method: str, params: dict[str, Any]) -> Generator[dict[str, Any], None, None]:
+    """Like `ask`, for a method that answers with a stream. It ends when the other side closes."""
+    with contextlib.closing(connect(path, TIMEOUT)) as channel:
+        channel.send(_line({"method": method, "params": params}))
+        while (line := channel.receive(sys.maxsize)).endswith(b"\n"):
+            if line.strip():
+                if "error" in (item := json.loads(line)):
+                    raise Refused(item["error"])
+                yield item
 
 
 def ask(path: Path, method: str, params: dict[str, Any] | None = None, timeout: float = TIMEOUT) -> Any:

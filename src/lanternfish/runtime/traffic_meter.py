@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from lanternfish import system
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
@@ -51,7 +52,7 @@ class TrafficMeter:
         year, month = divmod(self._month + 1, 12)
         return calendar.timegm((year, month + 1, 1, 0, 0, 0)) - self._driver.host.unix_time(now)
 
-    def wait(self, now: float) -> dict[str, object] | None:
+    def wait(self, now: float) -> dict[str, Any] | None:
         """What to tell a user whose limit is reached."""
         if not self.spent:
             return None

@@ -43,20 +43,21 @@ if sys.platform == "win32":
 else:
 
     class Channel:
-        """Carries one line each way."""
+        """Carries lines."""
 
         def __init__(self, sock: socket.socket, timeout: float) -> None:
             self._socket = sock
             sock.settimeout(timeout)
+            self._lines = sock.makefile("rb")
 
         def send(self, line: bytes) -> None:
             self._socket.sendall(line)
 
         def receive(self, most: int) -> bytes:
-            with self._socket.makefile("rb") as lines:
-                return lines.readline(most)
+            return self._lines.readline(most)
 
         def close(self) -> None:
+            self._lines.close()
             self._socket.close()
 
     class Listener:
@@ -81,7 +82,7 @@ else:
         """Raises ConnectionRefusedError if the file has outlived its listener."""
         with contextlib.ExitStack() as undo, _short(path) as address:
             sock = undo.enter_context(socket.socket(socket.AF_UNIX))
-            channel = Channel(sock, timeout)
+            channel = undo.enter_context(contextlib.closing(Channel(sock, timeout)))
             sock.connect(address)
             undo.pop_all()
         return channel

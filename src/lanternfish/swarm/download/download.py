@@ -47,6 +47,7 @@ class Download:
         files: Collection[int] | None,
     ) -> None:
         self.uri = uri
+        self.labels: dict[str, str] = {}  # added to each report, since a node may fetch one link twice
         self.manifest: Manifest | None = None
         self.store: PieceStore | None = None
         self.seeding: Seeding | None = None
@@ -250,4 +251,4 @@ class Download:
         self._waiting = waiting
 
     def _report(self, event: str, **fields: object) -> None:
-        self._host.report(event, link=str(self.uri), **fields)
+        self._host.report(event, link=str(self.uri), **fields, **self.labels)

@@ -14,6 +14,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.transfers import ResumeData
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.damage import set_aside
@@ -112,8 +113,10 @@ def _sound_resume_data(text: str) -> Iterator[ResumeData]:
             record, _ = decoder.raw_decode(text, start.start())
             whole = record.pop("crc", None) == _crc(record) or unchecked
             resume_data = msgspec.convert(record, ResumeData)
-            if resume_data.kind != "share" or resume_data.link:
+            if resume_data.kind == "mirror":
+                CatalogueUri.parse(resume_data.link or "")
+            elif resume_data.kind == "get" or (resume_data.kind == "share" and resume_data.link):
                 ShareUri.parse(resume_data.link or "")
             usable = os.path.isabs(resume_data.path) and b"\0" not in os.fsencode(resume_data.path)
-            if usable and resume_data.kind in ("get", "share") and whole:
+            if usable and resume_data.kind in ("get", "share", "publish", "mirror") and whole:
                 yield resume_data

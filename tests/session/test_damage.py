@@ -11,11 +11,11 @@ import pytest
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, Pointer
 from lanternfish.archive.subscriptions import Subscriptions
-from lanternfish.client.transfer_list import TransferList
 from lanternfish.client.transfers import ResumeData
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, SavedState
 from lanternfish.runtime.traffic_meter import _add
+from lanternfish.session.transfer_list import TransferList
 
 VALUES = {"entries-download": b"abc" * 8, "entries-seed": b"def" * 8, "side": b"seed"}
 URI = ShareUri(bytes(32), 100)

@@ -1,8 +1,8 @@
 import pytest
 
 from lanternfish.archive.subscriptions import Subscriptions
-from lanternfish.client.catalogue_keys import WORKING, replace_key, signer_of
 from lanternfish.runtime import Home, Refused
+from lanternfish.session.catalogue_keys import WORKING, replace_key, signer_of
 
 
 def rekey(home, path, unix_time=6000):

@@ -1,0 +1,51 @@
+"""The one place where a client is put on a real loop, and held to its home's monthly limit."""
+
+from pathlib import Path
+
+from lanternfish.client.client import Client, Limits
+from lanternfish.client.events import Waiting
+from lanternfish.client.transfers import ResumeData
+from lanternfish.directory import Network
+from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.home import Home
+from lanternfish.runtime.traffic_meter import TrafficMeter
+from lanternfish.session.storage import HomeStorage
+
+
+class LocalSession:
+    def __init__(
+        self,
+        driver: Driver,
+        home: Home,
+        network: Network,
+        limits: Limits,
+        *,
+        metered: bool,
+        stand_by: float = 0,
+    ) -> None:
+        """Traffic is counted if there is a monthly limit, or if `metered` says so."""
+        now = driver.now()
+        self.driver = driver
+        self.home = home
+        self.client = Client(driver.host, network, HomeStorage(home), limits, now, stand_by=stand_by)
+        self.meter: TrafficMeter | None = None
+        driver.listeners.append(self.client.hear)
+        if metered or limits.monthly:
+            self.meter = TrafficMeter(driver, home, "user", limits.monthly, self._follow_meter)
+            if self.meter.spent:
+                self._follow_meter(now)
+
+    def vet(self, resume_data: ResumeData) -> None:
+        """Blocks. Raises Refused for a transfer that must not be added."""
+        for path in [resume_data.path] if resume_data.kind == "share" else resume_data.paths:
+            self.home.refuse_to_share(Path(path))
+
+    def close(self) -> None:
+        """After the loop has ended."""
+        if self.meter:
+            self.meter.close()
+
+    def _follow_meter(self, now: float) -> None:
+        assert self.meter
+        wait = self.meter.wait(now)
+        self.client.suspend(Waiting(**wait) if wait else None, now)

@@ -1,0 +1,95 @@
+"""The daemon's client, from another process."""
+
+import contextlib
+import dataclasses
+import time
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+from lanternfish.runtime import Home, Refused, ask
+from lanternfish.runtime.control_socket import daemon_socket, listen
+
+if TYPE_CHECKING:
+    from lanternfish.client.errands import Request
+    from lanternfish.client.events import Event
+    from lanternfish.client.transfers import ResumeData
+
+RECONNECT_AFTER = 1
+ABSENT = (FileNotFoundError, NotADirectoryError, ConnectionError)
+
+# The API's method for each kind of errand.
+ERRANDS = {"ListFiles": "list_files", "FetchCopies": "fetch_copies", "UpdateCatalogues": "update_catalogues"}
+
+
+class Remote:
+    def __init__(self, home: Home) -> None:
+        self._home = home
+        self._path = daemon_socket(home)
+
+    def network(self) -> str | None:
+        """The daemon's network file, or None if no daemon is running."""
+        with contextlib.suppress(*ABSENT):
+            return str(ask(self._path, "network"))
+        return None
+
+    def call(self, method: str, **params: Any) -> Any:
+        try:
+            return ask(self._path, method, params)
+        except ABSENT:
+            home = self._home.path
+            raise Refused(f"No daemon is running in {home}. Start one with `lanternfish daemon`.") from None
+        except TimeoutError:
+            raise Refused("The daemon does not answer. See whether it is suspended, or restart it.") from None
+
+    def add(self, asked: "ResumeData") -> dict[str, Any]:
+        """Returns the transfer's summary."""
+        params: dict[str, dict[str, Any]] = {
+            "get": {
+                "link": asked.link,
+                "to": asked.path,
+                "only": asked.only,
+                "seed": asked.seed,
+                "circuits": asked.circuits,
+            },
+            "share": {"path": asked.path, "public": asked.public},
+            "publish": {
+                "paths": asked.paths,
+                "title": asked.name,
+                "publisher": asked.publisher,
+                "public": asked.public,
+            },
+            "mirror": {"link": asked.link, "to": asked.path},
+        }
+        return dict(self.call(asked.kind, **params[asked.kind]))
+
+    def follow(self, id: str) -> Iterator["Event"]:
+        """A transfer's events, until it has done what was asked. Raises Refused if it fails."""
+        return self._events("follow", {"id": id})
+
+    def run(self, request: "Request") -> Iterator["Event"]:
+        """An errand's events, likewise. If the daemon restarts, the errand is begun again."""
+        return self._events(ERRANDS[type(request).__name__], dataclasses.asdict(request))
+
+    def _events(self, method: str, params: dict[str, Any]) -> Iterator["Event"]:
+        from lanternfish.client.events import Waiting, from_json
+
+        latest: dict[type, Event] = {}
+        absence = Waiting(
+            "daemon", "it has stopped, and will carry on when it is started again", RECONNECT_AFTER
+        )
+        while True:
+            told = dict(latest)  # each connection begins with a recap, of which some is no news
+            try:
+                with contextlib.closing(listen(self._path, method, params)) as lines:
+                    for line in lines:
+                        if "over" in line:
+                            return
+                        event = from_json(line)
+                        latest[type(event)] = event
+                        if told.pop(type(event), None) != event:
+                            yield event
+            except (*ABSENT, TimeoutError):
+                if latest.get(Waiting) != absence:
+                    latest[Waiting] = absence
+                    yield absence
+            time.sleep(RECONNECT_AFTER)

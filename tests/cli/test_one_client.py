@@ -1,0 +1,51 @@
+"""Commands that hand their work to the daemon's client, and the rules that hold for a whole home."""
+
+import os
+
+import pytest
+
+from lanternfish.cli.options import TESTING_WARNING
+
+pytestmark = pytest.mark.slow
+
+
+def test_a_daemon_keeps_a_catalogue_and_its_mirror_across_restarts(archivist, reader):
+    tape = archivist.folder / "tape"
+    tape.write_bytes(content := os.urandom(200_000))
+    daemons = [archivist.daemon(), reader.daemon()]
+    published = archivist.ask("catalogue", "publish", tape, "--title", "Harbour")
+    assert reader.ask("catalogue", "subscribe", published["link"])["title"] == "Harbour"
+    assert reader.ask("catalogue", "mirror", published["link"], "--to", "mirror")["event"] == "mirrored"
+    for daemon in daemons:
+        daemon.kill()
+    next(reader.folder.glob("mirror/*/tape")).unlink()
+    archivist.daemon()
+    reader.daemon()
+    archivist.transfer(kind="publish", state="seeding", link=published["link"])
+    reader.transfer(kind="mirror", state="seeding")
+    assert next(reader.folder.glob("mirror/*/tape")).read_bytes() == content
+    assert reader.ask("catalogue", "update")["edition"] == published["edition"]
+
+
+def test_a_repair_and_a_listing_are_the_daemons_work(archivist, reader):
+    link = archivist.offer("talks", {"tape": os.urandom(200_000)})
+    daemon = reader.daemon()
+    assert reader.ask("files", link)["path"] == "tape"
+    reader.ask("get", link, "--seed")
+    (reader.folder / "talks/tape").write_bytes(bytes(200_000))
+    assert reader.ask("verify", "talks")["event"] == "repaired"
+    assert reader.has("talks") == archivist.has("talks")
+    assert len(daemon.said("listed")) == 1 and any("repair-" in one["path"] for one in daemon.said("saved"))
+    assert reader.transfer(kind="get")["saved"] == str(reader.folder / "talks")
+
+
+def test_commands_in_one_home_do_not_mix_public_and_hidden_shares(archivist):
+    link = archivist.offer("hidden", {"tape": os.urandom(100)})
+    assert "--home" in archivist.refusal("share", "hidden/tape", "--public")
+    archivist.close()
+    archivist.start("share", archivist.folder / "hidden/tape", "--public").wait_for("sharing")
+    assert "--home" in archivist.refusal("get", link, "--seed", "--to", "copy")
+
+
+def test_even_a_command_that_needs_no_network_warns_of_a_testing_one(reader):
+    assert reader.run("status", "--json").stderr == TESTING_WARNING + "\n"
