@@ -49,4 +49,5 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [honest-crowds](honest-crowds.md) | How do hundreds of seeders share a topic, and thousands of newcomers a directory? |
 | **The code** | |
 | [upgrades](upgrades.md) | How do releases of different ages share a network, and a disk? |
+| [one-client](one-client.md) | How does every command get the same client, with or without a daemon? |
 | [names](names.md) | Whose words does the code use, and how was it renamed without changing it? |

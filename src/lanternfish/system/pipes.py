@@ -29,18 +29,20 @@ class Channel:
     def __init__(self, handle: int, timeout: float) -> None:
         self._handle = handle
         self._timeout = timeout
+        self._unread = bytearray()
 
     def send(self, line: bytes) -> None:
         self._finish(_winapi.WriteFile(self._handle, line, overlapped=True)[0])
 
     def receive(self, most: int) -> bytes:
-        line = bytearray()
+        unread = self._unread
         with contextlib.suppress(BrokenPipeError):
-            while len(line) < most and not line.endswith(b"\n"):
-                reading, _ = _winapi.ReadFile(self._handle, min(_BUFFER, most - len(line)), overlapped=True)
+            while len(unread) < most and b"\n" not in unread:
+                reading, _ = _winapi.ReadFile(self._handle, min(_BUFFER, most - len(unread)), overlapped=True)
                 self._finish(reading)
-                line += reading.getbuffer() or b""
-        return bytes(line)
+                unread += reading.getbuffer() or b""
+        line, end, self._unread = unread.partition(b"\n")
+        return bytes(line + end)
 
     def close(self) -> None:
         _winapi.CloseHandle(self._handle)
