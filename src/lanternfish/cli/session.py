@@ -1,6 +1,8 @@
 """How a command gets its work done: by the daemon's client if one is running, or else by its own."""
 
 import contextlib
+import itertools
+import signal
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
@@ -62,9 +64,14 @@ def perform(
                 remark(f"The daemon has this, as {id}. It carries on until you say `lanternfish remove`.")
         else:
             streams.append(daemon.run(request))
-    for stream in streams:
-        for event in stream:
+    before = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        for event in itertools.chain(*streams):
             show(to_json(event), monotonic())
+    except KeyboardInterrupt:
+        return False
+    finally:
+        signal.signal(signal.SIGTERM, before)
     return True
 
 
@@ -73,7 +80,7 @@ def perform_here(
 ) -> bool:
     from lanternfish.client.events import to_json
     from lanternfish.client.transfers import ResumeData
-    from lanternfish.session.local import LocalSession
+    from lanternfish.session.local import LocalSession, vet
 
     tasks: list[Task] = []
     done = False
@@ -92,6 +99,9 @@ def perform_here(
         show(to_json(event), now)
         stop_if_over(now)
 
+    for request in wanted:
+        if isinstance(request, ResumeData):
+            vet(request, common.home)
     with Process(common, command) as process:
         process.show = ignore
         driver, metered = process.driver, command not in UNMETERED
@@ -99,7 +109,6 @@ def perform_here(
         client = process.enter_context(contextlib.closing(session)).client
         for request in wanted:
             if isinstance(request, ResumeData):
-                session.vet(request)
                 tasks.append(client.add(request, driver.now()))
             else:
                 tasks.append(client.begin(request, driver.now()))

@@ -25,6 +25,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.disks import missing_disk
 from lanternfish.runtime.errors import Refused, explain
+from lanternfish.session.local import vet
 from lanternfish.store import Destination, StoreError, mount_point
 
 MAX_SUGGESTIONS = 50
@@ -179,7 +180,7 @@ class Api:
         return summary
 
     def _add(self, resume_data: ResumeData) -> dict[str, Any]:
-        self._session.vet(resume_data)
+        vet(resume_data, self._session.home)
         return self._change(lambda now: self._client.add(resume_data, now))
 
     def _list(self, _: Params) -> dict[str, Any]:

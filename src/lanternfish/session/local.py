@@ -12,6 +12,12 @@ from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.session.storage import HomeStorage
 
 
+def vet(resume_data: ResumeData, home: Home) -> None:
+    """Blocks. Raises Refused for a transfer that must not be added."""
+    for path in [resume_data.path] if resume_data.kind == "share" else resume_data.paths:
+        home.refuse_to_share(Path(path))
+
+
 class LocalSession:
     def __init__(
         self,
@@ -34,11 +40,6 @@ class LocalSession:
             self.meter = TrafficMeter(driver, home, "user", limits.monthly, self._follow_meter)
             if self.meter.spent:
                 self._follow_meter(now)
-
-    def vet(self, resume_data: ResumeData) -> None:
-        """Blocks. Raises Refused for a transfer that must not be added."""
-        for path in [resume_data.path] if resume_data.kind == "share" else resume_data.paths:
-            self.home.refuse_to_share(Path(path))
 
     def close(self) -> None:
         """After the loop has ended."""
