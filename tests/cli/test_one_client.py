@@ -31,7 +31,7 @@ def test_a_repair_and_a_listing_are_the_daemons_work(archivist, reader):
     link = archivist.offer("talks", {"tape": os.urandom(200_000)})
     daemon = reader.daemon()
     assert reader.ask("files", link)["path"] == "tape"
-    reader.ask("get", link, "--seed")
+    reader.ask("get", link)
     (reader.folder / "talks/tape").write_bytes(bytes(200_000))
     assert reader.ask("verify", "talks")["event"] == "repaired"
     assert reader.has("talks") == archivist.has("talks")
