@@ -23,7 +23,8 @@ class Periods:
     measure_wait: float  # how long a new relay is kept off the list for want of a measurement
     unproven: float  # the most capacity that it is then listed with
     unscanned: float  # the same, until an ordinary circuit through it has been timed
-    measure_budget: float  # bytes a second that an authority spends on each kind of measurement
+    scan: float  # between such trials of a relay
+    measure_budget: float  # bytes a second that an authority spends on trains
     new_guard: float  # a user may replace one delisted guard this often
     large_network: int  # with more relays than this, lists and routine messages slow down in proportion
 
@@ -45,6 +46,7 @@ REAL = Periods(
     measure_wait=5 * MINUTE,
     unproven=125_000,
     unscanned=2_500_000,
+    scan=6 * HOUR,
     measure_budget=400_000,
     new_guard=2 * HOUR,
     large_network=5000,
@@ -63,6 +65,7 @@ TESTING = Periods(
     measure_wait=45,
     unproven=math.inf,  # thousands cannot be measured in the few minutes that a test lasts
     unscanned=math.inf,
+    scan=3 * HOUR,
     measure_budget=4_000_000,
     new_guard=30,
     large_network=300,

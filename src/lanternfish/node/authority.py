@@ -1,4 +1,4 @@
-"""An authority, put together from its parts. It carries no circuits."""
+"""An authority, put together from its parts. It carries nobody else's circuits."""
 
 from typing import Any
 
@@ -8,6 +8,7 @@ from lanternfish.directory.authority import Authority
 from lanternfish.directory.versions import NO_ADVICE, Advice
 from lanternfish.host import Host
 from lanternfish.link import Links
+from lanternfish.scanner import Scanner
 from lanternfish.wire import Address
 
 USUAL_BANDWIDTH = 100e6 / 8
@@ -37,6 +38,8 @@ class AuthorityNode:
         )
         self.links.is_relay = self._is_listed
         self.authority = Authority(host, self.links, network, keys, bandwidth, now, advice)
+        directory_client, history = self.authority.directory_client, self.authority.reachability.history
+        self.scanner = Scanner(host, self.links, directory_client, history, bandwidth, now)
         host.report("ready")
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:

@@ -1,0 +1,131 @@
+"""Limits each relay's weight by what it sustains for circuits that it cannot tell from users'.
+
+A trial asks for about half of the relay's weight. On a busy network no relay gives one circuit that much, so
+a shortfall is compared with a control: the same path with another middle. That also clears a relay of the
+faults of the other hops, and of our own line. The weight may then be multiplied by twice the ratio.
+
+A control counts only if it did about as well as most trials lately, or slow relays could cover for each other.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from statistics import median
+
+from lanternfish.directory import Relay, Side
+from lanternfish.directory.authority.bandwidth import LOWEST
+from lanternfish.directory.authority.history import History
+from lanternfish.directory.authority.votes import owners
+from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.periods import MINUTE
+from lanternfish.host import Host, trim
+from lanternfish.link import Links
+from lanternfish.scanner.trial import DURATION, RAMP, Trial
+
+PACE = (0.4, 0.6)  # of the weight. It varies, so that no one rate gives a trial away
+ENOUGH = 0.5  # of the pace, or of the control's rate: with this much a relay keeps its weight
+ATTEMPTS = 3  # the best counts, so that a hostile guard or a bad moment harms nobody
+RETRY = (1 * MINUTE, 10 * MINUTE)
+DEEPEST_CUT = 1 / 32
+RECENT_RELAYS = 31  # whose trials say what is usual; then the oldest is forgotten
+MIN_HELPERS = 12  # to draw from, so that a few relays with false weights are not the only ones
+
+MAX_PACE = 1 / 3  # of our own link
+BUDGET = 1 / 10  # likewise, on average. When more trials are due than that allows, they wait their turn
+IDLE_PAUSE = MINUTE
+
+
+@dataclass(slots=True)
+class _Scan:
+    due: float
+    attempts: int = 0
+    best: float = 0.0  # ratio
+
+
+class Scanner:
+    def __init__(
+        self,
+        host: Host,
+        links: Links,
+        directory_client: DirectoryClient,
+        history: History,
+        bandwidth: float,
+        now: float,
+    ) -> None:
+        """`bandwidth` is that of our own link."""
+        self._host, self._links, self._directory_client = host, links, directory_client
+        self._history, self._bandwidth = history, bandwidth
+        self._scans: dict[bytes, _Scan] = {}  # by key, for the listed relays only
+        self._recent: dict[bytes, float] = {}  # the rate of a relay's last trial, by key
+        self._free_at = now
+        self._timer = host.timer(self._start_next, now + IDLE_PAUSE)
+
+    def _start_next(self, now: float) -> None:
+        relays = self._directory_client.current.relays if self._directory_client.current else ()
+        self._scans = {relay.key: self._scans.get(relay.key) or self._next_scan(now) for relay in relays}
+        relay = min(relays, key=lambda relay: self._scans[relay.key].due, default=None)
+        if relay is None or self._scans[relay.key].due > now:
+            self._timer.set(now + IDLE_PAUSE)
+            return
+        pace = min(relay.capacity * self._host.random.uniform(*PACE), self._bandwidth * MAX_PACE)
+        helpers = self._helpers(relay, relays, pace)
+        if helpers is None:
+            self._judge(relay, None, now)
+            return
+        guard, control, last = helpers
+
+        def tried(rate: float, now: float) -> None:
+            self._recent.pop(relay.key, None)
+            self._recent[relay.key] = rate
+            trim(self._recent, RECENT_RELAYS)
+            if rate >= ENOUGH * pace:
+                self._judge(relay, rate / pace, now)
+                return
+
+            def compared(control_rate: float, now: float) -> None:
+                sound = control_rate > ENOUGH * min(pace, median(self._recent.values()))
+                self._judge(relay, rate / control_rate if sound else None, now)
+
+            self._try((guard, control, last), pace, now, compared)
+
+        self._try((guard, relay, last), pace, now, tried)
+
+    def _try(
+        self, path: Sequence[Relay], pace: float, now: float, on_done: Callable[[float, float], None]
+    ) -> None:
+        size = pace * (RAMP + sum(DURATION) / 2)
+        self._free_at = max(self._free_at, now) + size / (self._bandwidth * BUDGET)
+        Trial(self._host, self._links, path, pace, now, on_done)
+
+    def _helpers(self, relay: Relay, relays: tuple[Relay, ...], pace: float) -> list[Relay] | None:
+        """A guard, a control and a rendezvous point, of which none shares a subnet or family with another."""
+        testing = self._directory_client.network.testing
+        taken, helpers = set(owners(relay, testing)), []
+        for side in Side.DOWNLOAD, None, None:
+            free = [r for r in relays if side in (r.side, None) and taken.isdisjoint(owners(r, testing))]
+            if not free:
+                return None
+            # Through slow helpers, every relay would pass.
+            free.sort(key=lambda other: -other.capacity)
+            fast_enough = max(MIN_HELPERS, sum(other.capacity >= pace for other in free))
+            helpers.append(self._host.random.choice(free[:fast_enough]))
+            taken.update(owners(helpers[-1], testing))
+        return helpers
+
+    def _judge(self, relay: Relay, ratio: float | None, now: float) -> None:
+        """Without a ratio, the trial said nothing about this relay."""
+        self._timer.set(max(now, self._free_at))
+        scan = self._scans[relay.key]
+        if ratio is not None:
+            scan.attempts, scan.best = scan.attempts + 1, max(scan.best, ratio)
+        if scan.best < ENOUGH and scan.attempts < ATTEMPTS:
+            scan.due = now + self._host.random.uniform(*RETRY)
+            return
+        factor = max(DEEPEST_CUT, min(scan.best, 1) / ENOUGH)
+        self._history[relay.key].sustained = max(LOWEST, math.ceil(relay.capacity * factor))
+        self._scans[relay.key] = self._next_scan(now, min(factor, 1))
+
+    def _next_scan(self, now: float, kept: float = 1) -> _Scan:
+        """The less of its weight a relay has kept, the sooner it is looked at again."""
+        periods = self._directory_client.periods
+        return _Scan(now + max(periods.scan * kept, periods.remeasure) * self._host.random.uniform(0.5, 1.5))

@@ -1,0 +1,123 @@
+"""One download that an authority makes from itself, to time the relay in the middle.
+
+    authority - guard - MIDDLE - rendezvous point - authority
+
+The authority plays a downloader at one end and a public seeder at the other, with the usual requests and the
+usual transport. So the middle sees what it sees of any download: two relays, and cells that it cannot read.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from lanternfish.crypto import KEY_SIZE, Keys
+from lanternfish.directory import Relay
+from lanternfish.host import Host, ignore
+from lanternfish.link import WIRE_BYTES, Links
+from lanternfish.onion import CARRY, Circuit, Closed
+from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
+from lanternfish.transport import Downlink, Receiver, Sender
+from lanternfish.transport.downlink import Member
+from lanternfish.wire.reader import sized
+
+RAMP = 6.0  # for the sender to find the path's rate. Only what arrives after this counts
+DURATION = (8.0, 20.0)  # after that
+
+
+class _Limit(Downlink):
+    def __init__(self, host: Host, cells_per_second: float) -> None:
+        super().__init__(host, lambda now: 0.0)
+        self._limit = cells_per_second
+
+    def max_rate(self, member: Member, now: float) -> float:
+        return self._limit
+
+
+class Trial:
+    def __init__(
+        self,
+        host: Host,
+        links: Links,
+        path: Sequence[Relay],
+        pace: float,
+        now: float,
+        on_done: Callable[[float, float], object],
+    ) -> None:
+        """`on_done` gets the rate that arrived, which is `pace` at best. A broken circuit counts as idle."""
+        self._host, self._links, self._on_done = host, links, on_done
+        self._pace = pace / WIRE_BYTES
+        self._cookie = host.random.randbytes(COOKIE_SIZE)
+        self._duration = host.random.uniform(*DURATION)
+        self._counts_from = now
+        self._cells = 0
+        self._circuits: list[Circuit] = []
+        self._ends: list[Sender | Receiver] = []
+        self._timer = host.timer(self._finish)
+        self._build(path, bytes([Request.WAIT]) + self._cookie, self._join, now)
+
+    def opened(self, circuit: Circuit, *_: object) -> None:
+        """A user learns from its circuits which relays to avoid. We must not."""
+
+    ended = opened
+
+    def _build(
+        self, path: Sequence[Relay], request: bytes, on_open: Callable[[bytes, float], None], now: float
+    ) -> None:
+        link = self._links.connect(path[0].address, path[0].key, now)
+        self._circuits.append(
+            Circuit(self._host, self, link, path, request, now, on_open, ignore, self._fail)
+        )
+
+    def _join(self, reply: bytes, now: float) -> None:
+        request = bytes([Request.JOIN]) + self._cookie + sized(b"")
+        self._build(self._circuits[0].path[-1:], request, self._start, now)
+
+    def _start(self, reply: bytes, now: float) -> None:
+        host, (downloading, seeding) = self._host, self._circuits
+        down, up = host.random.randbytes(KEY_SIZE), host.random.randbytes(KEY_SIZE)
+        rtt = downloading.rtt + seeding.rtt
+        receiver = Receiver(
+            host,
+            Keys(up, down),
+            now,
+            wake=downloading.wake,
+            on_message=self._count,
+            rtt=rtt,
+            downlink=_Limit(host, self._pace),
+        )
+        sender = Sender(
+            host,
+            Keys(down, up),
+            now,
+            wake=seeding.wake,
+            supply=lambda now: b"",
+            on_message=ignore,
+            on_dead=self._finish,
+            fair_rate=self._pace,
+            rtt=rtt,
+        )
+        self._ends = [receiver, sender]
+        for circuit, end in zip(self._circuits, self._ends, strict=True):
+            circuit.source = end.poll
+            circuit.on_cell = partial(_deliver, end)
+            circuit.wake(now)
+        self._counts_from = now + RAMP
+        self._timer.set(self._counts_from + self._duration)
+
+    def _count(self, message: bytes, now: float) -> None:
+        self._cells += now > self._counts_from
+
+    def _fail(self, why: Closed, now: float) -> None:
+        self._timer.set(now)
+
+    def _finish(self, now: float) -> None:
+        self._timer.cancel()
+        for end in self._ends:
+            end.close()
+        for circuit in self._circuits:
+            circuit.close(now)
+        self._on_done(min(self._pace, self._cells / self._duration) * WIRE_BYTES, now)
+
+
+def _deliver(end: Sender | Receiver, command: int, payload: bytes, now: float) -> None:
+    if command == CARRY:
+        end.receive(payload, now)
