@@ -46,6 +46,7 @@ def test_neighbouring_addresses_cannot_hold_both_sides(defended, monkeypatch):
     assert listing(first, federation.a) and bool(listing(second, federation.a)) is not defended
 
 
+@pytest.mark.slow
 @on_and_off
 def test_a_relay_that_is_fast_only_when_tested_loses_its_weight(defended, monkeypatch):
     federation = established(relays=6)

@@ -23,6 +23,7 @@ def test_a_relay_returns_from_an_outage_at_its_old_weight_without_being_measured
     assert listing(relay, federation.a).capacity == weight
 
 
+@pytest.mark.slow
 def test_four_days_of_service_make_a_guard_and_only_a_long_absence_undoes_that():
     federation = Federation(weather=Weather(), relays=1, testing=False).settled(30 * MINUTE)
     sim = federation.sim
