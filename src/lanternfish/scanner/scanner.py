@@ -4,7 +4,8 @@ A trial asks for about half of the relay's weight. On a busy network no relay gi
 a shortfall is compared with a control: the same path with another middle. That also clears a relay of the
 faults of the other hops, and of our own line. The weight may then be multiplied by twice the ratio.
 
-A control counts only if it did about as well as most trials lately, or slow relays could cover for each other.
+A control counts only if it did about as well as most recent trials. Slow relays could otherwise cover for
+each other.
 """
 
 import math
