@@ -18,7 +18,7 @@ import time
 
 from benchmarks.emulated import emulated, judge, mbit_until
 from lab.options import new_parser
-from lanternfish.crypto import Initiator, PrivateKey
+from lanternfish.crypto import PrivateKey, hybrid
 from lanternfish.host import Host
 from lanternfish.link import WIRE_BYTES, Links, handshake
 from lanternfish.link.outgoing import OutgoingLink
@@ -33,9 +33,8 @@ def forge(kind, victim, key, source, per_second):
     chance = random.Random(1)
     payloads = [chance.randbytes(sizes.CELL) for _ in range(5000)]
     for n in range(len(payloads) if kind == "hellos" else 0):
-        index = chance.randbytes(4)
-        message = Initiator(key, handshake.PROLOGUE, index, chance).message
-        payloads[n] = handshake.pad(handshake.hello(key, index, message, b""), chance)
+        message = hybrid.Initiator(key, handshake.PROLOGUE, chance).message
+        payloads[n] = handshake.pad(handshake.hello(key, message, b""), chance)
     raw = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
     ip = struct.pack(
         ">BBHIBBH4s4s", 0x45, 0, WIRE_BYTES, 0, 64, 17, 0, *map(socket.inet_aton, (source, victim))

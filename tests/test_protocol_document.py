@@ -42,7 +42,7 @@ def relay_id(key: bytes) -> bytes:
 def test_sealing_and_links():
     sealed = derive(KEY, b"lanternfish counter", 4) + AESGCM(KEY).encrypt(bytes(12), b"lanternfish", None)
     assert sealed.hex() in DOCUMENT
-    assert hashlib.blake2s(bytes(4 + 52), digest_size=16, key=KEY, person=b"hello").hexdigest() in DOCUMENT
+    assert hashlib.blake2s(bytes(1216), digest_size=8, key=KEY, person=b"hello").hexdigest() in DOCUMENT
 
 
 def test_authorities():

@@ -63,7 +63,7 @@ class Auditor:
     @contextmanager
     def reading_everything(self) -> Iterator[None]:
         """Sees whatever any node decrypts, in any layer: more than relays alone could."""
-        open_cell, read_handshake = Opener.open, noise._SymmetricState.read
+        open_cell, read_handshake = Opener.open, noise._read
 
         def cell(opener, sealed):
             plain = open_cell(opener, sealed)
@@ -77,7 +77,7 @@ class Auditor:
             self._search(result[1])
             return result
 
-        with patch.object(Opener, "open", cell), patch.object(noise._SymmetricState, "read", handshake):
+        with patch.object(Opener, "open", cell), patch.object(noise, "_read", handshake):
             yield
 
     def recruit(self, relay: Machine) -> None:

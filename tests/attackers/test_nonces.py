@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from lab import MBIT, Weather
 from lab.world import Original, World
-from lanternfish.crypto import noise, sealing
+from lanternfish.crypto import sealing, symmetric_state
 from lanternfish.link import incoming, outgoing
 from lanternfish.rendezvous import topic
 from lanternfish.runtime import Driver, SavedState, Udp
@@ -31,7 +31,7 @@ def encryptions(monkeypatch):
             assert seen.setdefault((self._key, nonce), hash(sealed)) == hash(sealed), "a nonce was used twice"
             return sealed
 
-    for module in noise, sealing, topic:
+    for module in symmetric_state, sealing, topic:
         monkeypatch.setattr(module, "AESGCM", Witness)
     return seen
 

@@ -165,13 +165,13 @@ archive_formats = _formats(
 
 def link_formats(script: Script) -> None:
     """The datagrams outside a session, and the delay reports inside."""
-    hello = handshake.hello(KEY.public, bytes(4), bytes(handshake.MESSAGE), bytes(16))
+    hello = handshake.hello(KEY.public, bytes(handshake.MESSAGE), bytes(handshake.COOKIE))
     genuine = script.pick(
-        (hello, handshake.cookie_reply(bytes(4), b"m", bytes(16)), handshake.reset(bytes(4), bytes(16)))
+        (hello, handshake.cookie_reply(hello, bytes(handshake.COOKIE)), handshake.reset(bytes(4), bytes(16)))
     )
     datagram = script.spoil(genuine).ljust(sizes.CELL, b"\0")
     handshake.read_hello(KEY.public, datagram)
-    handshake.read_cookie(b"m", datagram)
+    handshake.read_cookie(hello, datagram)
     handshake.read_reset(datagram)
     meter, loop = DelayMeter(Random(1)), [0.0]
 

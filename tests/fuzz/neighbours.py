@@ -5,7 +5,7 @@ from dataclasses import replace
 from random import Random
 
 from lab.rigs.directory import consensus_of, network_of, records_of, secret
-from lanternfish.crypto import Initiator, PrivateKey, Sealer
+from lanternfish.crypto import PrivateKey, Sealer, hybrid
 from lanternfish.directory import AuthoritySecret, Network, Relay, Side
 from lanternfish.directory.authority.gossip import _addressed
 from lanternfish.directory.authority.votes import Vote
@@ -116,15 +116,16 @@ class Siege:
         self.victim.receive(self.script.spoil(self.script.pick(self.sent)), source, self.loop.now)
 
     def hello(self) -> None:
-        message = Initiator(self.key, handshake.PROLOGUE, self.script.take(4), self.random).message
+        message = hybrid.Initiator(self.key, handshake.PROLOGUE, self.random).message
         message = self.script.spoil(message, handshake.MESSAGE).ljust(handshake.MESSAGE, b"\0")
-        self.sent.append(handshake.hello(self.key, bytes(4), message, b"").ljust(sizes.CELL, b"\0"))
+        self.sent.append(handshake.hello(self.key, message, b"").ljust(sizes.CELL, b"\0"))
         self.victim.receive(self.sent[-1], THEIRS.address, self.loop.now)
 
     def rekey(self) -> None:
         if (link := self.link()) and link.outgoing:
             link._initiator = link._initiator or link._initiate(handshake.REKEY_PROLOGUE)
-            self.send(link, Kind.REKEY, 0, self.script.spoil(link._initiator.message))
+            for body in handshake.rekey_bodies(link._initiator.message):
+                self.send(link, Kind.REKEY, 0, self.script.spoil(body))
 
     def forget(self) -> None:
         if link := self.link():

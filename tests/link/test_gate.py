@@ -2,16 +2,15 @@ from random import Random
 
 from lab import MBIT
 from lab.rigs.link import End, Rig, arrivals, cells_per_second
-from lanternfish.crypto import Initiator
+from lanternfish.crypto import hybrid
 from lanternfish.link import Kind, gate, handshake, links
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.wire import sizes
 
 
 def hello(key, random):
-    index = random.randbytes(4)
-    message = Initiator(key, handshake.PROLOGUE, index, random).message
-    return handshake.pad(handshake.hello(key, index, message, b""), random)
+    message = hybrid.Initiator(key, handshake.PROLOGUE, random).message
+    return handshake.pad(handshake.hello(key, message, b""), random)
 
 
 def flood(rig, relay, datagrams, per_second):
@@ -66,6 +65,29 @@ def test_nothing_is_answered_with_more_than_it_brought():
         answers.clear()
 
 
+def test_a_busy_relay_exchanges_no_keys_until_its_cookie_comes_back(monkeypatch):
+    rig, exchanges, respond = Rig(), [], hybrid.respond
+    monkeypatch.setattr(hybrid, "respond", lambda *given: exchanges.append(rig.now) or respond(*given))
+    relay, user = rig.relay(100), rig.user()
+    relay.host.load = 1
+    rig.inject(hello(relay.key.public, Random(1)), ("192.0.2.1", 1), relay)
+    end = rig.circuit(user, relay)
+    rig.run_until(lambda: end.link.is_open)
+    assert len(exchanges) == 1 and exchanges[0] > 0.19
+
+
+def test_a_damaged_hello_does_not_take_the_place_of_its_sound_copy():
+    rig, answers = Rig(), []
+    relay, random = rig.relay(100), Random(1)
+    rig.taps.append(lambda sender, to, datagram, now: answers.append(datagram))
+    initiator = hybrid.Initiator(relay.key.public, handshake.PROLOGUE, random)
+    sound = handshake.pad(handshake.hello(relay.key.public, initiator.message, b""), random)
+    for datagram in sound[:1200] + bytes(8) + sound[1208:], sound:
+        rig.inject(datagram, ("192.0.2.1", 1), relay)
+    rig.run(1)
+    assert initiator.finish(answers[-1][4 : 4 + handshake.REPLY])
+
+
 def test_two_relays_cannot_be_set_to_answering_each_other():
     rig = Rig()
     one, other = rig.relay(100), rig.relay(100)
@@ -116,5 +138,5 @@ def test_ipv6_addresses_are_counted_by_subnet():
 
 
 def test_the_vector_in_the_protocol_document():
-    datagram = handshake.hello(bytes(range(32)), bytes(4), bytes(handshake.MESSAGE), b"")
-    assert datagram == bytes(56) + bytes.fromhex("8ae660c230b74490486336dc343628ac")
+    datagram = handshake.hello(bytes(range(32)), bytes(handshake.MESSAGE), b"")
+    assert datagram == bytes(1216) + bytes.fromhex("7e13ae23c69422c2")

@@ -140,6 +140,36 @@ def test_new_keys_lose_no_cell(monkeypatch):
     assert len(relay.node.links.by_index) == len(user.node.links.by_index) == 1
 
 
+@pytest.mark.parametrize("trouble", ["first half lost", "second half lost", "reply lost", "reordered"])
+def test_new_keys_come_despite_trouble_with_their_cells(monkeypatch, trouble):
+    monkeypatch.setattr(outgoing, "REKEY_AFTER", 100)
+    rig, user, relay = pair()
+    end = rig.steady(user, relay, 20)
+    rig.run(1)
+    cls, kind, halves = {
+        "first half lost": (incoming.IncomingLink, Kind.REKEY, [1]),
+        "second half lost": (incoming.IncomingLink, Kind.REKEY, [0]),
+        "reordered": (incoming.IncomingLink, Kind.REKEY, [1, 0]),
+        "reply lost": (outgoing.OutgoingLink, Kind.REKEYED, []),
+    }[trouble]
+    first_keys, deliver, caught = end.link._session, cls._on_control, []
+
+    def meddle(link, _, body, now):
+        caught.append(body)
+        if kind is Kind.REKEYED or len(caught) == 2:
+            monkeypatch.setattr(cls, "_on_control", deliver)
+            for half in halves:
+                deliver(link, kind, caught[half], now)
+
+    monkeypatch.setattr(cls, "_on_control", meddle)
+    rig.run_until(lambda: caught, 130)
+    rig.run_until(lambda: end.link._session is not first_keys, 40)
+    rig.run(20)
+    pushed = [pushed for _, pushed in arrivals(end, relay)]
+    assert pushed[-1] > (rig.now - 1) * 1e6
+    assert max(later - earlier for earlier, later in pairwise(pushed)) < 1.5e6 / 20
+
+
 def test_a_link_follows_its_user_to_a_new_address():
     rig, user, relay = pair(loss=0.05)
     end = rig.steady(user, relay, 100)

@@ -28,7 +28,7 @@ from random import Random
 from types import SimpleNamespace
 from unittest.mock import patch
 
-from lanternfish.crypto import Initiator, PrivateKey
+from lanternfish.crypto import PrivateKey, hybrid
 from lanternfish.directory import Network, Relay, Side, consensus, keys, records
 from lanternfish.directory.messages import Ask, Heading, name_of
 from lanternfish.host import Host, ignore
@@ -169,8 +169,9 @@ class Siege:
         key = self._victim.relay.key
         for links in self._bots.values():
             if (uri := links.connect(ADDRESS, key, now := time.monotonic())).is_open:
-                initiator = Initiator(key, handshake.REKEY_PROLOGUE, links.new_index(), self._host.random)
-                yield uri._control.push(Kind.REKEY, initiator.message, now)
+                initiator = hybrid.Initiator(key, handshake.REKEY_PROLOGUE, self._host.random)
+                for body in handshake.rekey_bodies(initiator.message):
+                    yield uri._control.push(Kind.REKEY, body, now)
 
     def ping(self, rounds: int) -> Iterator[object]:
         for circuit in list(self.held.values()) * rounds:

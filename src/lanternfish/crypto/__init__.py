@@ -1,5 +1,6 @@
-"""One handshake and one way to seal a cell, for links, hops and connections alike, and one way to sign.
+"""Two Noise handshakes, one way to seal a cell, and one way to sign.
 
+Links shake hands by `hybrid`. Hops and connections have no room for its keys, and use `noise`.
 No primitive is our own.
 """
 

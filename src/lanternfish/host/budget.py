@@ -29,13 +29,13 @@ SOCKET_BUFFERS = Share(32 * MIB, 2 * 2 * 2)  # so an entry is a byte to ask for
 TABLES = (
     INCOMING_LINKS := Share(40 * MIB, 8 * KIB),
     OUTGOING_LINKS := Share(21 * MIB, 7 * KIB),  # no stranger can offer them new keys
-    HALF_OPEN_LINKS := Share(3 * MIB, 1536),  # with the allowances of two addresses
+    HALF_OPEN_LINKS := Share(5376 * KIB, 2688),  # with its REPLY, and the allowances of two addresses
     # With an introduction circuit, a reader or a rendezvous point, and two sources.
     HOPS := Share(36 * MIB, 6 * KIB),
-    QUEUED_CELLS := Share(20 * MIB, 1536),
-    DELAYED_CELLS := Share(3 * MIB, 1536),
+    QUEUED_CELLS := Share(18688 * KIB, 1408),
+    DELAYED_CELLS := Share(2816 * KIB, 1408),
     REMEMBERED_HANDSHAKES := Share(1 * MIB, 256),
-    HELD_CELLS := Share(3 * MIB, 1536),
+    HELD_CELLS := Share(2816 * KIB, 1408),
     REPLAY_MARKS := Share(6 * MIB, 96),
     ANNOUNCEMENTS := Share(19 * MIB, 1216),  # each in a topic of its own
     INTRODUCTIONS := Share(6 * MIB, 768),

@@ -10,7 +10,7 @@ import ipaddress
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from lanternfish.crypto import PrivateKey, Responder, derive
+from lanternfish.crypto import PrivateKey, derive, hybrid
 from lanternfish.host import Host, TokenBucket, budget, trim
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, WIRE_BYTES
@@ -57,7 +57,7 @@ def netblock_of(address: Address, testing: bool = False) -> str:
 class HalfOpen:
     session: Session
     address: Address
-    message: bytes
+    hello_mac: bytes
     reply: bytes
     since: float
 
@@ -99,22 +99,19 @@ class Gate:
             if self._affords(self._resets, RESET_FRACTION, now):
                 self._answer(handshake.reset(index, self._token(index, now)), source, now)
             return
-        message, cookie = hello
-        known = self._by_hello.get((message, source))
+        known = self._by_hello.get((hello.mac, source))
         period = int(now // COOKIE_PERIOD)
-        if any(hmac.compare_digest(cookie, self._cookie(source, at)) for at in (period, period - 1)):
+        if any(hmac.compare_digest(hello.cookie, self._cookie(source, at)) for at in (period, period - 1)):
             if not self._admits_proven(source, now):
                 self._host.drops["too many handshakes"] += 1
                 return
         elif not self._admits_unproven(known is not None, now):
             self._host.drops["handshake without cookie"] += 1
             if self._affords(self._cookies, COOKIE_FRACTION, now):
-                self._answer(
-                    handshake.cookie_reply(index, message, self._cookie(source, period)), source, now
-                )
+                self._answer(handshake.cookie_reply(hello.message, self._cookie(source, period)), source, now)
             return
         try:
-            known = known or self._open(message, source, now)
+            known = known or self._open(hello, source, now)
         except Malformed:
             self._host.drops["bad handshake"] += 1
             return
@@ -122,10 +119,10 @@ class Gate:
 
     def respond(self, prologue: bytes, message: bytes, now: float) -> tuple[Session, bytes]:
         """Raises `Malformed`."""
-        responder = Responder(self.identity, prologue, message)
         index = self._new_index()
-        keys, reply = responder.reply(index + self._token(index, now), self._host.random)
-        return Session(keys, index, responder.payload), reply
+        payload = index + self._token(index, now)
+        keys, reply = hybrid.respond(self.identity, prologue, message, payload, self._host.random)
+        return Session(keys, index, message[:INDEX]), reply
 
     def challenge(self, cell: bytes, address: Address, now: float) -> None:
         """Sends a cell to an address that a link may have moved to."""
@@ -138,14 +135,14 @@ class Gate:
 
     def forget(self, index: bytes) -> None:
         entry = self.half_open.pop(index)
-        del self._by_hello[entry.message, entry.address]
+        del self._by_hello[entry.hello_mac, entry.address]
 
-    def _open(self, message: bytes, source: Address, now: float) -> HalfOpen:
-        session, reply = self.respond(handshake.PROLOGUE, message, now)
+    def _open(self, hello: handshake.Hello, source: Address, now: float) -> HalfOpen:
+        session, reply = self.respond(handshake.PROLOGUE, hello.message, now)
         if len(self.half_open) >= MAX_HALF_OPEN:
             self.forget(next(iter(self.half_open)))
-        entry = HalfOpen(session, source, message, reply, now)
-        self.half_open[session.index] = self._by_hello[message, source] = entry
+        entry = HalfOpen(session, source, hello.mac, reply, now)
+        self.half_open[session.index] = self._by_hello[hello.mac, source] = entry
         return entry
 
     @property
@@ -184,4 +181,4 @@ class Gate:
 
     def _token(self, index: bytes, now: float) -> bytes:
         day = int(self._host.unix_time(now) // TOKEN_PERIOD)
-        return handshake.mac(self._reset_key, b"token", index + day.to_bytes(8))
+        return handshake.mac(self._reset_key, b"token", index + day.to_bytes(8), handshake.TOKEN)

@@ -1,55 +1,61 @@
 """The four datagrams that travel outside a session. Each is a cell long, and none has a constant byte.
 
-    HELLO    our index | Noise message | mac | cookie
+    HELLO    Noise message | mac | cookie
     REPLY    the HELLO's index | Noise reply
     COOKIE   the HELLO's index | cookie | mac
     RESET    an index that we do not know | its token | mac
 
-A mac here is no secret. It tells the kinds apart, and spares a Diffie-Hellman on damage and junk.
+A mac here is no secret. It tells the kinds apart, and spares a key exchange on damage and junk.
+The Noise message all but fills a HELLO, so its first bytes, which are random, serve as the initiator's index.
 """
 
 from hashlib import blake2s
 from random import Random
+from typing import NamedTuple
 
-from lanternfish.crypto import HANDSHAKE_OVERHEAD
+from lanternfish.crypto import KEY_SIZE, hybrid
 from lanternfish.link.cell import INDEX
 from lanternfish.wire import sizes
 
 PROLOGUE = b"lanternfish link 1"
 REKEY_PROLOGUE = b"lanternfish rekey 1"
 
-MAC = TOKEN = COOKIE = 16
-MESSAGE = HANDSHAKE_OVERHEAD + INDEX  # its payload is the initiator's index
-REPLY = HANDSHAKE_OVERHEAD + INDEX + TOKEN  # the responder's index, and the token that resets it
+MAC = COOKIE = 8
+TOKEN = 16
+MESSAGE = hybrid.MESSAGE_SIZE
+REPLY = hybrid.REPLY_OVERHEAD + INDEX + TOKEN  # the responder's index, and the token that resets it
 
 
-def mac(key: bytes, label: bytes, data: bytes) -> bytes:
-    return blake2s(data, digest_size=MAC, key=key, person=label).digest()
+class Hello(NamedTuple):
+    message: bytes
+    mac: bytes  # kept in place of the message, to recognise its copies
+    cookie: bytes  # just padding if the sender had none
+
+
+def mac(key: bytes, label: bytes, data: bytes, size: int = MAC) -> bytes:
+    return blake2s(data, digest_size=size, key=key, person=label).digest()
 
 
 def pad(start: bytes, random: Random) -> bytes:
     return start + random.randbytes(sizes.CELL - len(start))
 
 
-def hello(responder: bytes, index: bytes, message: bytes, cookie: bytes) -> bytes:
-    return index + message + mac(responder, b"hello", index + message) + cookie
+def hello(responder: bytes, message: bytes, cookie: bytes) -> bytes:
+    return message + mac(responder, b"hello", message) + cookie
 
 
-def read_hello(responder: bytes, datagram: bytes) -> tuple[bytes, bytes] | None:
-    """The Noise message and the cookie, which is just padding if the sender had none."""
-    end = INDEX + MESSAGE
-    if datagram[end : end + MAC] != mac(responder, b"hello", datagram[:end]):
-        return None
-    return datagram[INDEX:end], datagram[end + MAC : end + MAC + COOKIE]
+def read_hello(responder: bytes, datagram: bytes) -> Hello | None:
+    hello = Hello(datagram[:MESSAGE], datagram[MESSAGE : MESSAGE + MAC], datagram[MESSAGE + MAC :])
+    return hello if hello.mac == mac(responder, b"hello", hello.message) else None
 
 
-def cookie_reply(index: bytes, message: bytes, cookie: bytes) -> bytes:
-    return index + cookie + mac(cookie, b"cookie", message)
+def cookie_reply(message: bytes, cookie: bytes) -> bytes:
+    return message[:INDEX] + cookie + mac(cookie, b"cookie", message[:KEY_SIZE])
 
 
 def read_cookie(message: bytes, datagram: bytes) -> bytes | None:
     cookie = datagram[INDEX : INDEX + COOKIE]
-    return cookie if datagram.startswith(cookie_reply(datagram[:INDEX], message, cookie)) else None
+    return cookie if datagram.startswith(cookie_reply(message, cookie)) else None
 
 
 def reset(index: bytes, token: bytes) -> bytes:
@@ -59,3 +65,24 @@ def reset(index: bytes, token: bytes) -> bytes:
 def read_reset(datagram: bytes) -> bytes | None:
     token = datagram[INDEX : INDEX + TOKEN]
     return token if datagram.startswith(reset(datagram[:INDEX], token)) else None
+
+
+def rekey_bodies(message: bytes) -> tuple[bytes, bytes]:
+    """A Noise message is longer than a cell's body, so each of its two keys has a REKEY to itself."""
+    return b"\0" + message[:KEY_SIZE], b"\1" + message[:INDEX] + message[KEY_SIZE:]
+
+
+class RekeyReader:
+    """Puts a Noise message together again. If its REKEYs come out of order, their repeats complete it."""
+
+    __slots__ = ("_first",)
+
+    def __init__(self) -> None:
+        self._first = b""
+
+    def read(self, body: bytes) -> bytes | None:
+        if body[0] == 0:
+            self._first = body[1 : 1 + KEY_SIZE]
+        elif self._first.startswith(body[1 : 1 + INDEX]):
+            return (self._first + body[1 + INDEX :])[:MESSAGE]
+        return None

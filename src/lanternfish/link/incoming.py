@@ -17,7 +17,7 @@ MIN_REKEY_INTERVAL = 30
 
 
 class IncomingLink(SealedLink):
-    __slots__ = ("_challenge", "_challenged_at", "_expiry", "_gate", "_offer", "_rekeyed_at")
+    __slots__ = ("_challenge", "_challenged_at", "_expiry", "_gate", "_offer", "_rekey_reader", "_rekeyed_at")
 
     def __init__(self, table: Table, gate: Gate, opened: HalfOpen, now: float) -> None:
         super().__init__(table, opened.address, False, now)
@@ -25,7 +25,8 @@ class IncomingLink(SealedLink):
         self._gate = gate
         self._challenge: tuple[Address, bytes] | None = None
         self._challenged_at = self._rekeyed_at = -math.inf
-        self._offer: tuple[bytes, bytes, Session] | None = None  # a REKEY, our answer, and the keys to come
+        self._rekey_reader = handshake.RekeyReader()
+        self._offer: Session | None = None  # the keys to come
         self._add_session(opened.session)
         self._use(opened.session, now)
         self._expiry = self._host.timer(self._expire, now + IDLE_TIMEOUT)
@@ -34,7 +35,7 @@ class IncomingLink(SealedLink):
         """An incoming link that is not open never will be."""
 
     def _came_differently(self, session: Session, source: Address, now: float) -> None:
-        if self._offer and session is self._offer[2]:
+        if session is self._offer:
             self._offer = None
             self._use(session, now)
         if source != self.address and now - self._challenged_at >= CHALLENGE_EVERY:
@@ -54,23 +55,22 @@ class IncomingLink(SealedLink):
             if self._challenge and hmac.compare_digest(body[: handshake.TOKEN], self._challenge[1]):
                 self.address, self._challenge = self._challenge[0], None
         elif kind == Kind.REKEY:
-            self._rekey(body[: handshake.MESSAGE], now)
+            message = self._rekey_reader.read(body)
+            if message and now - self._rekeyed_at >= MIN_REKEY_INTERVAL:
+                self._rekey(message, now)
         else:
             self._host.drops["unexpected link cell"] += 1
 
     def _rekey(self, message: bytes, now: float) -> None:
-        if not self._offer or self._offer[0] != message:
-            if now - self._rekeyed_at < MIN_REKEY_INTERVAL:
-                return
-            self._rekeyed_at = now
-            try:
-                session, reply = self._gate.respond(handshake.REKEY_PROLOGUE, message, now)
-            except Malformed:
-                self._host.drops["bad handshake"] += 1
-                return
-            self._add_session(session)
-            self._offer = message, reply, session
-        self._control.push(Kind.REKEYED, self._offer[1], now)
+        """The reply is too large to keep for every link. If it is lost, a later repeat gets a new one."""
+        self._rekeyed_at = now
+        try:
+            self._offer, reply = self._gate.respond(handshake.REKEY_PROLOGUE, message, now)
+        except Malformed:
+            self._host.drops["bad handshake"] += 1
+            return
+        self._add_session(self._offer)
+        self._control.push(Kind.REKEYED, reply, now)
 
     def _expire(self, now: float) -> None:
         if self.circuits or now < self.heard_at + IDLE_TIMEOUT:

@@ -169,11 +169,13 @@ class Links:
         _close_idle(self._outgoing.values(), self._most_outgoing * self.host.room, now)
         self.uplink.fit()
 
-    def new_index(self) -> bytes:
+    def is_free(self, index: bytes) -> bool:
         tables = self.by_index, self.dialling, self._gate.half_open if self._gate else {}
+        return not any(index in table for table in tables)
+
+    def new_index(self) -> bytes:
         while True:
-            index = self.host.random.randbytes(INDEX)
-            if not any(index in table for table in tables):
+            if self.is_free(index := self.host.random.randbytes(INDEX)):
                 return index
 
     def remove(self, link: SealedLink) -> None:

@@ -5,7 +5,7 @@ when the neighbour says that it has forgotten us.
 from collections.abc import Callable
 from typing import Protocol
 
-from lanternfish.crypto import Initiator
+from lanternfish.crypto.hybrid import Initiator
 from lanternfish.host import budget, ignore
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
@@ -32,7 +32,7 @@ KEEPALIVE_INTERVAL = 25  # a NAT may forget a mapping after 30
 # So a quiet link measures again after these times. A lower delay counts once it has been seen twice.
 CALIBRATION_PINGS = 0.8, 1.6, 2.4, 4.0
 REKEY_AFTER = 600
-REKEY_RETRY_AFTER = 2
+REKEY_RETRY_AFTER = 4
 DUMMY_LINGERS = 1.0  # for the other copies of the REPLY, each of which would otherwise get a RESET
 
 
@@ -42,7 +42,7 @@ class Dialler(Table, Protocol):
     held: int
     behind_nat: bool
 
-    def new_index(self) -> bytes: ...
+    def is_free(self, index: bytes) -> bool: ...
 
 
 class OutgoingLink(SealedLink):
@@ -142,7 +142,8 @@ class OutgoingLink(SealedLink):
         self._timer.set(now + KEEPALIVE_INTERVAL)
         if self._initiator or (self.circuits and now - self._keyed_at >= REKEY_AFTER):
             self._initiator = self._initiator or self._initiate(handshake.REKEY_PROLOGUE)
-            self._control.push(Kind.REKEY, self._initiator.message, now)
+            for body in handshake.rekey_bodies(self._initiator.message):
+                self._control.push(Kind.REKEY, body, now)
             self._timer.set(now + REKEY_RETRY_AFTER)
         elif self.circuits and self._dialler.behind_nat:
             if now >= self._sent_at + KEEPALIVE_INTERVAL:
@@ -156,11 +157,7 @@ class OutgoingLink(SealedLink):
             self._end(now)
             return
         if not self._initiator:
-            try:
-                self._initiator = self._initiate(handshake.PROLOGUE)
-            except Malformed:
-                self._end(now)
-                return
+            self._initiator = self._initiate(handshake.PROLOGUE)
             self._keyed_at = now
         copies, wait = self._hello_rounds[self._hello_round]
         self._hello_round += 1
@@ -168,14 +165,16 @@ class OutgoingLink(SealedLink):
         self._timer.set(now + wait)
 
     def _initiate(self, prologue: bytes) -> Initiator:
-        self._index = self._dialler.new_index()
-        initiator = Initiator(self.key, prologue, self._index, self._host.random)
-        self._dialler.dialling[self._index] = self
-        return initiator
+        while True:
+            initiator = Initiator(self.key, prologue, self._host.random)
+            self._index = initiator.message[:INDEX]
+            if self._dialler.is_free(self._index):
+                self._dialler.dialling[self._index] = self
+                return initiator
 
     def _say_hello(self, copies: int, now: float) -> None:
         assert self._initiator
-        hello = handshake.hello(self.key, self._index, self._initiator.message, self._cookie)
+        hello = handshake.hello(self.key, self._initiator.message, self._cookie)
         for _ in range(copies):
             self._uplink.send_handshake(handshake.pad(hello, self._host.random), self.address, now)
 
