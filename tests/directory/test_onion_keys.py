@@ -71,8 +71,9 @@ def test_an_older_list_builds_circuits_through_the_overlap_and_through_restarts(
         before.onion_key != after.onion_key != after.key for before, after in zip(old, new, strict=True)
     )
     scene.wait(OVERLAP - 100)
-    for relay in scene.relays:
-        relay.restart()
+    # No real link keeps its keys for days, and one that did would hold a lapsed token for resets.
+    for machine in *scene.relays, scene.user:
+        machine.restart()
     scene.sim.run(10)
     assert scene.builds(old) and scene.builds(new)
     scene.wait(100)
