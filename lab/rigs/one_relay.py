@@ -118,6 +118,8 @@ def audit(seed: int, transfers: int) -> Counter[str]:
             "addresses read": int(auditor.addresses_were_read()),
             "next to both ends of a channel": auditor.next_to_both_ends_of_a_connection(),
             "next to both ends of anything": auditor.next_to_both_ends_of_anything(),
+            "public ends at a guard of the downloader": auditor.at_a_guard_of_the_downloader(),
+            "both users known to one relay": auditor.known_to_one_relay(),
         }
     )
 

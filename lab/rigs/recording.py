@@ -14,11 +14,14 @@ from unittest.mock import patch
 
 from lab.simulator import Machine
 from lanternfish.crypto import Opener, noise
-from lanternfish.link import Kind
+from lanternfish.link import Carried, Kind
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
 from lanternfish.wire import Address, Reader
 
 AS_DOWNLOADER = {Request.LOOK_UP, Request.INTRODUCE, Request.WAIT}
+
+# A user closes a connection when its last relay becomes a guard. The DESTROY has three lossy links to cross.
+CLOSING_TIME = 2.0
 
 PACKED, SPELLED = re.compile(rb"\x0a\xd5..", re.DOTALL), re.compile(rb"10\.213\.\d+\.\d+")
 
@@ -31,6 +34,7 @@ class Sighting:
     source: Address
     onward: bytes | None  # the ephemeral key of the CREATE inside
     request: bytes | None  # at the last hop
+    held: list[float]  # from when until when
 
 
 @dataclass(frozen=True)
@@ -39,10 +43,23 @@ class Trail:
     relays: tuple[Machine, ...]
     request: Request
     body: bytes
+    held: list[float]  # by its first hop
 
     @property
     def cookie(self) -> bytes:
         return self.body[:COOKIE_SIZE]
+
+
+class _Timed:
+    """Stands before a hop, and notes when it last had a cell."""
+
+    def __init__(self, hop: Carried, held: list[float]) -> None:
+        self.on_link_lost = hop.on_link_lost
+        self._hop, self._held = hop, held
+
+    def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
+        self._held[1] = now
+        self._hop.on_cell(kind, body, now)
 
 
 class Auditor:
@@ -90,7 +107,10 @@ class Auditor:
             honestly(link, kind, circuit_id, body, now)
             if kind is Kind.CREATE and (plain := self._handshake) is not None:
                 onward, request = (plain[16:48], None) if body[0] else (None, Reader(plain).sized())
-                self.sightings[body[1:33]] = Sighting(relay, link.address, onward, request)
+                held = [now, now]
+                self.sightings[body[1:33]] = Sighting(relay, link.address, onward, request, held)
+                if hop := link.circuits.get(circuit_id):
+                    link.circuits[circuit_id] = _Timed(hop, held)
 
         links.on_stray = on_stray
 
@@ -99,13 +119,13 @@ class Auditor:
         found = []
         for sighting in self.sightings.values():
             if user := self.users.get(sighting.source[0]):
-                relays = [sighting.relay]
+                relays, held = [sighting.relay], sighting.held
                 while sighting and sighting.onward:
                     if sighting := self.sightings.get(sighting.onward):
                         relays.append(sighting.relay)
                 if sighting:
                     found.append(
-                        Trail(user, tuple(relays), Request(sighting.request[0]), sighting.request[1:])
+                        Trail(user, tuple(relays), Request(sighting.request[0]), sighting.request[1:], held)
                     )
         return found
 
@@ -126,6 +146,29 @@ class Auditor:
         for trail in self.trails():
             neighbours[trail.user, trail.request in AS_DOWNLOADER].add(trail.relays[0])
         return sum(bool(neighbours[a.user, True] & neighbours[b.user, False]) for a, b in self.connections())
+
+    def at_a_guard_of_the_downloader(self) -> int:
+        """Connections whose public end was at a relay while that was a first hop of the downloader."""
+        spans: defaultdict[tuple[Machine, Machine], list[Trail]] = defaultdict(list)
+        for trail in self.trails():
+            if len(trail.relays) > 1:
+                spans[trail.user, trail.relays[0]].append(trail)
+        return sum(
+            any(self._overlap(far, own) for own in spans[near.user, far.relays[0]])
+            for near, far in self.connections()
+            if len(far.relays) == 1
+        )
+
+    def known_to_one_relay(self) -> int:
+        """Connections whose two users one relay knew by address, in whatever roles and at whatever times."""
+        neighbours = defaultdict(set)
+        for sighting in self.sightings.values():
+            neighbours[self.users.get(sighting.source[0])].add(sighting.relay)
+        return sum(bool(neighbours[near.user] & neighbours[far.user]) for near, far in self.connections())
+
+    @staticmethod
+    def _overlap(one: Trail, other: Trail) -> bool:
+        return max(one.held[0], other.held[0]) + CLOSING_TIME < min(one.held[1], other.held[1])
 
     def addresses_were_read(self) -> bool:
         by_chance = self.decrypted_bytes * len(self.users) / 2**32

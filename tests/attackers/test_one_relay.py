@@ -1,15 +1,19 @@
 """The fifth promise: no single relay sees both ends. `one_relay.py` runs the same check at length."""
 
 import socket
+from unittest.mock import patch
 
 import pytest
 
+from lab import MBIT
 from lab.rigs.one_relay import audit, without_sides
 from lab.rigs.recording import Auditor
 from lab.rigs.rendezvous import Actor
 from lab.weather import ROUGH_WITHOUT_JITTER
-from lab.world import World
+from lab.world import SHARED, Original, World
 from lanternfish.directory import Side
+from lanternfish.onion import SeedGuards
+from lanternfish.store import SharedPath
 
 
 @pytest.mark.parametrize(("seed", "transfers"), [(101, 30), pytest.param(102, 250, marks=pytest.mark.slow)])
@@ -17,6 +21,7 @@ def test_no_relay_is_next_to_both_ends_or_reads_an_address(seed, transfers):
     found = audit(seed, transfers)
     assert found["channels"] >= transfers and 0 < found["to public seeders"] < found["channels"]
     assert found["next to both ends of anything"] == 0
+    assert found["public ends at a guard of the downloader"] == 0 < found["both users known to one relay"]
     assert found["short downloader paths"] == 0
     assert found["addresses read"] == 0
 
@@ -43,3 +48,34 @@ def test_the_check_fails_if_a_user_sends_its_address_along(spell):
             circuits.build(path, request, world.sim.now, on_open=ignore, on_cell=ignore, on_close=ignore)
         world.sim.run(3)
     assert auditor.addresses_were_read()
+
+
+def fetch_and_seed(relays: int, seeds_from: float) -> Auditor:
+    """From a public seeder. The downloader begins to seed something else part-way, or this from the start."""
+    auditor = Auditor()
+    with auditor.reading_everything():
+        world = World(1, ROUGH_WITHOUT_JITTER, relays=relays)
+        for relay in world.relays:
+            auditor.recruit(relay)
+        talk = Original.make("talk", [2_000_000])
+        auditor.follow(world.seeder(talk, public=True, up=MBIT).machine)
+        world.settle()
+        reader = world.downloader(talk, seed=not seeds_from, circuits=8)
+        auditor.follow(reader.machine)
+        if seeds_from:
+            world.sim.run(seeds_from)
+            reader.disk.put(SHARED / "note", {"note": b"note"})
+            reader.machine.node.share(SharedPath.open(SHARED / "note", None, disk=reader.disk), world.sim.now)
+        world.sim.run_until(lambda: reader.saved_at, 120)
+    return auditor
+
+
+@pytest.mark.parametrize("seeds_from", [0, 8])
+def test_no_guard_of_a_downloader_carries_a_public_seeders_end(seeds_from):
+    assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() == 0
+    with patch.object(SeedGuards, "follow"):
+        assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() > 0
+
+
+def test_three_relays_suffice_for_a_public_seeder_and_a_downloader_who_seeds():
+    assert fetch_and_seed(3, 0).connections()

@@ -9,7 +9,7 @@ from lanternfish.directory.client import DirectoryClient, PathSelector
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import ShareUri
-from lanternfish.onion import Circuits
+from lanternfish.onion import Circuits, SeedGuards
 from lanternfish.rendezvous.client import PreemptiveCircuits
 from lanternfish.rendezvous.service import Listener
 from lanternfish.store import Destination, Source
@@ -27,6 +27,7 @@ class UserNode:
         self.links = Links(host, testing=network.testing)
         self.receive = self.links.receive
         self._circuits: dict[Side, Circuits] = {}
+        self._seed_guards = SeedGuards(host)
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
         self._listeners: dict[tuple[bool, int], Listener] = {}  # by whether it is public, and by slot
         self._sides: list[Side] | None = None
@@ -41,9 +42,10 @@ class UserNode:
     def circuits(self, side: Side) -> Circuits:
         """Made on first use: someone who only downloads must never contact the other side's relays."""
         if side not in self._circuits:
-            self._circuits[side] = Circuits(
-                self.host, self.links, PathSelector(self.host, self.directory_client, side)
-            )
+            paths = PathSelector(self.host, self.directory_client, side)
+            circuits = self._circuits[side] = Circuits(self.host, self.links, paths, self._seed_guards)
+            if side is Side.SEED:
+                self._seed_guards.follow(paths, circuits.busy)
         return self._circuits[side]
 
     def use_sides(self, sides: list[Side], now: float) -> None:
@@ -92,6 +94,8 @@ class UserNode:
                 self.host, circuits, self.directory_client, uri, owner, now, circuit_pool, self._downlink
             )
 
+        if seed:
+            self.circuits(Side.SEED)  # so that its guards are known before any rendezvous point is chosen
         download = Download(
             self.host,
             uri,

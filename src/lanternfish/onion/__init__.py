@@ -9,6 +9,7 @@ from lanternfish.onion.circuit_end import CircuitEnd, Service
 from lanternfish.onion.circuits import Circuits
 from lanternfish.onion.handshake import MAX_REPLY, MAX_REQUEST
 from lanternfish.onion.layers import CARRY
+from lanternfish.onion.seed_guards import SeedGuards
 
 __all__ = [
     "CARRY",
@@ -18,5 +19,6 @@ __all__ = [
     "CircuitEnd",
     "Circuits",
     "Closed",
+    "SeedGuards",
     "Service",
 ]

@@ -39,6 +39,7 @@ class Closed(Enum):
     GUARD_LOST = "the first relay does not answer"
     DESTROYED = "a relay closed the circuit"
     SILENT = "the circuit went silent"
+    OWN_GUARD = "its last relay has become one of our entry relays"
 
 
 _NEXT_HOP_FAILURES = {
@@ -132,6 +133,10 @@ class Circuit:
 
     def close(self, now: float) -> None:
         self._end(None, now)
+
+    def abort(self, why: Closed, now: float) -> None:
+        """Unlike `close`, this tells the circuit's user."""
+        self._end(why, now)
 
     def _expire(self, now: float) -> None:
         if self._proposal is None:

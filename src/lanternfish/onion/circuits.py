@@ -9,14 +9,18 @@ from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.onion.circuit import Circuit, Closed
 from lanternfish.onion.handshake import Report
+from lanternfish.onion.seed_guards import SeedGuards
 from lanternfish.onion.unknown_circuits import UnknownCircuits
 
 BACKLOGGED_ABOVE = 0.25
 
 
 class Circuits:
-    def __init__(self, host: Host, links: Links, paths: PathSelector) -> None:
+    def __init__(
+        self, host: Host, links: Links, paths: PathSelector, seed_guards: SeedGuards | None = None
+    ) -> None:
         self.paths = paths
+        self.seed_guards = seed_guards or SeedGuards(host)  # both roles of a user share it
         self.busy: Counter[bytes] = Counter()  # open or building circuits through each relay, by id
         self._host = host
         self.links = links

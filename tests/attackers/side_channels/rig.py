@@ -187,11 +187,14 @@ class Hunt:
 class Prober(Actor):
     """An ordinary client, which builds whatever circuits it likes and times them."""
 
-    def time(self, path: Sequence[Relay], done: Callable[[float], object], now: float) -> None:
+    def time(
+        self, path: Sequence[Relay], done: Callable[[float], object], now: float, keep: bool = False
+    ) -> None:
         """`done` gets the seconds that the build took, or infinity if it failed."""
 
         def opened(_reply: bytes, then: float) -> None:
-            self.host.timer(circuit.close, then)
+            if not keep:
+                self.host.timer(circuit.close, then)
             done(then - now)
 
         link = self.node.links.connect(path[0].address, path[0].key, now)

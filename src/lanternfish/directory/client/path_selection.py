@@ -6,7 +6,7 @@ that we choose share a relay, a family or a subnet.
 """
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import lru_cache
 from types import MappingProxyType
@@ -19,7 +19,7 @@ from lanternfish.directory.client.guards import Guards
 from lanternfish.directory.client.weights import Load, Pool, Weights
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.relays import Relay, RelayList, Side
-from lanternfish.host import Host, trim
+from lanternfish.host import Host, ignore, trim
 
 GUARDS, GUARD_TERM = 6, 120 * DAY
 MIDDLES, MIDDLE_TERM = 8, 12 * DAY
@@ -62,6 +62,7 @@ class PathSelector:
         self._listed = RelayList(0, ())
         self._weights = Weights(self._listed)
         self._review_at = -math.inf
+        self.on_guards: Callable[[list[Relay], float], None] = ignore  # told before anybody can use them
         directory_client.on_answer.append(self._guards.heard)
 
     def listed(self, relay_id: bytes) -> Relay | None:
@@ -69,7 +70,9 @@ class PathSelector:
 
     def guards(self, now: float) -> list[Relay]:
         self._review(now)
-        return self._guards.in_use(now)
+        guards = self._guards.in_use(now)
+        self.on_guards(guards, now)
+        return guards
 
     def choose(
         self,

@@ -58,7 +58,11 @@ class RendezvousCircuit:
         self._invited: _Invited | None = None
         self._deadline = host.timer(self._fail)
         self._retry = host.timer(self._send_again)
-        path = circuits.paths.choose(now, last_side=Side.SEED if seed_side else None, busy=circuits.busy)
+        ours = circuits.seed_guards.current(now) if seed_side else []
+        last = circuits.paths.pick(now, side=Side.SEED, avoid=ours) if ours else None
+        self._only_guards = bool(ours) and last is None  # the network has no other `seed` relay
+        last_side = Side.SEED if seed_side else None
+        path = circuits.paths.choose(now, last=last, last_side=last_side, busy=circuits.busy)
         if path is None:
             self._deadline.set(now + NO_PATH_PAUSE)
             return
@@ -80,10 +84,11 @@ class RendezvousCircuit:
         return self._invited is not None and self._deadline.armed
 
     def suits(self, descriptor: SeederDescriptor) -> bool:
-        """A public seeder is next to the rendezvous point, which therefore has to be on its side."""
-        return self._circuit is not None and (
-            not descriptor.public or self.circuit.path[-1].side is Side.SEED
-        )
+        """A public seeder is next to the rendezvous point, which must be on its side, and not our guard."""
+        if self._circuit is None or not descriptor.public:
+            return self._circuit is not None
+        point = self.circuit.path[-1]
+        return point.side is Side.SEED and (self._only_guards or point not in self._circuits.seed_guards)
 
     def crosses(self, relay: Relay) -> bool:
         return self._circuit is not None and relay in self._circuit.path
@@ -103,6 +108,8 @@ class RendezvousCircuit:
         It may come before `on_ready`.
         """
         assert self._invited is None and len(hello) <= MAX_HELLO
+        if descriptor.public and not self._only_guards:
+            self._circuits.seed_guards.watch(self.circuit)
         day = day_of(uri, self._host.unix_time(now))
         invitation = Invitation(day, self.circuit.path[-1].id, self._cookie, hello).encode()
         try:

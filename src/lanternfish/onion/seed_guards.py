@@ -1,0 +1,47 @@
+"""The guards through which a user seeds, as its downloads must know them.
+
+A public seeder is next to the rendezvous point, which is a `seed` relay. If that were also one of the
+downloader's own guards, it would have both addresses, and could match the two by timing.
+"""
+
+from collections.abc import Mapping
+from functools import partial
+
+from lanternfish.directory import Relay
+from lanternfish.directory.client import PathSelector
+from lanternfish.host import Host
+from lanternfish.onion.circuit import Circuit, Closed
+
+
+class SeedGuards:
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._paths: PathSelector | None = None  # until the user seeds
+        self._relays: dict[bytes, Relay] = {}  # by id
+        self._watched: list[Circuit] = []
+
+    def __contains__(self, relay: Relay) -> bool:
+        return relay.id in self._relays
+
+    def follow(self, paths: PathSelector, busy: Mapping[bytes, int]) -> None:
+        self._paths = paths
+        paths.on_guards = partial(self._update, busy)
+
+    def current(self, now: float) -> list[Relay]:
+        if self._paths is not None:
+            self._paths.guards(now)
+        return list(self._relays.values())
+
+    def watch(self, circuit: Circuit) -> None:
+        """It leads to a public seeder, so it is closed if its last hop becomes a guard."""
+        self._watched = [other for other in self._watched if not other.closed] + [circuit]
+
+    def _update(self, busy: Mapping[bytes, int], in_use: list[Relay], now: float) -> None:
+        new = {relay.id: relay for relay in in_use if relay not in self}
+        # One that has stood down is still a guard to the circuits that it has.
+        self._relays = {
+            id: relay for id, relay in self._relays.items() if relay in in_use or id in busy
+        } | new
+        for circuit in self._watched if new else ():
+            if circuit.path[-1].id in new:
+                self._host.timer(partial(circuit.abort, Closed.OWN_GUARD), now)

@@ -1,0 +1,45 @@
+"""Each attack in `side_channels/` works without its fix, and not with it. Its command runs it at length."""
+
+import pytest
+
+from lanternfish.directory import Side
+from tests.attackers.side_channels import load_reports, round_trips, same_seeder, seeding_daemon, warm_links
+from tests.attackers.side_channels.both_addresses import shares
+from tests.attackers.side_channels.rig import Setting
+
+SEEDS = 1, 2, 3
+
+
+@pytest.mark.parametrize(
+    ("attack", "side", "relays", "seconds"),
+    [
+        (warm_links, Side.SEED, 200, 30),
+        (round_trips, Side.SEED, 300, 100),
+        pytest.param(warm_links, Side.DOWNLOAD, 200, 1500, marks=pytest.mark.slow),
+        pytest.param(round_trips, Side.DOWNLOAD, 300, 100, marks=pytest.mark.slow),
+        pytest.param(load_reports, Side.SEED, 200, 400, marks=pytest.mark.slow),
+        pytest.param(load_reports, Side.DOWNLOAD, 200, 400, marks=pytest.mark.slow),
+    ],
+    ids=lambda value: getattr(value, "__name__", str(value)).rpartition(".")[2],
+)
+def test_guards_are_found_only_without_the_fix(attack, side, relays, seconds):
+    def hits(fixed: bool) -> int:
+        return sum(attack.attack(Setting(seed, relays, seconds, side, fixed)).hits for seed in SEEDS)
+
+    # Of nine guards. Chance gives about a half, and four once in a thousand runs.
+    assert hits(fixed=True) < 4 <= hits(fixed=False)
+
+
+@pytest.mark.slow
+def test_a_download_guard_finds_a_seeder_only_if_it_keeps_download_circuits():
+    assert sum(seeding_daemon.picks_the_seeder(seed, stands_by=True) for seed in SEEDS) >= 2
+    assert not any(seeding_daemon.picks_the_seeder(seed, stands_by=False) for seed in SEEDS)
+
+
+def test_collections_are_linked_by_their_middles_unless_each_has_a_home():
+    assert same_seeder.middles_in_common(1, one_home=True, relays=300) >= 3
+    assert same_seeder.middles_in_common(1, one_home=False, relays=300) < 3
+
+
+def test_a_relay_seldom_knows_both_users_in_a_large_network():
+    assert all(0 < share < 0.1 for share in shares(300).values())
