@@ -4,6 +4,7 @@ python -m tests.attackers.side_channels round_trips --seeds 30 --relays 3000 [--
 """
 
 import importlib
+import statistics
 from concurrent.futures import ProcessPoolExecutor
 
 import click
@@ -27,12 +28,14 @@ def main(name, seeds, relays, seconds, downloader, without_fix, cities, jobs) ->
     settings = [
         Setting(seed, relays, seconds, side, not without_fix, weather) for seed in range(1, seeds + 1)
     ]
-    hits = chance = 0
+    hits, chance, places = 0, 0.0, []
     with ProcessPoolExecutor(jobs) as pool:
         attack = importlib.import_module(f"{__package__}.{name}").attack
         for seed, result in enumerate(pool.map(attack, settings), 1):
             click.echo(f"seed {seed}: the true guards rank {result.ranks} of {result.candidates}")
             hits, chance = hits + result.hits, chance + result.chance
+            places += [(rank - 0.5) / result.candidates for rank in result.ranks]
+    click.echo(f"their mean place is {statistics.mean(places):.2f}, where 0 is first and chance gives 0.5")
     click.echo(
         f"true guards among the best {BEST}: {hits}, {hits / chance:.1f} times the {chance:.1f} of chance"
     )

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
+from types import SimpleNamespace
 from unittest.mock import patch
 
 from lab import MBIT, Simulator, Weather
@@ -85,7 +86,7 @@ class Net:
             up = 5 * MBIT * (1 - random.random() * (1 - (5 / 150) ** 0.8)) ** (-1 / 0.8)
             machine = self.sim.machine(f"relay{number}", up=up, down=4 * up, buffer=0.25)
             key, side = PrivateKey(random.randbytes(32)), list(Side)[number % 2]
-            relay = Relay(key.public, machine.address, side, int(up), place=random.randbytes(4))
+            relay = Relay(key.public, machine.address, side, int(up))
             self.machines[relay], self._keys[relay] = machine, key
         self.listed = RelayList(UNIX_TIME_AT_START, self.machines)
         self.at = {relay.address: relay for relay in self.machines}
@@ -108,13 +109,17 @@ class Net:
         return Result([n for n, relay in enumerate(candidates, 1) if relay in guards], len(candidates))
 
 
+def _unpublished(host, links, directory_client, identity, *_) -> SimpleNamespace:
+    return SimpleNamespace(onion_keys=[identity])
+
+
 @contextmanager
 def running(setting: Setting) -> Iterator[Net]:
     net = Net(setting)
     with (
         patch.object(DirectoryClient, "_restore", lambda client: setattr(client, "current", net.listed)),
         patch.object(DirectoryClient, "_advance", ignore),
-        patch("lanternfish.node.relay.RelayPublisher"),
+        patch("lanternfish.node.relay.RelayPublisher", _unpublished),
     ):
         for relay in net.machines:
             net.start(relay)
