@@ -4,16 +4,17 @@ python -m benchmarks.defences yardstick/workloads/storm.json --scale 0.1 --seeds
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
 from unittest.mock import patch
 
 from lab.options import new_parser
 from lab.rehearsal import Rehearsal
 from lab.rigs.one_relay import without_sides
+from lab.rigs.onion import without_dummy_handshakes
 from lab.workload import Cast, Workload
 from lanternfish.directory.client import PathSelector
-from lanternfish.relay import admission
+from lanternfish.relay import admission, padding
 
 
 @contextmanager
@@ -48,11 +49,24 @@ def without_lasting_guards() -> Iterator[None]:
         yield
 
 
+def without_padding() -> AbstractContextManager[object]:
+    return patch.object(padding, "PADDED_RTT", 0)
+
+
+@contextmanager
+def without_timing_defences() -> Iterator[None]:
+    """Padding needs the handshakes, so they cannot be taken away alone."""
+    with without_padding(), without_dummy_handshakes():
+        yield
+
+
 WITHOUT = {
     "nothing": nullcontext,
     "sides": without_sides,
     "middles": without_lasting_middles,
     "entries": without_lasting_guards,
+    "padding": without_padding,
+    "timing": without_timing_defences,
     "rations": lambda: patch.object(admission, "MIN_HANDSHAKES", 1e9),
 }
 

@@ -1,8 +1,10 @@
 """Real links, circuits and relays in the simulator, with a fixed relay list in place of directories."""
 
 from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from types import SimpleNamespace
+from unittest.mock import patch
 
 from lab import MBIT, Simulator, Weather
 from lanternfish.crypto import PrivateKey
@@ -14,6 +16,19 @@ from lanternfish.relay import Forwarder
 
 ECHO, REFUSE, ONCE, MEET = b"\1", b"\2", b"\3", b"\4"
 SAY = 16
+
+
+def without_dummy_handshakes() -> AbstractContextManager[object]:
+    """Relays use a link at once, whoever opened it."""
+    handshake = Links.handshake
+
+    def only_if_needed(links, address, key, now, done):
+        if (address, key) in links._outgoing:
+            links.host.timer(lambda now: done(True, now), now)
+        else:
+            handshake(links, address, key, now, done)
+
+    return patch.object(Links, "handshake", only_if_needed)
 
 
 class BareRelay:

@@ -7,10 +7,9 @@ Its own probes open the links, so it waits for them to close between rounds.
 from collections import Counter
 from contextlib import nullcontext
 from random import Random
-from unittest.mock import patch
 
-from lanternfish.directory import Relay
-from lanternfish.link import Links
+from lab.rigs.onion import without_dummy_handshakes
+from lanternfish.directory import Relay, Side
 from lanternfish.link.outgoing import IDLE_TIMEOUT, KEEPALIVE_INTERVAL
 from tests.attackers.side_channels.rig import Hunt, Prober, Result, Setting, running
 
@@ -21,20 +20,8 @@ NO_SLOWER = 0.04  # half of the shortest round trip
 CANDIDATES_PER_S = 25
 
 
-def without_the_fix():
-    handshake = Links.handshake
-
-    def only_if_needed(links, address, key, now, done):
-        if (address, key) in links._outgoing:
-            links.host.timer(lambda now: done(True, now), now)
-        else:
-            handshake(links, address, key, now, done)
-
-    return patch.object(Links, "handshake", only_if_needed)
-
-
 def attack(setting: Setting) -> Result:
-    with running(setting) as net, nullcontext() if setting.fixed else without_the_fix():
+    with running(setting) as net, nullcontext() if setting.fixed else without_dummy_handshakes():
         sim, hunt, prober = net.sim, Hunt(net, setting.side), Prober(net)
         candidates, warm = net.candidates(setting.side), Counter[Relay]()
 
@@ -51,7 +38,7 @@ def attack(setting: Setting) -> Result:
         end, beyond = sim.now + setting.seconds, [hunt.spy.relay]
         while sim.now < end:
             hunt.spy.round_trips.clear()
-            hunt.provoke(60 if setting.side.value == "seed" else MIDDLES // 2, gap=0.25)
+            hunt.provoke(60 if setting.side is Side.SEED else MIDDLES // 2, gap=0.25)
             middles = list(hunt.spy.round_trips)[:MIDDLES]
             for guard in candidates:
                 for middle in middles:
