@@ -10,7 +10,6 @@ from lanternfish.store import Destination, StoreError
 from lanternfish.swarm.download import Download
 
 QUEUE = "orders"
-WATCH_INTERVAL = 0.2
 
 
 class Order:
@@ -29,7 +28,7 @@ class Order:
         largest: int | None = None,
         task: str | None = None,
     ) -> None:
-        self.moved_at = now  # when it last made progress
+        self._placed_at = now
         self._user = user
         self._uri = uri
         self._on_end = on_end
@@ -38,14 +37,18 @@ class Order:
         self._largest = largest
         self._task = task
         self._download: Download | None = None
-        self._progress: object = None
         self._closed = False
-        self._timer = user.host.timer(self._watch)
+        self._bell = user.host.timer(self._on_news)
         user.host.run(QUEUE, claim, self._on_claimed, self._on_refused)
+
+    @property
+    def moved_at(self) -> float:
+        """When it last made progress, or was held up by our own disk or limit, which no seeder could help."""
+        return self._download.active_at if self._download else self._placed_at
 
     def close(self, now: float) -> None:
         self._closed = True
-        self._timer.cancel()
+        self._bell.close()
         if self._download:
             self._download.close(now)
 
@@ -56,7 +59,7 @@ class Order:
         self._download = self._user.get(
             self._uri, destination, now, seed=self._seed, files=self._files, task=self._task
         )
-        self._timer.set(now)
+        self._download.bell = self._bell
 
     def _on_refused(self, error: Exception, now: float) -> None:
         if not isinstance(error, StoreError | OSError):
@@ -64,26 +67,18 @@ class Order:
         if not self._closed:
             self._fail(str(error), now)
 
-    def _watch(self, now: float) -> None:
+    def _on_news(self, now: float) -> None:
         download = self._download
         assert download
         if download.manifest and self._largest is not None and download.manifest.total_bytes > self._largest:
             self._fail(f"{download.manifest.name} is larger than it may be", now)
         elif download.saved:
+            self._bell.close()
             if not self._seed:
                 self.close(now)
             self._on_end(download.saved, now)
         elif download.closed:
             self._on_end(None, now)
-        else:
-            # With every piece in hand it is only waiting for its own disk, which no seeder could hasten.
-            # Nor could one hasten a download that the user's limit holds back.
-            checking = download.store is not None and download.verified_bytes == download.total_bytes
-            # Chunks count too: on a thin line a manifest or a piece can take minutes to become whole.
-            progress = download.verified_bytes, download.fetch.table.received_chunks if download.fetch else 0
-            if checking or download.is_throttled(now) or progress != self._progress:
-                self._progress, self.moved_at = progress, now
-            self._timer.set(now + WATCH_INTERVAL)
 
     def _fail(self, message: str, now: float) -> None:
         self.close(now)

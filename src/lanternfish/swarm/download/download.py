@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from lanternfish.host import Host
+from lanternfish.host import Host, Timer
 from lanternfish.manifest import BadManifest, Manifest, ShareUri
 from lanternfish.store import Destination, PieceSet, PieceStore, StoreError
 from lanternfish.swarm import bits
@@ -54,6 +54,8 @@ class Download:
         self.held = PieceSet()
         self.saved: Path | None = None
         self.closed = False
+        self.bell: Timer | None = None  # its owner's, which is set off whenever there is news
+        self.active_at = now  # when it was last seen to wait for anything but seeders
         self.verified_bytes = self.total_bytes = 0
         self._host = host
         self._destination = destination
@@ -239,10 +241,14 @@ class Download:
         self._rate += ((chunks - self._chunks_seen) * CHUNK / WATCH_INTERVAL - self._rate) / 2
         if chunks != self._chunks_seen:
             self._chunks_seen, self._moved_at = chunks, now
+        # Chunks count, since on a thin line a manifest or a piece can take minutes to become whole.
+        all_here = self.store is not None and self.verified_bytes == self.total_bytes
+        if self._moved_at == now or all_here or self.is_throttled(now):
+            self.active_at = now
         waiting = None
         if self._disk_queue.trouble:
             waiting = Wait("disk", self._disk_queue.trouble, DISK_RETRY)
-        elif self.store and self.verified_bytes == self.total_bytes and not self.saved:
+        elif all_here and not self.saved:
             waiting = Wait("checking", "making sure that the stored pieces are intact")
         elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY:
             waiting = self.fetch.pool.waiting(now)
@@ -252,3 +258,5 @@ class Download:
 
     def _report(self, event: str, **fields: object) -> None:
         self._host.report(event, link=str(self.uri), **fields, **self.labels)
+        if self.bell:
+            self.bell.set(0)
