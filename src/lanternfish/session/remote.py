@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from lanternfish.client.events import Event
     from lanternfish.client.transfers import ResumeData
 
-RECONNECT_AFTER = 1
+RECONNECT_AFTER = 0.4  # so that even one whose stream is cut for want of room shows progress twice a second
 ABSENT = (FileNotFoundError, NotADirectoryError, ConnectionError)
 
 # The API's method for each kind of errand.
@@ -74,11 +74,9 @@ class Remote:
         from lanternfish.client.events import Waiting, from_json
 
         latest: dict[type, Event] = {}
-        absence = Waiting(
-            "daemon", "it has stopped, and will carry on when it is started again", RECONNECT_AFTER
-        )
         while True:
             told = dict(latest)  # each connection begins with a recap, of which some is no news
+            cause = None if method == "follow" else "it has stopped, or too many commands are waiting for it"
             try:
                 with contextlib.closing(listen(self._path, method, params)) as lines:
                     for line in lines:
@@ -89,7 +87,8 @@ class Remote:
                         if told.pop(type(event), None) != event:
                             yield event
             except (*ABSENT, TimeoutError):
-                if latest.get(Waiting) != absence:
-                    latest[Waiting] = absence
-                    yield absence
+                cause = "it has stopped, and will carry on when it is started again"
+            if cause and latest.get(Waiting) != (wait := Waiting("daemon", cause, RECONNECT_AFTER)):
+                latest[Waiting] = wait
+                yield wait
             time.sleep(RECONNECT_AFTER)
