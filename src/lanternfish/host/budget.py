@@ -27,13 +27,13 @@ PROGRAM = 42 * MIB  # the interpreter, our code and a list of 3,000 relays
 SOCKET_BUFFERS = Share(32 * MIB, 2 * 2 * 2)  # so an entry is a byte to ask for
 
 TABLES = (
-    INCOMING_LINKS := Share(40 * MIB, 8 * KIB),
+    INCOMING_LINKS := Share(37 * MIB, 8 * KIB),
     OUTGOING_LINKS := Share(21 * MIB, 7 * KIB),  # no stranger can offer them new keys
     HALF_OPEN_LINKS := Share(5376 * KIB, 2688),  # with its REPLY, and the allowances of two addresses
     # With an introduction circuit, a reader or a rendezvous point, and two sources.
     HOPS := Share(36 * MIB, 6 * KIB),
-    QUEUED_CELLS := Share(18688 * KIB, 1408),
-    DELAYED_CELLS := Share(2816 * KIB, 1408),
+    QUEUED_CELLS := Share(22 * MIB, 1408),  # 2,000 circuits may each have eight cells spared
+    DELAYED_CELLS := Share(2 * MIB, 1472),
     REMEMBERED_HANDSHAKES := Share(1 * MIB, 256),
     HELD_CELLS := Share(2816 * KIB, 1408),
     REPLAY_MARKS := Share(6 * MIB, 96),
