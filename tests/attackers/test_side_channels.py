@@ -14,7 +14,7 @@ SEEDS = 1, 2, 3
     ("attack", "side", "relays", "seconds"),
     [
         (warm_links, Side.SEED, 200, 30),
-        (round_trips, Side.SEED, 300, 100),
+        pytest.param(round_trips, Side.SEED, 300, 100, marks=pytest.mark.slow),
         pytest.param(warm_links, Side.DOWNLOAD, 200, 1500, marks=pytest.mark.slow),
         pytest.param(round_trips, Side.DOWNLOAD, 300, 100, marks=pytest.mark.slow),
         pytest.param(load_reports, Side.SEED, 200, 400, marks=pytest.mark.slow),

@@ -73,7 +73,7 @@ def picks_the_seeder(seed: int, stands_by: bool) -> bool:
                 sim.run(3)
 
         def rise(link) -> float:
-            return statistics.mean(times[link, True]) - statistics.mean(times[link, False])
+            return statistics.median(times[link, True]) - statistics.median(times[link, False])
 
         return max(clients, key=rise) is used[guard]
 
