@@ -11,9 +11,12 @@ from lab.simulator import SOCKET_BUFFER
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network, Relay, Side, show_address
 from lanternfish.directory.client.client import MEMORY
+from lanternfish.directory.relay import onion_keys
+from lanternfish.directory.relays import ONION_KEY
 from lanternfish.host import Host, Node
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
+from lanternfish.wire import NO_EXTENSIONS
 
 STARTING = 20  # over which the relays come up
 
@@ -45,8 +48,12 @@ class Founded:
             machine = self._computer(f"relay{number}", up, down, buffer_ms / 1000)
             machine.cores, machine.socket_buffer = relay_cores * scale, round(SOCKET_BUFFER * scale)
             keys[machine], side = PrivateKey.generate(sim.random), sim.random.choice(list(Side))
-            place = sim.random.randbytes(4)
-            self.relays[machine] = Relay(keys[machine].public, machine.address, side, round(up), place=place)
+            onion_key = PrivateKey.generate(sim.random)
+            machine.memory[onion_keys.MEMORY] = bytes(16) + onion_key.secret
+            extensions = NO_EXTENSIONS | {ONION_KEY: onion_key.public}
+            self.relays[machine] = Relay(
+                keys[machine].public, machine.address, side, round(up), extensions=extensions
+            )
         self.document = consensus_of(self.relays.values(), network=self.network).document()
         for machine in self.authorities:
             machine.cores = authority_cores

@@ -34,5 +34,5 @@ def share_lists() -> None:
         Consensus.document, lambda held, since=0, base=None: (id(held), since, id(base))
     )
     client.decode_records = _cached(client.decode_records, lambda records, known: id(records))
-    client.RelayList = _cached(client.RelayList, lambda serial, relays: serial)
+    client.RelayList = _cached(client.RelayList, lambda serial, *_: serial)
     path_selection._weigh = lru_cache(KEPT)(Weights)
