@@ -70,8 +70,8 @@ class Gate:
         uplink: Uplink,
         new_index: Callable[[], bytes],
         is_relay: Callable[[Address], bool],
+        is_busy: Callable[[], bool],
         testing: bool,
-        longest_backlog: float,
     ) -> None:
         self.identity = identity
         self.half_open: dict[bytes, HalfOpen] = {}  # by our index
@@ -79,8 +79,8 @@ class Gate:
         self._uplink = uplink
         self._new_index = new_index
         self._is_relay = is_relay
+        self._is_busy = is_busy
         self._testing = testing
-        self._longest_backlog = longest_backlog
         # With the address in the key, a HELLO replayed from elsewhere cannot collect this one's reply.
         self._by_hello: dict[tuple[bytes, Address], HalfOpen] = {}
         self._reset_key = derive(identity.secret, b"lanternfish reset")  # must outlive a restart
@@ -145,14 +145,10 @@ class Gate:
         self.half_open[session.index] = self._by_hello[hello.mac, source] = entry
         return entry
 
-    @property
-    def _behind(self) -> bool:
-        return self._uplink.backlog_s > self._longest_backlog
-
     def _admits_unproven(self, repeat: bool, now: float) -> bool:
         if not repeat and (
             self._host.load > BUSY_LOAD
-            or self._behind
+            or self._is_busy()
             or not self._unproven.take(UNPROVEN_HANDSHAKES_PER_S, now)
         ):
             return False
@@ -164,7 +160,7 @@ class Gate:
             if netblock not in self._netblocks:
                 self._netblocks[netblock] = TokenBucket(NETBLOCK_BURST)
                 trim(self._netblocks, MAX_NETBLOCKS)
-            if self._behind or not self._netblocks[netblock].take(HANDSHAKES_PER_NETBLOCK_PER_S, now):
+            if self._is_busy() or not self._netblocks[netblock].take(HANDSHAKES_PER_NETBLOCK_PER_S, now):
                 return False
         return self._proven.take(PROVEN_HANDSHAKES_PER_S, now) and self._affords(
             self._proven_replies, REPLY_FRACTION, now

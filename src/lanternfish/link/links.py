@@ -42,19 +42,16 @@ class Links:
         identity: PrivateKey | None = None,
         ceiling: float | None = None,
         testing: bool = False,
-        longest_backlog: float = math.inf,
         most_outgoing: float = math.inf,
     ) -> None:
-        """While the uplink has more seconds than `longest_backlog` to send, strangers get no new links.
-
-        Beyond `most_outgoing`, the oldest link without circuits makes way. Those with circuits all stay.
-        """
+        """Beyond `most_outgoing`, the oldest link without circuits makes way. Those with circuits stay."""
         self.host = host
         self.testing = testing  # many nodes may share an address
         self.uplink = Uplink(host, UplinkEstimator(ceiling, self._ask_others))
         self.on_stray: Callable[[Link, Kind, int, bytes, float], None] = self._drop_stray
         self.headings: dict[int, Callable[[Link, bytes, float], None]] = {}
         self.is_relay: Callable[[Address], bool] = lambda address: False
+        self.is_busy: Callable[[], bool] = lambda: False  # while it is, only relays get new links
         self.behind_nat = identity is None
         self.by_index: dict[bytes, tuple[SealedLink, Session]] = {}
         self.dialling: dict[bytes, OutgoingLink] = {}  # by the index of the session to come
@@ -72,8 +69,8 @@ class Links:
             self.uplink,
             self.new_index,
             lambda address: self.is_relay(address),
+            lambda: self.is_busy(),
             testing,
-            longest_backlog,
         )
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:

@@ -18,7 +18,7 @@ from lanternfish.wire import Address, Malformed
 # Copies of the HELLO in each round, and the wait after it.
 HELLO_ROUNDS = ((2, 0.35), (2, 0.35), (3, 0.4), (3, 0.4), (4, 0.5), (4, 0.5), (5, 0.5), (5, 2.0))
 # For a neighbour that everybody needs. Its silence is more likely a crowd than loss, and copies add to it.
-GENTLE_HELLO_ROUNDS = ((2, 0.35), (2, 0.45), (1, 0.7), (1, 1.2), (1, 2.3))
+GENTLE_HELLO_ROUNDS = ((1, 0.5), (1, 1.5), (1, 3.0))
 GENTLE_PING_ROUNDS, GENTLE_ROUND_TIME = (0, 1, 1), 1.5
 
 # Cells kept while links open. Beyond either limit new ones are dropped.
@@ -50,9 +50,9 @@ class OutgoingLink(SealedLink):
         "_cookie",
         "_creating_since",
         "_dialler",
+        "_gently",
         "_held",
         "_hello_round",
-        "_hello_rounds",
         "_index",
         "_initiator",
         "_keyed_at",
@@ -76,7 +76,7 @@ class OutgoingLink(SealedLink):
         self._held: list[tuple[FlowQueue, Held | None]] = []
         self._unanswered_creates: set[int] = set()
         self._creating_since = now
-        self._hello_rounds = GENTLE_HELLO_ROUNDS if gently else HELLO_ROUNDS
+        self._gently = gently
         if gently:
             self._ping_rounds, self._round_time = GENTLE_PING_ROUNDS, GENTLE_ROUND_TIME
         self._hello_round = 0
@@ -87,6 +87,10 @@ class OutgoingLink(SealedLink):
     def kept_waiting(self) -> bool:
         return bool(self._cookie) and not self._token
 
+    @property
+    def _hello_rounds(self) -> tuple[tuple[int, float], ...]:
+        return GENTLE_HELLO_ROUNDS if self._gently else HELLO_ROUNDS
+
     def answered(self, datagram: bytes, now: float) -> None:
         """Takes what may be a REPLY or a COOKIE."""
         assert self._initiator
@@ -95,7 +99,7 @@ class OutgoingLink(SealedLink):
         if cookie := handshake.read_cookie(self._initiator.message, datagram):
             if cookie != self._cookie:
                 first, self._cookie = not self._cookie, cookie
-                self._say_hello(2 * first, now)
+                self._say_hello(self._hello_rounds[0][0] * first, now)
         elif self._finish(datagram[INDEX : INDEX + handshake.REPLY], now):
             self._report_handshake(True, now)
             self._opened(now)
@@ -161,7 +165,8 @@ class OutgoingLink(SealedLink):
             self._keyed_at = now
         copies, wait = self._hello_rounds[self._hello_round]
         self._hello_round += 1
-        self._say_hello(copies, now)
+        if not (self._gently and self._cookie):  # silence after a cookie is its way of saying no
+            self._say_hello(copies, now)
         self._timer.set(now + wait)
 
     def _initiate(self, prologue: bytes) -> Initiator:
@@ -208,7 +213,7 @@ class OutgoingLink(SealedLink):
                 flow_queue.wake(now)
         # The other end has no link until a cell comes, and our gauge no base until one returns.
         self.ping(now)
-        for delay in CALIBRATION_PINGS if self._dialler.behind_nat else ():
+        for delay in CALIBRATION_PINGS if self._dialler.behind_nat and not self._gently else ():
             self._host.timer(self._calibrate, now + delay)
 
     def _report_handshake(self, answered: bool, now: float) -> None:

@@ -12,8 +12,6 @@ from lanternfish.scanner import Scanner
 from lanternfish.wire import Address
 
 USUAL_BANDWIDTH = 100e6 / 8
-# Whoever gets a link asks for more. With a longer queue answers come late, and are all asked for again.
-MAX_BACKLOG = 0.25
 
 
 class AuthorityNode:
@@ -30,11 +28,7 @@ class AuthorityNode:
         self.host = host
         keys = AuthoritySecret(secret)
         self.links = Links(
-            host,
-            identity=PrivateKey(keys.link_secret),
-            ceiling=bandwidth,
-            testing=network.testing,
-            longest_backlog=MAX_BACKLOG,
+            host, identity=PrivateKey(keys.link_secret), ceiling=bandwidth, testing=network.testing
         )
         self.links.is_relay = self._is_listed
         self.authority = Authority(host, self.links, network, keys, bandwidth, now, advice)

@@ -28,7 +28,6 @@ MAX_ROUND = MINUTE
 MIN_PAUSE = 0.5  # between rounds, however often we are hurried
 UNHURRIED = 3  # relays and authorities hear of each new list, so their own rounds are only a backstop
 AT_REST = 2  # a user who chooses no paths asks this much less often, as each round costs a handshake
-MAX_RETRY = 8.0
 MIN_WAIT_FOR_A_TURN, MAX_WAIT_FOR_A_TURN = 4.0, 2 * MINUTE
 SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
 FELLOWS_ASKED = 3  # by a relay that an authority has turned away
@@ -73,6 +72,7 @@ class DirectoryClient:
         self._in_round = self._thorough = self._fellows_asked = False
         self._began = self._ended = self._next_source_at = -math.inf
         self._due_if_used = math.inf
+        self._authorities_at = -math.inf  # a user with guards leaves them alone until then, however hurried
         self._answers = self._source_count = self._silent_rounds = 0
         self._turned_away = False  # since the last answer
         self._busy_rounds = 0
@@ -99,7 +99,7 @@ class DirectoryClient:
         if not self._ever_answered and not self._busy_rounds:
             return "no directory has answered: check the network file, and that UDP can leave this machine"
         if self._busy_rounds:
-            return "the directories are busy with other newcomers: waiting for a turn"
+            return "the network is busy: its directories are serving other newcomers first"
         return "the directories have not signed a list yet: a majority of them must be running"
 
     def retry_in(self, now: float) -> int:
@@ -224,7 +224,8 @@ class DirectoryClient:
         caches = [(relay.address, relay.key) for relay in self._caches(now)]
         # The guards get the first chance even with a very old list: they may well be alive.
         stranded = self._silent_rounds >= SILENT_ROUNDS_BEFORE_AUTHORITIES
-        if not caches or stranded or (self.caught_up and self._age(now) > LONG_ABSENCE):
+        out_of_date = self.caught_up and self._age(now) > LONG_ABSENCE
+        if not caches or ((stranded or out_of_date) and now >= self._authorities_at):
             return caches + self._authorities()
         return caches
 
@@ -292,6 +293,8 @@ class DirectoryClient:
             self._publish(now)
 
     def _end_round(self, now: float) -> None:
+        if self._at_authorities and not self._answers:
+            self._authorities_at = now + min(2.0 ** min(self._silent_rounds, 16), self.periods.follow)
         for request in self._at_authorities:
             if request.link and self.current:
                 request.link.close(now)  # or it might go on pinging the authority, with nothing more to ask
@@ -314,7 +317,7 @@ class DirectoryClient:
             return longest * self._host.random.uniform(0.25, 1)
         retry = 2.0 ** min(self._silent_rounds - 1, 16)
         if not self.consensus.serial:
-            return min(retry, MAX_RETRY) if self._silent_rounds else self.periods.step
+            return min(retry, MAX_WAIT_FOR_A_TURN) if self._silent_rounds else self.periods.step
         usual = self.periods.follow * self.periods.stretch(len(self._relays))
         if self._caches is None:
             usual *= UNHURRIED

@@ -45,9 +45,15 @@ class DirectoryRequest:
     def ask(self, now: float, copies: int = 1) -> None:
         missing = [number for number in range(self._count) if number not in self._parts][:MAX_PARTS_ASKED]
         ask = Ask(self._held.serial, self._held.header.digest, self._name, tuple(missing)).encode()
-        self.link = self._links.connect(self.address, self._key, now, gently=self._gently)
-        for _ in range(copies):
-            self.link.send_message(Heading.ASK, ask, now)
+        previous, self.link = (
+            self.link,
+            self._links.connect(self.address, self._key, now, gently=self._gently),
+        )
+        if (
+            self.link.is_open or self.link is not previous
+        ):  # or else the last copies still wait for it to open
+            for _ in range(copies):
+                self.link.send_message(Heading.ASK, ask, now)
         self._last_asked = missing[-1]
         self._silent_asks += 1
         self.due = now + self._timeout()

@@ -28,7 +28,11 @@ KEPT_CONSENSUSES = 48
 KEPT_DOCUMENTS = KEPT_CONSENSUSES + 16  # more than strangers can make us build for one consensus
 KEPT_PARTS = budget.LIST_BYTES.entries // PART_SIZE  # of all documents. The largest has fewer
 
-BUSY_ABOVE = 0.15  # of queue in the uplink. Well below an asker's patience, or it would ask for all twice
+# Seconds of queue in an authority's uplink. Turning a stranger away costs one cell at the gate and about six
+# behind it, so the gate shuts first. Both are well below an asker's patience, or it would ask for all twice.
+SHUT_GATE_ABOVE = 0.1
+BUSY_ABOVE = 0.2
+MAX_LOAD = 0.9  # of the processor, beyond which the gate shuts too
 
 
 class DirectoryCache:
@@ -49,6 +53,8 @@ class DirectoryCache:
         self._keep(directory_client.consensus, 0)
         directory_client.on_consensus.append(self._keep)
         listen(host, links, Heading.ASK, self._on_ask)
+        if rationed:
+            links.is_busy = lambda: links.uplink.backlog_s > SHUT_GATE_ABOVE or host.load > MAX_LOAD
 
     def _keep(self, consensus: Consensus, now: float) -> None:
         self._names.clear()

@@ -1,0 +1,99 @@
+"""A refusal or a silence makes a client ask an authority less, and costs the authority little."""
+
+from functools import partial
+
+import pytest
+
+from lab import MBIT, Simulator, Weather
+from lab.processor import Computer, metered
+from lab.rigs.directory import NETWORK, consensus_of, made_up
+from lab.weather import ROUGH
+from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.client.client import MEMORY
+from lanternfish.link import Links
+from tests.directory.test_rush import Kiosk, Newcomer
+
+
+def open_kiosks(sim, relays=300, **options):
+    document = consensus_of([made_up(n) for n in range(relays)]).document()
+    machines = [sim.machine(name, **options) for name in "abc"]
+    for machine, name in zip(machines, "abc", strict=True):
+        machine._move((f"30.{ord(name)}.0.1", 7000))
+        machine.memory = {MEMORY: document}
+        machine.start(partial(Kiosk, name, NETWORK, 100 * MBIT))
+    return machines
+
+
+def sent_in(seconds, sim, machine):
+    before = machine.up.packets
+    sim.run(seconds)
+    return machine.up.packets - before
+
+
+def test_a_newcomer_who_hears_nothing_asks_ever_less_and_is_served_in_the_end():
+    sim = Simulator(1)
+    user = sim.machine("user")
+    user.start(partial(Newcomer, NETWORK))
+    first, second, _, later = (sent_in(120, sim, user) for _ in range(4))
+    assert first > 3 * second
+    assert later <= 9
+    open_kiosks(sim)
+    sim.run_until(lambda: user.reported("listed"), 140, step=1)
+
+
+def test_a_shut_gate_costs_two_datagrams_in_and_one_out_and_the_user_is_told():
+    sim = Simulator(1)
+    kiosks = open_kiosks(sim)
+    for kiosk in kiosks:
+        kiosk.node.links.is_busy = lambda: True
+    user = sim.machine("user")
+    node = user.start(partial(Newcomer, NETWORK))
+    sim.run(6)
+    assert [(kiosk.down.packets, kiosk.up.packets) for kiosk in kiosks] == [(2, 1)] * 3
+    assert "the network is busy" in node.directory_client.waiting
+
+
+def test_requests_do_not_pile_up_while_the_link_opens():
+    sim = Simulator(1, Weather(rtt=0.1))
+    (kiosk, *others), user = open_kiosks(sim, relays=5), sim.machine("user")
+    for machine in kiosk, *others:
+        machine.cut()
+    user.start(partial(Newcomer, NETWORK))
+    sim.after(1.9, kiosk.heal)
+    sim.run(10)
+    assert user.reported("listed")
+    assert kiosk.up.packets == 4  # a REPLY, a PONG, and the list for each of two copies of the ASK
+
+
+def test_failing_guards_cannot_hurry_a_user_to_silent_authorities():
+    class Stranded:
+        def __init__(self, host, now):
+            self.host, links = host, Links(host)
+            self.receive = links.receive
+            self.client = DirectoryClient(host, links, NETWORK, now, caches=lambda now: [made_up(0)])
+            self._timer = host.timer(self._hurry, now)
+
+        def _hurry(self, now):
+            self.client.hurry(now)
+            self._timer.set(now + 1)
+
+    sim, asked = Simulator(1), []
+    sim.taps.append(lambda sender, to, datagram, now: to != made_up(0).address and asked.append(now))
+    user = sim.machine("user")
+    user.memory = {MEMORY: consensus_of([made_up(0)]).document()}
+    user.start(Stranded)
+    sim.run(300)
+    assert 0 < len(asked) <= 5 * 9
+
+
+@pytest.mark.slow
+def test_authorities_whose_processors_are_full_go_on_serving_a_crowd():
+    with metered():
+        sim = Simulator(1, ROUGH, public=True)
+        kiosks = open_kiosks(sim, kind=Computer)
+        for kiosk in kiosks:
+            kiosk.cores = 0.005
+        users = [sim.machine(f"user{n}") for n in range(1000)]
+        for user in users:
+            sim.after(sim.random.uniform(0, 60), partial(user.start, partial(Newcomer, NETWORK)))
+        sim.run_until(lambda: all(user.reported("listed") for user in users), 400, step=5)
