@@ -14,7 +14,7 @@ from typing import Any
 from unittest.mock import patch
 
 from lab.simulator import SOCKET_BUFFER, Machine, N
-from lanternfish.crypto import PrivateKey, SigningKey
+from lanternfish.crypto import PrivateKey, SigningKey, hybrid
 from lanternfish.host import Host
 from lanternfish.runtime.loop_pacer import LoopPacer
 from lanternfish.runtime.udp import BATCH
@@ -22,9 +22,12 @@ from lanternfish.wire import Address
 
 # Seconds on one core of a server. journal/overload-at-scale.md says how they were measured.
 DATAGRAM_COST = 18e-6  # to receive one, and again to send one, with all that is done to an ordinary cell
-COSTS = {
+COSTS: dict[tuple[object, str], float] = {
     (PrivateKey, "__init__"): 24e-6,
     (PrivateKey, "exchange"): 40e-6,  # with the hashing that Noise does after each
+    (hybrid.Initiator, "__init__"): 87e-6,  # an ML-KEM key
+    (hybrid, "encapsulate"): 32e-6,
+    (hybrid, "decapsulate"): 113e-6,  # which expands the key again
     (SigningKey, "sign"): 22e-6,
 }
 

@@ -11,16 +11,15 @@ Every user begins another download when one is saved. Key exchange is a sham, bu
 """
 
 import gc
-import hashlib
 import time
 from collections import Counter
 from collections.abc import Iterator
 from functools import partial
 from random import Random
 from statistics import mean
-from unittest.mock import patch
 
 from benchmarks.population.founded import STARTING, Founded
+from benchmarks.population.sham import sham_key_exchange
 from benchmarks.population.sharing import share_lists
 from lab import MBIT, Machine
 from lab.memory_disk import MemoryDisk
@@ -30,7 +29,6 @@ from lab.rigs.floods import modelled_work
 from lab.shards import Shard, in_shards
 from lab.weather import ROUGH
 from lab.world import OUT, SHARED
-from lanternfish.crypto import keys
 from lanternfish.host import Event
 from lanternfish.node.user import UserNode
 from lanternfish.store import Destination, SharedPath
@@ -44,24 +42,6 @@ RECOVERED = 0.9  # of the goodput then
 SEEDERS_A_COLLECTION = 10
 PUBLIC = 0.25
 SIZES = 2_000_000, 12_000_000
-
-
-class ShamKey:
-    """Stands in for X25519's private and public keys. Both ends agree on a secret, as anybody else could."""
-
-    def __init__(self, raw: bytes) -> None:
-        self._raw = raw
-
-    from_private_bytes = from_public_bytes = classmethod(lambda cls, raw: cls(raw))
-
-    def public_key(self) -> "ShamKey":
-        return self
-
-    def public_bytes_raw(self) -> bytes:
-        return self._raw
-
-    def exchange(self, other: "ShamKey") -> bytes:
-        return hashlib.sha256(b"".join(sorted((self._raw, other._raw)))).digest()
 
 
 class Peak:
@@ -103,6 +83,7 @@ class Peak:
             self.counts["connections"] += len(download.status(self.sim.now)["circuits"])
             self.counts["waiting"] += bool(download.status(self.sim.now)["waiting"])
         counts, self.counts = self.counts, Counter()
+        counts["processor_s"] = time.process_time()
         return counts
 
     def _totals(self) -> Counter[str]:
@@ -193,7 +174,9 @@ def main() -> None:
     gc.set_threshold(200_000, 20, 50)
     shelf = fill_shelf(options.downloads // SEEDERS_A_COLLECTION, Random(options.seed))
     began, goodput = time.monotonic(), {}
-    print("   s  Mbit/s  uplinks  believed  overloaded  hops/s  refused/s  connections  waiting  real s")
+    print(
+        "   s  Mbit/s  uplinks  believed  overloaded  hops/s  refused/s  connections  waiting  real s  core s"
+    )
     for step, shares in enumerate(
         in_shards(options.shards, options.seed, ROUGH, partial(play, options, shelf))
     ):
@@ -203,7 +186,8 @@ def main() -> None:
             f"{second:4} {goodput[second]:7.1f} {counts['sent'] / STEP / counts['capacity']:8.0%}"
             f" {counts['estimated'] / counts['capacity']:9.0%} {counts['overloaded']:11}"
             f" {counts['admitted'] / STEP:7.0f} {counts['refused'] / STEP:10.0f} {counts['connections']:12}"
-            f" {counts['waiting']:8} {time.monotonic() - began:7.0f}",
+            f" {counts['waiting']:8} {time.monotonic() - began:7.0f}"
+            f" {max(share['processor_s'] for share in shares):7.0f}",
             *(
                 [{why: n // STEP for why, n in counts.most_common() if ": " in why and n >= STEP}]
                 * options.why
@@ -222,6 +206,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    sham = patch.multiple(keys, X25519PrivateKey=ShamKey, X25519PublicKey=ShamKey)
-    with sham, metered(), modelled_work():
+    with sham_key_exchange(), metered(), modelled_work():
         main()
