@@ -52,6 +52,8 @@ def request(script: Script, salts: tuple[bytes, ...] = (proof_of_work.NO_SALT,))
             body = intro_circuit_id(name(16)) + proof().encode() + sized(introduction)
         case Request.JOIN:
             body = name(16) + sized(bytes(script.byte() * 5))
+        case Request.TALLY:
+            body = sized(name(32) * (script.byte() % 34))
         case _:
             body = name(32)
     return script.spoil(bytes([kind]) + body)

@@ -47,11 +47,14 @@ class Counter:
             self.host.timers.expire(self.now)
         self.now = until
 
-    def announce(self, who, score=16, salt=proof_of_work.NO_SALT, position=HERE, lifetime=900, text=None):
+    def announce(
+        self, who, score=16, salt=proof_of_work.NO_SALT, position=HERE, lifetime=900, text=None, public=False
+    ):
         sealed = (who if text is None else text).to_bytes(SEALED_SIZE)
         proof = proof_of_work.Proof(salt, score.to_bytes(8))
         reply = self.ask(
-            Request.ANNOUNCE, Announcement(position, who.to_bytes(16), lifetime, proof, sealed).encode()
+            Request.ANNOUNCE,
+            Announcement(position, who.to_bytes(16), lifetime, proof, sealed, public).encode(),
         )
         return reply and Receipt.read(Reader(reply))
 

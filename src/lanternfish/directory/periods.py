@@ -26,6 +26,7 @@ class Periods:
     scan: float  # between such trials of a relay
     measure_budget: float  # bytes a second that an authority spends on trains
     new_guard: float  # a user may replace one delisted guard this often
+    demand: float  # a ring relay counts downloads for this long before it tells how many there were
     large_network: int  # with more relays than this, lists and routine messages slow down in proportion
 
     def stretch(self, relays: int) -> float:
@@ -49,6 +50,7 @@ REAL = Periods(
     scan=6 * HOUR,
     measure_budget=400_000,
     new_guard=2 * HOUR,
+    demand=4 * HOUR,
     large_network=5000,
 )
 TESTING = Periods(
@@ -68,6 +70,7 @@ TESTING = Periods(
     scan=3 * HOUR,
     measure_budget=4_000_000,
     new_guard=30,
+    demand=15,
     large_network=300,
 )
 

@@ -5,6 +5,7 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side
 from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.periods import periods
 from lanternfish.directory.relay import DirectoryCache, RelayPublisher
 from lanternfish.host import Host, budget
 from lanternfish.link import WIRE_BYTES, Links
@@ -40,9 +41,8 @@ class RelayNode:
         self.publisher = RelayPublisher(
             host, self.links, self.directory_client, identity, address, side, upload, family, now, address6
         )
-        self.forwarder = Forwarder(
-            host, self.links, self.publisher.onion_keys, self.directory_client, services(host)
-        )
+        served = services(host, periods(network).demand)
+        self.forwarder = Forwarder(host, self.links, self.publisher.onion_keys, self.directory_client, served)
 
     def leave(self, now: float) -> None:
         """Asks to be unlisted, refuses new circuits, and has the others move away."""

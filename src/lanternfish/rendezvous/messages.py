@@ -16,6 +16,7 @@ COOKIE_SIZE = 16  # a secret that the two circuits of a rendezvous point share
 ADMISSION_SCORE = 16  # the least work behind any announcement
 ALARM_LASTS = 20.0  # longer than the origins of a full topic leave between their announcements
 DESCRIPTORS_PER_REPLY = 3
+MAX_TALLIES = 30  # in one request, which has room for no more positions
 PAGE_HEADER = 3 * 4 + 2  # three serial numbers, the heat and a count
 DESCRIPTORS_PER_CELL = (sizes.PAYLOAD - PAGE_HEADER) // SEALED_SIZE
 
@@ -29,6 +30,7 @@ class Request(IntEnum):
     INTRODUCE = 4
     WAIT = 5
     JOIN = 6
+    TALLY = 7
 
 
 class Command(IntEnum):
@@ -71,14 +73,17 @@ class Announcement:
     lifetime: int  # seconds
     proof: Proof  # of work on `position + claim`
     sealed: bytes = field(repr=False)
+    public: bool = False  # only a claim
 
     def encode(self) -> bytes:
-        return self.position + self.claim + self.lifetime.to_bytes(2) + self.proof.encode() + self.sealed
+        head = self.position + self.claim + self.lifetime.to_bytes(2) + self.proof.encode()
+        return head + self.sealed + bytes([self.public])
 
     @classmethod
     def read(cls, reader: Reader) -> "Announcement":
         position, claim, lifetime = reader.take(POSITION_SIZE), reader.take(CLAIM_SIZE), reader.uint(2)
-        return cls(position, claim, lifetime, Proof.read(reader), reader.take(SEALED_SIZE))
+        proof, sealed = Proof.read(reader), reader.take(SEALED_SIZE)
+        return cls(position, claim, lifetime, proof, sealed, bool(reader.uint(1)))
 
 
 @dataclass(frozen=True, slots=True)
@@ -118,3 +123,20 @@ class Page:
         return cls(
             after, through, latest, hot, tuple(reader.take(SEALED_SIZE) for _ in range(reader.uint(1)))
         )
+
+
+@dataclass(frozen=True, slots=True)
+class Tally:
+    """What one ring relay says of one topic."""
+
+    seeders: int  # its slots, which any lookup could count
+    public: int  # those of them that claim to be
+    downloads: int  # begun in the last whole period. The noise in it can make it negative
+
+    def encode(self) -> bytes:
+        downloads = min(self.downloads, 2**15 - 1)
+        return bytes([self.seeders, self.public]) + downloads.to_bytes(2, signed=True)
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Tally":
+        return cls(reader.uint(1), reader.uint(1), int.from_bytes(reader.take(2), signed=True))

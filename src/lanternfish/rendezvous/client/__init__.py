@@ -4,5 +4,6 @@ from lanternfish.rendezvous.client.circuit_pool import CircuitPool
 from lanternfish.rendezvous.client.lookup import Finder, Lookup
 from lanternfish.rendezvous.client.preemptive_circuits import PreemptiveCircuits
 from lanternfish.rendezvous.client.rendezvous_circuit import RendezvousCircuit
+from lanternfish.rendezvous.client.survey import Survey
 
-__all__ = ["CircuitPool", "Finder", "Lookup", "PreemptiveCircuits", "RendezvousCircuit"]
+__all__ = ["CircuitPool", "Finder", "Lookup", "PreemptiveCircuits", "RendezvousCircuit", "Survey"]

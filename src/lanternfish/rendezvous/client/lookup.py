@@ -208,6 +208,7 @@ class _Reader:
         self._circuit: Circuit | None = None
         self._cursor = 0  # we have every descriptor up to this serial number
         self._unanswered = 0
+        self._first = True  # ring relays count a download once, at the first that answers each reader
         self._found = False
         self._rationed = False  # the relay's allowance ran out at the cursor
         self._visiting = False  # one of a hot topic's further relays
@@ -272,7 +273,9 @@ class _Reader:
             if path := circuits.paths.choose(now, last=relay, busy=circuits.busy):
                 self.relay_id, self._built_at = relay.id, now
                 self._cursor, self._unanswered, self._found, self._rationed = 0, 0, False, False
-                request = bytes([Request.LOOK_UP]) + self._topic.position + bytes([lookup.alarmed])
+                request = (
+                    bytes([Request.LOOK_UP]) + self._topic.position + bytes([lookup.alarmed, self._first])
+                )
                 self._circuit = circuits.build(
                     path, request, now, on_open=self._read, on_cell=self._receive, on_close=self._broke
                 )
@@ -292,6 +295,7 @@ class _Reader:
             lookup._shunned_until[self.relay_id] = now + SHUN_FOR
             self._leave(RETRY_PAUSE, now)
             return
+        self._first = False
         lookup.answered, self._unanswered, self._polled_at = True, 0, now
         # A short allowance goes to the oldest descriptors, or a stream of new ones would hide those for good.
         in_turn = page.after <= self._cursor

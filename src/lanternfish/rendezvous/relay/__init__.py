@@ -1,5 +1,6 @@
 """A relay's part: it is a descriptor store, an introduction point and a rendezvous point."""
 
+from lanternfish.directory.periods import REAL
 from lanternfish.host import Host
 from lanternfish.onion import Service
 from lanternfish.rendezvous.messages import Request, service
@@ -8,12 +9,14 @@ from lanternfish.rendezvous.relay.introduction_point import IntroductionPoint
 from lanternfish.rendezvous.relay.rendezvous_point import RendezvousPoint
 
 
-def services(host: Host) -> dict[int, Service]:
+def services(host: Host, demand_period: float = REAL.demand) -> dict[int, Service]:
     """All that a relay does as the last hop of a circuit."""
-    store, introductions, rendezvous = DescriptorStore(host), IntroductionPoint(host), RendezvousPoint(host)
+    store = DescriptorStore(host, demand_period)
+    introductions, rendezvous = IntroductionPoint(host), RendezvousPoint(host)
     return {
         Request.ANNOUNCE: service(host, store.announce),
         Request.LOOK_UP: service(host, store.look_up),
+        Request.TALLY: service(host, store.tally),
         Request.LISTEN: service(host, introductions.listen),
         Request.INTRODUCE: service(host, introductions.introduce),
         Request.WAIT: service(host, rendezvous.wait),

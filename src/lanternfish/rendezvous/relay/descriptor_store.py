@@ -6,7 +6,7 @@ replica of four, and an empty answer never means that there are no seeders.
 
 import math
 from collections import OrderedDict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from statistics import median_low
 
@@ -18,11 +18,14 @@ from lanternfish.rendezvous.messages import (
     ALARM_LASTS,
     DESCRIPTORS_PER_CELL,
     DESCRIPTORS_PER_REPLY,
+    MAX_TALLIES,
     Announcement,
     Command,
     Page,
     Receipt,
+    Tally,
 )
+from lanternfish.rendezvous.relay.demand import Demand
 from lanternfish.rendezvous.topic import POSITION_SIZE
 from lanternfish.wire import Reader
 
@@ -31,6 +34,9 @@ from lanternfish.wire import Reader
 MAX_SLOTS_PER_TOPIC = 64  # few enough for a downloader to try those of three relays within a minute
 MAX_SLOTS = budget.ANNOUNCEMENTS.entries
 SENIOR_SLOTS = 4  # a topic's longest held, which no latecomer to that topic can displace
+# Public seeders cost the relays least, so this many of them are spared their turns, and one is named in every
+# reply. Anybody can claim to be public: liars gain these slots and that one place, and nothing else.
+PUBLIC_SLOTS = 8
 MAX_LIFETIME = 4 * 3600
 SWEEP_INTERVAL = 10.0
 
@@ -47,13 +53,14 @@ HOT_READERS = 200
 HEAT_MEMORY = 20.0
 
 
-@dataclass(slots=True, repr=False)
+@dataclass(slots=True, repr=False, eq=False)
 class _Slot:
     sealed: bytes
     serial: int
     expires_at: float = 0.0
     bid: int = 0
     bid_lapses_at: float = 0.0
+    public: bool = False
 
     def worth(self, now: float) -> int:
         return self.bid if now < self.bid_lapses_at else 0
@@ -83,6 +90,10 @@ class _Board:
     def is_hot(self, now: float) -> bool:
         return len(self.readers) > HOT_READERS or self._lookups_per_second(now) > HOT_LOOKUPS_PER_SECOND
 
+    def public_slots(self) -> list[_Slot]:
+        """The newest, so that those who came first cannot shut out a new mirror."""
+        return [slot for slot in self.slots.values() if slot.public][-PUBLIC_SLOTS:]
+
     def page(self, after: int, size: int, now: float) -> Page:
         news = sorted((slot for slot in self.slots.values() if slot.serial > after), key=lambda s: s.serial)
         through = news[size - 1].serial if len(news) > size else self.latest
@@ -93,8 +104,9 @@ class _Board:
 
 
 class DescriptorStore:
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: Host, demand_period: float) -> None:
         self._host = host
+        self._demand = Demand(host, demand_period)
         self._salts = proof_of_work.Salts(host)
         self._boards: OrderedDict[bytes, _Board] = OrderedDict()
         self._post = _Post(host)
@@ -118,7 +130,7 @@ class DescriptorStore:
         if stored:
             slot = self._write(board, claim, announcement.sealed, now)
             slot.expires_at = now + min(announcement.lifetime, MAX_LIFETIME)
-            slot.bid, slot.bid_lapses_at = bid, lapses_at
+            slot.bid, slot.bid_lapses_at, slot.public = bid, lapses_at, announcement.public
             self._sweeper.set_by(now + SWEEP_INTERVAL)
         else:
             self._host.drops["announcement outbid"] += 1
@@ -130,19 +142,40 @@ class DescriptorStore:
         position = request.take(POSITION_SIZE)
         board = self._board(position, now)
         board.count_lookup(now)
-        board.hear_alarm(request.rest()[:1], now)
+        flags = request.rest()
+        board.hear_alarm(flags[:1], now)
+        if any(flags[1:2]):  # a download's first lookup
+            self._demand.count(position, now)
         reader = _Reading(self._post, circuit_end, board)
         board.readers[reader] = None
         circuit_end.on_cell = reader.on_cell
         circuit_end.on_close = partial(self._reader_left, position, reader)
+        page = self._first_page(board, now)
+        if not page.hot:
+            reader.follow_up(page.through, now)
+        return page.encode()
+
+    def tally(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
+        positions, reply = Reader(request.sized()[: MAX_TALLIES * POSITION_SIZE]), b""
+        while positions.remaining:
+            position = positions.take(POSITION_SIZE)
+            slots = self._boards[position].slots if position in self._boards else {}
+            public = sum(slot.public for slot in slots.values())
+            reply += Tally(len(slots), public, self._demand.tell(position, now)).encode()
+        return reply
+
+    def _first_page(self, board: _Board, now: float) -> Page:
+        random, public_slots = self._host.random, board.public_slots()
+        crowded = len(board.slots) > DESCRIPTORS_PER_REPLY
+        public = [random.choice(public_slots).sealed] if public_slots and crowded else []
+        room = DESCRIPTORS_PER_REPLY - len(public)
         if board.is_hot(now):
             # Everybody getting the same first descriptors would send everybody to the same seeders.
-            descriptors = [slot.sealed for slot in board.slots.values()]
-            sample = self._host.random.sample(descriptors, min(len(descriptors), DESCRIPTORS_PER_REPLY))
-            return Page(0, 0, board.latest, True, tuple(sample)).encode()
-        page = board.page(0, DESCRIPTORS_PER_REPLY, now)
-        reader.follow_up(page.through, now)
-        return page.encode()
+            others = [slot.sealed for slot in board.slots.values() if slot.sealed not in public]
+            sample = random.sample(others, min(len(others), room))
+            return Page(0, 0, board.latest, True, (*sample, *public))
+        page = board.page(0, room, now)
+        return replace(page, descriptors=tuple(dict.fromkeys([*page.descriptors, *public])))
 
     def _board(self, position: bytes, now: float) -> _Board:
         if position not in self._boards:
@@ -163,7 +196,8 @@ class DescriptorStore:
 
     def _displace(self, board: _Board, same_topic: bool, bid: int, now: float) -> bool:
         claims = list(board.slots)[SENIOR_SLOTS:] if same_topic else reversed(board.slots)
-        claim = min(claims, key=lambda claim: board.slots[claim].worth(now))
+        spared = board.public_slots()
+        claim = min(claims, key=lambda claim: (board.slots[claim].worth(now), board.slots[claim] in spared))
         worth = board.slots[claim].worth(now)
         if worth >= bid and (worth or not same_topic):
             return False

@@ -39,7 +39,9 @@ MAX_LIFETIME = 2**16 - 1  # what the field holds; a ring relay may grant less
 MAX_IN_FLIGHT = 32  # the rest wait their turn; each placement waits at most once
 DAY_CHECK_INTERVAL = 300.0
 
-HOT_EXTRAS = 2  # how many of a hot topic's further relays each seeder adds; an origin takes them all
+HOT_EXTRAS = (
+    2  # how many of a hot topic's further relays each seeder adds; an origin or a public one takes all
+)
 CONTESTED_INTERVAL = 15.0
 BIDDING_PAUSE = CONTESTED_INTERVAL / 3
 OUTBID_PAUSE = 1.0
@@ -62,7 +64,7 @@ class Announcer:
         self.circuits = circuits
         self.directory_client = directory_client
         self.placement_count = 0
-        self._public = public
+        self.public = public
         self._queue: deque[_Placement] = deque()
         self._in_flight = 0
         self._timer = host.timer(self._start_some)
@@ -72,7 +74,7 @@ class Announcer:
         return max(MIN_INTERVAL, self.placement_count / REPEATS_PER_SECOND)
 
     def path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
-        if self._public and relay.side is Side.SEED:
+        if self.public and relay.side is Side.SEED:
             return (relay,)
         return self.circuits.paths.choose(now, last=relay, busy=self.circuits.busy)
 
@@ -199,7 +201,7 @@ class PublishedDescriptor:
         if hot:
             further = relays.ring(topic.day, topic.position, HOT_REPLICAS)[REPLICAS:]
             further.sort(key=lambda relay: derive(self.secret, b"extra" + relay.id))
-            chosen += further if self.origin else further[:HOT_EXTRAS]
+            chosen += further if self.origin or self.announcer.public else further[:HOT_EXTRAS]
         return chosen
 
 
@@ -267,7 +269,9 @@ class _Placement:
             return False
         self._sent = self._published.sealed(self.topic)
         lifetime = min(int(announcer.interval * INTERVALS_PER_LIFETIME), MAX_LIFETIME)
-        announcement = Announcement(self.topic.position, self._claim, lifetime, self._proof, self._sent)
+        announcement = Announcement(
+            self.topic.position, self._claim, lifetime, self._proof, self._sent, announcer.public
+        )
         request = bytes([Request.ANNOUNCE]) + announcement.encode()
         self._circuit = announcer.circuits.build(
             path, request, now, on_open=self._answered, on_cell=ignore, on_close=self._broke
