@@ -1,13 +1,17 @@
-"""Keeps a copy of all that a catalogue lists, and seeds it, the catalogue included.
+"""Keeps copies of what a catalogue lists, and seeds them, the catalogue included.
 
-It deletes nothing. A collection that leaves the catalogue is no longer seeded, and its files stay.
+With no limit on its disk it takes everything and deletes nothing. With one, a `curator` chooses.
+Either way, a collection that leaves the catalogue is no longer seeded.
 """
 
 from collections import deque
+from collections.abc import Collection, Iterable
 from functools import partial
 from pathlib import Path
 
-from lanternfish.archive.catalogue import Catalogue
+from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.copies import Copies
+from lanternfish.archive.curator import Curator
 from lanternfish.archive.order import Order
 from lanternfish.archive.pointer import CatalogueUri, Pointer, time_of
 from lanternfish.archive.publisher import CataloguePublisher
@@ -25,13 +29,25 @@ REVIEW_INTERVAL = 5.0
 
 class CatalogueMirror:
     def __init__(
-        self, user: UserNode, uri: CatalogueUri, subscriptions: Subscriptions, folder: Path, now: float
+        self,
+        user: UserNode,
+        uri: CatalogueUri,
+        subscriptions: Subscriptions,
+        folder: Path,
+        now: float,
+        *,
+        public: bool = False,
+        disk: int | None = None,
     ) -> None:
         self.links: frozenset[str] = frozenset()  # all that the edition lists
+        self.public = public
         self._user = user
         self._uri = uri
         self._disk = subscriptions.disk
         self._folder = folder
+        self._items: dict[ShareUri, Item] = {}
+        self._copies = Copies(self._disk, folder, uri)
+        self._curator = None if disk is None else Curator(user, self, self._copies, disk)
         self._publisher: CataloguePublisher | None = None
         self._version: int | None = None
         self._told = False
@@ -41,9 +57,29 @@ class CatalogueMirror:
         self._timer = user.host.timer(self._review, now + REVIEW_INTERVAL)
         self._subscriber = Subscriber(user, uri, subscriptions, folder, now, on_edition=self._on_edition)
 
+    @property
+    def started(self) -> Collection[ShareUri]:
+        return self._fetching | self._seeding
+
+    def hold(self, uris: Iterable[ShareUri], now: float) -> None:
+        """Fetches and seeds these, in order, and stops with any other."""
+        wanted = dict.fromkeys(uris)
+        for orders in self._fetching, self._seeding:
+            for uri in [uri for uri in orders if uri not in wanted]:
+                orders.pop(uri).close(now)
+        started = self.started
+        self._waiting = deque((uri, now) for uri in wanted if uri not in started)
+        self._timer.set_by(now)
+
     def close(self, now: float) -> None:
         self._timer.cancel()
-        for part in self._subscriber, self._publisher, *self._fetching.values(), *self._seeding.values():
+        for part in (
+            self._curator,
+            self._subscriber,
+            self._publisher,
+            *self._fetching.values(),
+            *self._seeding.values(),
+        ):
             if part:
                 part.close(now)
 
@@ -58,14 +94,13 @@ class CatalogueMirror:
         if version == self._version:
             return
         self._version, self._told = version, False
-        listed = dict.fromkeys(ShareUri.parse(item.link) for item in catalogue.collections)
-        self.links = frozenset(map(str, listed))
-        for orders in self._fetching, self._seeding:
-            for uri in [uri for uri in orders if uri not in listed]:
-                orders.pop(uri).close(now)
-        started = self._fetching | self._seeding
-        self._waiting = deque((uri, now) for uri in listed if uri not in started)
-        self._report("edition", f"Following {catalogue.title}, which lists {len(listed)} in all.")
+        self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
+        self.links = frozenset(map(str, self._items))
+        if self._curator:
+            self._curator.offer(self._items, now)
+        else:
+            self.hold(self._items, now)
+        self._report("edition", f"Following {catalogue.title}, which lists {len(self._items)} in all.")
 
     def _review(self, now: float) -> None:
         self._timer.set(now + REVIEW_INTERVAL)
@@ -85,11 +120,18 @@ class CatalogueMirror:
                 self._waiting.append((uri, now + REVIEW_INTERVAL))
         while self._waiting and len(self._fetching) < AT_ONCE and self._waiting[0][1] <= now:
             uri, _ = self._waiting.popleft()
-            claim = partial(Destination, uri, place_for(uri, self._folder), disk=self._disk)
-            self._fetching[uri] = Order(self._user, uri, claim, now, partial(self._on_end, uri), seed=True)
-        if not self._waiting and not self._fetching and not self._told:
+            self._fetching[uri] = self._order(uri, now)
+        if not (self._waiting or self._fetching or self._told or self._curator):
             self._told = True
             self._report("mirrored", "Everything in this edition is saved, and is being seeded.")
+
+    def _order(self, uri: ShareUri, now: float) -> Order:
+        claim = partial(Destination, uri, place_for(uri, self._folder), disk=self._disk)
+        largest = None
+        if self._curator:  # it has set aside only the room that the catalogue says is needed
+            claim, largest = partial(self._copies.claim, uri), self._items[uri].bytes
+        on_end = partial(self._on_end, uri)
+        return Order(self._user, uri, claim, now, on_end, seed=True, public=self.public, largest=largest)
 
     def _on_end(self, uri: ShareUri, path: Path | None, now: float) -> None:
         order = self._fetching.pop(uri)

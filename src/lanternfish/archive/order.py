@@ -24,6 +24,7 @@ class Order:
         on_end: Callable[[Path | None, float], object],
         *,
         seed: bool = False,
+        public: bool = False,
         files: Collection[int] | None = None,
         largest: int | None = None,
         task: str | None = None,
@@ -33,6 +34,7 @@ class Order:
         self._uri = uri
         self._on_end = on_end
         self._seed = seed
+        self._public = public
         self._files = files
         self._largest = largest
         self._task = task
@@ -57,7 +59,7 @@ class Order:
             self._user.host.run(QUEUE, destination.close, ignore)
             return
         self._download = self._user.get(
-            self._uri, destination, now, seed=self._seed, files=self._files, task=self._task
+            self._uri, destination, now, seed=self._seed, public=self._public, files=self._files, task=self._task
         )
         self._download.bell = self._bell
 

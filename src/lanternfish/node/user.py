@@ -1,6 +1,7 @@
 """A user: downloads through guards of one side, and seeds through those of the other."""
 
 from collections.abc import Callable, Collection
+from functools import partial
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -8,13 +9,13 @@ from lanternfish.directory import Network, Relay, Side
 from lanternfish.directory.client import DirectoryClient, PathSelector
 from lanternfish.host import Host
 from lanternfish.link import Links
-from lanternfish.manifest import ShareUri
+from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.onion import Circuits, SeedGuards
 from lanternfish.rendezvous.client import PreemptiveCircuits
 from lanternfish.rendezvous.service import Listener
 from lanternfish.store import Destination, Source
 from lanternfish.swarm import bits
-from lanternfish.swarm.download import ConnectionPool, Download, Pinger, PoolOwner, Throttle
+from lanternfish.swarm.download import ConnectionPool, Download, Pinger, PoolOwner, Throttle, Witness
 from lanternfish.swarm.upload import Seeder, Seeding
 from lanternfish.transport import Downlink
 
@@ -81,6 +82,7 @@ class UserNode:
         now: float,
         *,
         seed: bool = False,
+        public: bool = False,
         circuits: int | None = None,
         files: Collection[int] | None = None,
         task: str | None = None,
@@ -102,7 +104,7 @@ class UserNode:
             destination,
             now,
             new_pool=new_pool,
-            new_seeding=self._seed if seed else None,
+            new_seeding=partial(self._seed, public=public) if seed else None,
             throttle=self._throttle,
             circuits=circuits,
             files=files,
@@ -114,6 +116,11 @@ class UserNode:
 
     def ping(self, uri: ShareUri, interval: float, now: float) -> Pinger:
         return Pinger(self.host, self.circuits(Side.DOWNLOAD), self.directory_client, uri, interval, now)
+
+    def witness(self, manifest: Manifest, now: float, on_verdict: Callable[[bool, float], object]) -> Witness:
+        circuits = self.circuits(Side.DOWNLOAD)
+        new_pool = partial(ConnectionPool, self.host, circuits, self.directory_client, manifest.uri)
+        return Witness(self.host, manifest, new_pool, self._throttle, now, on_verdict)
 
     def stand_by(self, wanted: bool, now: float) -> None:
         """Keeps circuits ready for the next download, or stops doing so."""

@@ -1,0 +1,205 @@
+"""Keeps a mirror within its disk: once a period it surveys the ring, asks the policy, and makes room.
+
+It acts by its own clock, and on the ring's old and blurred figures, so no fetch answers to any one reader.
+A copy is withdrawn first, and deleted only when another seeder has then served a sample of it. So of two
+mirrors that give up one collection together, neither takes the other for its witness.
+"""
+
+import math
+import struct
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+from typing import Protocol, TypeVar
+
+from lanternfish.archive.catalogue import Item
+from lanternfish.archive.copies import Copies, Copy, footprint
+from lanternfish.archive.mirror_policy import Estimate, Policy
+from lanternfish.archive.order import QUEUE
+from lanternfish.directory import Side
+from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.node.user import UserNode
+from lanternfish.rendezvous.client import Survey
+from lanternfish.rendezvous.messages import Tally
+from lanternfish.store import StoreError
+from lanternfish.swarm.download import Witness
+
+RETRY = 10.0  # after a survey that nobody answered, or a disk that could not be read
+KEEP_FOR = 6  # periods before we try again to give up a copy that we could not
+
+_REMEMBERED = struct.Struct(">8sff")  # the start of an info hash, its demand, and its usual seeders
+
+T = TypeVar("T")
+
+
+class Holder(Protocol):
+    """What fetches and seeds on a curator's behalf."""
+
+    public: bool
+
+    @property
+    def started(self) -> Collection[ShareUri]: ...
+
+    def hold(self, uris: Iterable[ShareUri], now: float) -> None:
+        """Fetches and seeds these, in order, and stops with any other."""
+
+
+class Curator:
+    def __init__(self, user: UserNode, holder: Holder, copies: Copies, disk: int) -> None:
+        self._user = user
+        self._host = user.host
+        self._holder = holder
+        self._copies = copies
+        self._memory = f"demand {copies.name}"
+        self._period = user.directory_client.periods.demand
+        self._policy: Policy[ShareUri] = Policy(disk, user.host.random)
+        self._offered: dict[ShareUri, int] = {}
+        self._held: dict[ShareUri, Copy] = {}
+        self._to_take: list[ShareUri] = []
+        self._to_drop: list[ShareUri] = []  # the first has been withdrawn
+        self._kept_until: dict[ShareUri, float] = {}
+        self._step: Survey | Witness | None = None
+        self._began_at: float | None = None
+        self._closed = False
+        self._timer = user.host.timer(self._begin)
+
+    def offer(self, items: dict[ShareUri, Item], now: float) -> None:
+        """What the newest edition lists. Nothing else is fetched or seeded."""
+        self._offered = {uri: footprint(uri, item.files, item.bytes) for uri, item in items.items()}
+        if self._began_at is None:
+            self._begin(now)
+        else:
+            self._instruct(now)
+
+    def close(self, now: float) -> None:
+        self._closed = True
+        self._timer.cancel()
+        if self._step:
+            self._step.close(now)
+
+    def _begin(self, now: float) -> None:
+        self._began_at = now
+        self._run(partial(self._copies.scan, self._offered), self._on_scanned, self._on_unreadable)
+
+    def _on_unreadable(self, cause: str, now: float) -> None:
+        self._host.report("waiting", stage="disk", cause=cause, retry_s=RETRY)
+        self._timer.set(now + RETRY)
+
+    def _on_scanned(self, found: dict[ShareUri, Copy], now: float) -> None:
+        # A download with nothing to show keeps its room for one more period.
+        begun = [uri for uri in self._to_take if uri in self._holder.started and uri in self._offered]
+        self._held = {uri: Copy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
+        self._to_take = []
+        self._instruct(now)
+        uris, user = [*self._offered, *self._held], self._user
+        circuits = user.circuits(Side.DOWNLOAD)
+        self._step = Survey(self._host, circuits, user.directory_client, uris, now, self._on_surveyed)
+
+    def _on_surveyed(self, tallies: dict[ShareUri, list[Tally]], now: float) -> None:
+        self._step = None
+        if tallies and not any(tallies.values()):
+            self._timer.set(now + RETRY)
+            return
+        self._learn(tallies)
+        self._kept_until = {uri: until for uri, until in self._kept_until.items() if until > now}
+        plan = self._policy.plan(
+            offered={uri: size for uri, size in self._offered.items() if uri in tallies},
+            held={uri: copy.size for uri, copy in self._held.items()},
+            kept={uri for uri, copy in self._held.items() if uri in self._kept_until or not copy.ours},
+            upload=(self._user.links.uplink.ceiling or math.inf) * self._period,
+        )
+        self._to_take, self._to_drop = plan.take, plan.drop
+        self._drop_next(now)
+
+    def _learn(self, tallies: dict[ShareUri, list[Tally]]) -> None:
+        known, started = self._policy.estimates, self._holder.started
+        saved = b"" if known else self._host.recall(self._memory) or b""
+        rows = _REMEMBERED.iter_unpack(saved if len(saved) % _REMEMBERED.size == 0 else b"")
+        recalled = {name: Estimate(demand, usual_seeders=usual) for name, demand, usual in rows}
+        estimates = {uri: known.get(uri) or recalled.get(uri.info_hash[:8]) or Estimate() for uri in tallies}
+        for uri, estimate in estimates.items():
+            estimate.update(tallies[uri], seeding=uri in started, public=self._holder.public)
+        self._policy.estimates = estimates
+        self._host.remember(
+            self._memory,
+            b"".join(
+                _REMEMBERED.pack(uri.info_hash, estimate.demand, estimate.usual_seeders)
+                for uri, estimate in estimates.items()
+                if estimate.usual_seeders is not None
+            ),
+        )
+
+    def _drop_next(self, now: float) -> None:
+        self._instruct(now)
+        if self._to_drop:
+            self._run(partial(self._copies.manifest, self._to_drop[0]), self._seek_witness, self._keep)
+        else:
+            assert self._began_at is not None
+            self._timer.set(max(now, self._began_at + self._period))
+            self._report_holdings()
+
+    def _seek_witness(self, manifest: Manifest | None, now: float) -> None:
+        if manifest:
+            self._step = self._user.witness(manifest, now, self._on_verdict)
+        else:
+            self._keep("it has no list of files to check another copy against", now)
+
+    def _on_verdict(self, proven: bool, now: float) -> None:
+        self._step = None
+        if proven:
+            self._run(partial(self._copies.erase, self._to_drop[0]), self._on_erased, self._keep)
+        else:
+            self._keep("no other seeder proved to have it", now)
+
+    def _on_erased(self, _: None, now: float) -> None:
+        uri = self._to_drop.pop(0)
+        del self._held[uri]
+        message = "Deleted a copy that others seed, to make room."
+        self._host.report("released", link=str(uri), message=message)
+        self._drop_next(now)
+
+    def _keep(self, cause: str, now: float) -> None:
+        uri = self._to_drop.pop(0)
+        self._kept_until[uri] = now + KEEP_FOR * self._period
+        message = f"Kept a copy whose room is wanted, because {cause}."
+        self._host.report("kept", link=str(uri), message=message)
+        self._drop_next(now)
+
+    def _instruct(self, now: float) -> None:
+        """What is whole goes first, so that it is soon served again after a restart."""
+        wanted = sorted(self._held, key=lambda uri: not self._held[uri].whole)
+        wanted = [uri for uri in wanted if uri in self._offered and uri not in self._to_drop[:1]]
+        self._holder.hold([*wanted, *self._fitting()], now)
+
+    def _fitting(self) -> dict[ShareUri, int]:
+        """As many of the new ones as there is room for already."""
+        fitting, free = {}, self._policy.disk - sum(copy.size for copy in self._held.values())
+        for uri in filter(self._offered.__contains__, self._to_take):
+            if (free := free - self._offered[uri]) >= 0:
+                fitting[uri] = self._offered[uri]
+        return fitting
+
+    def _report_holdings(self) -> None:
+        sizes = {uri: copy.size for uri, copy in self._held.items()} | self._fitting()
+        used, unlisted = sum(sizes.values()), sum(uri not in self._offered for uri in sizes)
+        message = (
+            f"Keeping {len(sizes) - unlisted} of {len(self._offered)} collections,"
+            f" in {used / self._policy.disk:.0%} of the disk allowed."
+        )
+        if unlisted:
+            message += f" That includes the room of {unlisted} more, which the catalogue no longer lists."
+        self._host.report("holding", collections=len(sizes), total_bytes=used, message=message)
+
+    def _run(
+        self, work: Callable[[], T], done: Callable[[T, float], None], failed: Callable[[str, float], None]
+    ) -> None:
+        def on_done(result: T, now: float) -> None:
+            if not self._closed:
+                done(result, now)
+
+        def on_error(error: Exception, now: float) -> None:
+            if not isinstance(error, OSError | StoreError):
+                raise error
+            if not self._closed:
+                failed(str(error), now)
+
+        self._host.run(QUEUE, work, on_done, on_error)  # so no copy is claimed meanwhile

@@ -1,0 +1,137 @@
+"""Which collections a mirror with a limited disk should hold. Nothing here does I/O or reads a clock.
+
+A copy's worth is how often the collection is downloaded, which is also the bytes wanted for each byte of
+disk. It falls steeply for each other public seeder, so strangers divide the work without a word. A mirror
+wishes first for what has too few seeders, up to a part of its disk; then for what is worth most, until its
+disk or its uplink would be full; then for the rest of what has too few seeders. It deletes only to make room
+for a wish, and only so much a period, whatever anybody tells it.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
+from random import Random
+from statistics import fmean, median_high
+from typing import Generic, TypeVar
+
+from lanternfish.rendezvous.messages import Tally
+
+# journal/mirrors.md has the figures behind these.
+ENOUGH_SEEDERS = 2
+RESCUE_SHARE = 0.2  # of the disk. Most of a large catalogue has one seeder, and would leave room for no other
+MEMORY = 24  # periods: four days
+MIN_DEMAND = (
+    0.5  # downloads a period. Less is lost in the ring's noise, and one reader adds a sixteenth of it
+)
+MAX_SURPRISE = 32  # a tally counts for at most twice what we expect and this, so one lie is soon forgotten
+RIVALRY = 6.0  # what each other public seeder divides a copy's worth by
+MAX_RIVALS = 3  # more are not counted, since anybody can claim to be one
+LOYALTY = 2.0  # a newcomer must be worth this many times the copy that it displaces
+TURNOVER = 0.01  # the part of the disk that may be deleted in a period
+MAX_SAVED_TURNOVER = 0.1
+
+K = TypeVar("K")
+
+
+@dataclass(slots=True)
+class Estimate:
+    """What the ring has said of one collection. The mirror itself is left out of the seeders."""
+
+    demand: float = 0.0  # downloads a period, as one ring relay sees them
+    seeders: int = 0
+    public: int = 0
+    usual_seeders: float | None = None
+
+    def update(self, tallies: Sequence[Tally], *, seeding: bool, public: bool) -> None:
+        """Once a period, with what each replica said."""
+        if not tallies:
+            return
+        limit = 2 * max(0.0, self.demand) + MAX_SURPRISE
+        downloads = fmean(min(max(tally.downloads, -MAX_SURPRISE), limit) for tally in tallies)
+        self.demand += (downloads - self.demand) / MEMORY
+        self.seeders = max(0, median_high(tally.seeders for tally in tallies) - seeding)
+        self.public = max(0, median_high(tally.public for tally in tallies) - (seeding and public))
+        usual = self.seeders if self.usual_seeders is None else self.usual_seeders
+        self.usual_seeders = usual + (self.seeders - usual) / MEMORY
+
+    def is_scarce(self, held: bool) -> bool:
+        """Seeders come and go, so it takes both the last count and the usual one to change our mind."""
+        few = self.seeders < ENOUGH_SEEDERS, round(self.usual_seeders or 0) < ENOUGH_SEEDERS
+        return any(few) if held else all(few)
+
+    def worth(self, held: bool) -> float:
+        worth = max(0.0, self.demand) / RIVALRY ** min(self.public, MAX_RIVALS)
+        return worth * LOYALTY if held else worth
+
+
+@dataclass(frozen=True, slots=True)
+class Plan(Generic[K]):
+    take: list[K]  # they fit once the others are dropped
+    drop: list[K]
+
+
+class Policy(Generic[K]):
+    def __init__(self, disk: int, random: Random) -> None:
+        self.disk = disk
+        self._random = random
+        self.estimates: dict[K, Estimate] = {}
+        self._turnover = 0.0  # bytes that may be deleted. One large collection may run it into debt
+
+    def plan(
+        self, offered: Mapping[K, int], held: Mapping[K, int], kept: Collection[K], upload: float
+    ) -> Plan[K]:
+        """Once a period. `offered` and `held` give sizes, and `kept` are those that must not be dropped.
+
+        `upload` is the bytes that can be sent in a period.
+        """
+        self._turnover = min(self._turnover + TURNOVER * self.disk, MAX_SAVED_TURNOVER * self.disk)
+        kept = {key for key in held if key in kept or not self.estimates[key].seeders}
+        wishes = self._wishes(offered, held, kept, upload)
+        spare = [key for key in held if key not in wishes]
+        spare.sort(key=lambda key: (key in offered, self.estimates[key].worth(True)), reverse=True)
+        plan: Plan[K] = Plan([], [])
+        free = self.disk - sum(held.values())
+        while free < 0 and spare:  # the operator has given us less than before
+            plan.drop.append(spare.pop())
+            free += held[plan.drop[-1]]
+        # Mirrors that see the same figures have the same wishes. In this way they begin with different ones.
+        new = [key for key in wishes if key not in held]
+        self._random.shuffle(new)
+        for key in new:
+            if offered[key] > free and self._turnover <= 0:
+                break  # what room there is must be saved for it
+            while offered[key] > free:
+                plan.drop.append(spare.pop())
+                free += held[plan.drop[-1]]
+                self._turnover -= held[plan.drop[-1]]
+            plan.take.append(key)
+            free -= offered[key]
+        return plan
+
+    def _wishes(
+        self, offered: Mapping[K, int], held: Mapping[K, int], kept: Collection[K], upload: float
+    ) -> dict[K, int]:
+        estimates = self.estimates
+        wishes = {key: size for key, size in held.items() if key in kept}
+        used = sum(wishes.values())
+
+        def wish(key: K, limit: float) -> None:
+            nonlocal used
+            size = held.get(key, offered[key])
+            if key not in wishes and used + size <= limit:
+                wishes[key] = size
+                used += size
+
+        ranked = [key for key in offered if key in held or estimates[key].seeders]
+        ranked.sort(key=lambda key: estimates[key].worth(key in held), reverse=True)
+        scarce = [key for key in ranked if estimates[key].is_scarce(key in held)]
+        scarce.sort(key=lambda key: key not in held)  # one rescue is not given up for another
+        for key in scarce:
+            wish(key, RESCUE_SHARE * self.disk)
+        for key in ranked:
+            if upload > 0 and estimates[key].demand * (LOYALTY if key in held else 1) >= MIN_DEMAND:
+                wish(key, self.disk)
+                if key in wishes:
+                    upload -= estimates[key].demand * wishes[key] / (1 + estimates[key].public)
+        for key in scarce:
+            wish(key, self.disk)
+        return wishes

@@ -1,0 +1,102 @@
+"""A mirror deletes its own copies, and nothing else, wherever the power is cut."""
+
+from itertools import count
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from lab.memory_disk import MemoryDisk
+from lab.world import Original
+from lanternfish.archive.copies import Copies
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.archive.subscriber import place_for
+from lanternfish.store import Destination, SharedPath, StoreError
+
+FOLDER = Path("/mirror")
+CATALOGUE, OTHER_CATALOGUE = CatalogueUri(bytes(32)), CatalogueUri(b"x" * 32)
+MAPS = Original.make("maps", [40_000, 5, 7])
+PLACE = place_for(MAPS.uri, FOLDER)
+
+
+class PowerCut(Exception):
+    pass
+
+
+def save(destination):
+    disk = MemoryDisk()
+    disk.put(FOLDER / MAPS.name, MAPS.files)
+    source = SharedPath.open(FOLDER / MAPS.name, None, disk=disk)
+    store = destination.open(source.manifest)
+    store.commit({piece: source.read(piece) for piece in range(source.manifest.piece_count)})
+    store.publish()
+    destination.close()
+
+
+def mirrored():
+    disk = MemoryDisk()
+    copies = Copies(disk, FOLDER, CATALOGUE)
+    save(copies.claim(MAPS.uri))
+    return disk, copies
+
+
+def test_its_own_copy_is_found_even_when_unlisted_and_leaves_nothing_behind():
+    disk, copies = mirrored()
+    [(uri, copy)] = copies.scan({}).items()
+    assert (uri, copy.whole, copy.ours) == (MAPS.uri, True, True) and copy.size > 40_012
+    copies.erase(MAPS.uri)
+    assert not disk.stat(PLACE) and not disk.contents(FOLDER)
+
+
+def test_a_copy_that_was_there_first_or_is_another_mirrors_is_counted_and_never_deleted():
+    theirs, _ = mirrored()
+    persons = MemoryDisk()
+    save(Destination(MAPS.uri, PLACE, disk=persons))
+    for disk in theirs, persons:
+        copies = Copies(disk, FOLDER, OTHER_CATALOGUE)
+        copies.claim(MAPS.uri).close()
+        assert not copies.scan({MAPS.uri: 1})[MAPS.uri].ours and not copies.scan({})
+        with pytest.raises(OSError):
+            copies.erase(MAPS.uri)
+        assert disk.contents(PLACE / MAPS.name) == MAPS.files
+
+
+def test_what_a_person_added_or_rewrote_stays():
+    disk, copies = mirrored()
+    theirs = {"notes.txt": b"mine", next(iter(MAPS.files)): b"rewritten"}
+    disk.put(PLACE / MAPS.name, theirs)
+    copies.erase(MAPS.uri)
+    assert disk.contents(PLACE / MAPS.name) == theirs
+
+
+def test_a_copy_that_another_command_is_using_is_left_whole():
+    disk, copies = mirrored()
+    other = Destination(MAPS.uri, PLACE, disk=disk)
+    with pytest.raises((OSError, StoreError)):
+        copies.erase(MAPS.uri)
+    assert copies.scan({})[MAPS.uri].ours
+    other.close()
+    assert disk.contents(PLACE / MAPS.name) == MAPS.files
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_after_a_power_cut_a_copy_is_whole_or_gone(seed):
+    for steps in count():
+        disk, copies = mirrored()
+        left = iter(range(steps, -1, -1))
+
+        def cut(operation, path, left=left):
+            if not next(left, 0):
+                raise PowerCut
+
+        disk.before = cut
+        try:
+            copies.erase(MAPS.uri)
+            return
+        except PowerCut:
+            disk.before = None
+            disk.cut_power(Random(seed))
+        if copies.scan({}):
+            assert disk.contents(PLACE / MAPS.name) == MAPS.files
+        else:
+            assert not disk.stat(PLACE)
