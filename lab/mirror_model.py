@@ -1,0 +1,164 @@
+"""A flow model of mirrors at the target, which runs the production policy on the production ring's noise.
+
+Time moves in the ring's periods of four hours. It knows nothing of paths: a download takes all that it can
+from the mirrors that hold its collection, and the rest from hidden seeders.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import cache
+from random import Random
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lab import MBIT
+from lanternfish.archive.mirror import AT_ONCE
+from lanternfish.archive.mirror_policy import Estimate, Policy
+from lanternfish.directory.periods import DAY, REAL
+from lanternfish.rendezvous.messages import Tally
+from lanternfish.rendezvous.relay.demand import blurred
+from lanternfish.rendezvous.topic import REPLICAS
+
+GB = 10**9
+PERIOD = REAL.demand
+PERIODS_PER_DAY = round(DAY / PERIOD)
+SIZES = 0.2 * GB, 20 * GB  # evenly spread on a logarithmic scale
+
+# What the relays send for each verified byte, with nothing wasted (journal/cheaper-bytes.md).
+HIDDEN_COST, PUBLIC_COST = 6.3, 3.7
+READER_RATE = 1.43 * MBIT  # 90 Gbit/s of relays among 10,000 readers of hidden seeders
+DAILY_SWING = 0.75, 0.4, 0.25, 0.4, 0.75, 1.0  # of the peak
+FETCH_RATE = 3 * MBIT  # each of a mirror's own downloads, over a day
+
+# A download asks three replicas of four, and a third of the counts are lost as topics and relays move.
+COUNTED = 0.75 * 2 / 3
+ORIGIN_ONLINE = 0.9
+STAY_TO_SEED = 0.5  # hidden seeders for each download a period
+
+Floats = NDArray[np.float64]
+_tally = cache(Tally)
+
+
+@dataclass(frozen=True)
+class Scenario:
+    collections: int = 10_000
+    readers: int = 10_000  # at the daily peak
+    zipf: float = 0.8
+    shift: float = 0.02  # the part of the collections that trade ranks at random each day
+    mirrors: int = 10
+    disk: int = 200 * GB
+    upload: float = 1000 * MBIT
+    faked: int = 0  # collections for which an attacker fakes great demand, other ones each day
+    warm_up: int = 10  # days
+    days: int = 20
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """Each of the first three is a part of all the bytes that were wanted after the warm-up."""
+
+    served: float
+    best_fixed: float  # chosen with hindsight, as if all the disks and uplinks were one
+    served_at_peak: float
+    copies: float  # of each collection that any mirror holds, at the end
+    rescued: int  # held at the end, with one other seeder at most
+    deleted_daily: float  # the part of a disk
+
+
+class _Mirror:
+    def __init__(self, scenario: Scenario, random: Random) -> None:
+        self.policy: Policy[int] = Policy(scenario.disk, random)
+        self.policy.estimates = {key: Estimate() for key in range(scenario.collections)}
+        self.held: dict[int, int] = {}
+        self.missing: dict[int, float] = {}  # bytes, of those that it is fetching
+        self.waiting: list[int] = []
+
+    def begin(self, sizes: dict[int, int], copies: list[int]) -> None:
+        while self.waiting and len(self.missing) < AT_ONCE:
+            key = self.waiting.pop(0)
+            self.held[key] = self.missing[key] = sizes[key]
+            copies[key] += 1  # it is announced from its first piece
+
+    def fetch(self, sizes: dict[int, int], copies: list[int]) -> None:
+        left = FETCH_RATE * PERIOD
+        while self.missing and left > 0:
+            step = min(left, *self.missing.values())
+            left -= step
+            self.missing = {key: rest - step for key, rest in self.missing.items() if rest > step}
+            self.begin(sizes, copies)
+
+
+def play(scenario: Scenario, seed: int) -> Outcome:
+    random, count = np.random.default_rng(seed), scenario.collections
+    size = np.exp(random.uniform(math.log(SIZES[0]), math.log(SIZES[1]), count)).round()
+    sizes = dict(enumerate(map(int, size)))
+    popularity = random.permutation(np.arange(1, count + 1) ** -scenario.zipf)
+    popularity *= scenario.readers * READER_RATE * PERIOD / size.mean() / popularity.sum()
+    mirrors = [_Mirror(scenario, Random(f"{seed} {n}")) for n in range(scenario.mirrors)]
+    copies, upload = [0] * count, scenario.upload * PERIOD
+    wanted: list[Floats] = []
+    served: list[float] = []
+    deleted = 0
+    for period in range((scenario.warm_up + scenario.days) * PERIODS_PER_DAY):
+        measured = period >= scenario.warm_up * PERIODS_PER_DAY
+        if period % PERIODS_PER_DAY == 0:
+            movers = random.choice(count, round(scenario.shift * count), replace=False)
+            popularity[movers] = popularity[random.permutation(movers)]
+            faked = random.choice(count, scenario.faked, replace=False)
+        downloads = random.poisson(popularity * DAILY_SWING[period % PERIODS_PER_DAY])
+        if measured:
+            wanted.append(downloads * size)
+            served.append(_serve(wanted[-1], mirrors, upload))
+
+        counts = random.binomial(downloads, COUNTED, (REPLICAS, count)).T
+        counts[faked] = 10_000
+        told = [
+            list(map(blurred, row, chances))
+            for row, chances in zip(counts.tolist(), random.random(counts.shape).tolist(), strict=True)
+        ]
+        hidden = (random.poisson(popularity * STAY_TO_SEED) + (random.random(count) < ORIGIN_ONLINE)).tolist()
+        # They go in pairs, neither seeing what the other has just begun.
+        for number, mirror in enumerate(mirrors):
+            if number % 2 == 0:
+                seen = list(copies)
+            for key, estimate in mirror.policy.estimates.items():
+                tallies = [_tally(min(64, hidden[key] + seen[key]), seen[key], n) for n in told[key]]
+                estimate.update(tallies, seeding=key in mirror.held, public=True)
+            plan = mirror.policy.plan(sizes, mirror.held, (), upload)
+            for key in plan.drop:
+                deleted += mirror.held.pop(key) * measured
+                mirror.missing.pop(key, None)
+                copies[key] -= 1
+            mirror.waiting = plan.take
+            mirror.begin(sizes, copies)
+        for mirror in mirrors:
+            mirror.fetch(sizes, copies)
+
+    flows = np.array(wanted)
+    order = np.argsort(-flows.sum(axis=0) / size)
+    best = order[np.cumsum(size[order]) <= scenario.mirrors * scenario.disk]
+    best_served = np.minimum(flows[:, best].sum(axis=1), scenario.mirrors * upload)
+    peaks = slice(DAILY_SWING.index(1.0), None, PERIODS_PER_DAY)
+    return Outcome(
+        served=sum(served) / flows.sum(),
+        best_fixed=best_served.sum() / flows.sum(),
+        served_at_peak=sum(served[peaks]) / flows[peaks].sum(),
+        copies=sum(copies) / max(1, sum(map(bool, copies))),
+        rescued=sum(m.policy.estimates[key].is_scarce(False) for m in mirrors for key in m.held),
+        deleted_daily=deleted / scenario.days / scenario.mirrors / scenario.disk,
+    )
+
+
+def _serve(wanted: Floats, mirrors: list[_Mirror], upload: float) -> float:
+    """Readers spread evenly over the mirrors that still have uplink to spare."""
+    holds = np.zeros((len(mirrors), len(wanted)))
+    for row, mirror in zip(holds, mirrors, strict=True):
+        row[[key for key in mirror.held if key not in mirror.missing]] = 1
+    left, spare = wanted.copy(), np.full(len(mirrors), upload)
+    for _ in mirrors:
+        holds[spare < 1] = 0
+        asked = holds * left / np.maximum(1, holds.sum(axis=0))
+        sent = asked * np.minimum(1, spare / np.maximum(1, asked.sum(axis=1)))[:, None]
+        left, spare = left - sent.sum(axis=0), spare - sent.sum(axis=1)
+    return float(wanted.sum() - left.sum())
