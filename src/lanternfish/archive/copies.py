@@ -17,7 +17,7 @@ from pathlib import Path
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.subscriber import place_for
 from lanternfish.manifest import Manifest, ShareUri
-from lanternfish.store import STAGING, Destination, Disk, Holding, Kind, staging_name, walk
+from lanternfish.store import STAGING, Destination, Disk, Holding, Kind, below, staging_name, walk
 from lanternfish.store.disk import remove_tree
 from lanternfish.store.saved import records_in
 
@@ -93,8 +93,9 @@ class Copies:
     def _finish(self, place: Path) -> None:
         disk = self._disk
         if manifest := self._manifest(place):
+            files = range(len(manifest.files))
             with contextlib.closing(Destination(manifest.uri, place, disk=disk, begin=False)):  # for its lock
-                self._remove_files(Holding(place / manifest.name, manifest, range(len(manifest.files))))
+                self._remove_files(Holding(below(place, manifest.name), manifest, files))
                 disk.sync(place)
         for record in records_in(place, disk):
             if record.path.name.startswith(place.name):
