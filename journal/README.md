@@ -40,6 +40,8 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [manifests](manifests.md) | How can a piece be checked with nothing but the manifest? |
 | [store](store.md) | Which order of writes survives a power cut? |
 | [archives](archives.md) | How are catalogues kept current, and damaged files repaired? |
+| [cheaper-bytes](cheaper-bytes.md) | Mirrors, shorter paths or caches: how can a byte cost the relays less? |
+| [mirrors](mirrors.md) | What should a mirror with a small disk hold, and how can it know? |
 | **On a person's machine** | |
 | [daemon](daemon.md) | What makes a download start quickly, alone and in the daemon? |
 | [descriptors](descriptors.md) | How does a daemon seed 2,000 collections within 256 descriptors? |

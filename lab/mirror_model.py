@@ -31,7 +31,7 @@ READER_RATE = 1.43 * MBIT  # 90 Gbit/s of relays among 10,000 readers of hidden 
 DAILY_SWING = 0.75, 0.4, 0.25, 0.4, 0.75, 1.0  # of the peak
 FETCH_RATE = 3 * MBIT  # each of a mirror's own downloads, over a day
 
-# A download asks three replicas of four, and a third of the counts are lost as topics and relays move.
+# A download asks three replicas of four, and a third of the counts are lost as topics move and relays leave.
 COUNTED = 0.75 * 2 / 3
 ORIGIN_ONLINE = 0.9
 STAY_TO_SEED = 0.5  # hidden seeders for each download a period

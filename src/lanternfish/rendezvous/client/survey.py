@@ -56,12 +56,12 @@ class Survey:
         questions: list[tuple[Relay, Question]] = []
         latest: dict[bytes, Question] = {}  # by relay
         for uri in self._tallies:
-            position = Topic.of(uri, day_of(uri, self._host.unix_time(now))).position
-            for relay in relays.ring(position, REPLICAS):
+            topic = Topic.of(uri, day_of(uri, self._host.unix_time(now)))
+            for relay in relays.ring(topic.day, topic.position, REPLICAS):
                 if relay.id not in latest or len(latest[relay.id]) == MAX_TALLIES:
                     latest[relay.id] = {}
                     questions.append((relay, latest[relay.id]))
-                latest[relay.id][uri] = position
+                latest[relay.id][uri] = topic.position
         self._host.random.shuffle(questions)
         return questions
 
