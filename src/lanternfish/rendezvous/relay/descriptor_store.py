@@ -90,6 +90,11 @@ class _Board:
     def is_hot(self, now: float) -> bool:
         return len(self.readers) > HOT_READERS or self._lookups_per_second(now) > HOT_LOOKUPS_PER_SECOND
 
+    def price(self, same_topic: bool, now: float) -> int:
+        """Of the slots that can be had. Were seniors counted, token bids could take all the others."""
+        slots = list(self.slots.values())[SENIOR_SLOTS if same_topic else 0 :]
+        return max(1, median_low(slot.worth(now) for slot in slots))
+
     def public_slots(self) -> list[_Slot]:
         """The newest, so that those who came first cannot shut out a new mirror."""
         return [slot for slot in self.slots.values() if slot.public][-PUBLIC_SLOTS:]
@@ -125,7 +130,7 @@ class DescriptorStore:
 
         board = self._board(position, now)
         rivals = self._rivals(board)
-        price = max(1, median_low(slot.worth(now) for slot in rivals.slots.values())) if rivals else 0
+        price = rivals.price(rivals is board, now) if rivals else 0
         stored = claim in board.slots or rivals is None or self._displace(rivals, rivals is board, bid, now)
         if stored:
             slot = self._write(board, claim, announcement.sealed, now)

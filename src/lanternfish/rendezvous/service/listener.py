@@ -206,6 +206,7 @@ class Offer:
 
     def set_complete(self, complete: bool, now: float) -> None:
         self._complete = complete
+        self._published.origin |= complete and self._listener._public  # a mirror is worth a bid
         if not self._closed:
             self._timer.set(now)
 
