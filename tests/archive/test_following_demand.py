@@ -64,7 +64,7 @@ def test_it_takes_up_what_becomes_popular_and_trades_it_for_what_becomes_more_so
     mirror = start(Person(world))
     reader = world.downloader(MAPS)
     world.sim.run(4 * PERIOD)
-    assert reader.saved_at and mirror.machine.reported("holding")
+    assert reader.saved_at and mirror.machine.reported("holdings")
     assert not mirror.role.started  # one reader is no reason
 
     crowd_for(world, MAPS)

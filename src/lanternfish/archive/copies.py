@@ -44,8 +44,11 @@ class Copies:
         self._marks = folder / ".mirror"
         self.name = hashlib.sha256(catalogue.key).hexdigest()[:12]
 
+    def place(self, uri: ShareUri) -> Path:
+        return place_for(uri, self._folder)
+
     def claim(self, uri: ShareUri) -> Destination:
-        disk, place = self._disk, place_for(uri, self._folder)
+        disk, place = self._disk, self.place(uri)
         if disk.stat(self._leaving(place)):
             self._finish(place)
         if not disk.stat(place):
@@ -60,7 +63,7 @@ class Copies:
     def scan(self, offered: Mapping[ShareUri, int]) -> dict[ShareUri, Copy]:
         """Ours, and anybody's of what is offered, unless they are empty. It also ends any deletion."""
         disk, found = self._disk, {}
-        listed = {place_for(uri, self._folder): uri for uri in offered}
+        listed = {self.place(uri): uri for uri in offered}
         for name in disk.names(self._folder) if disk.stat(self._folder) else []:
             place = self._folder / name
             if disk.stat(self._leaving(place)):
@@ -80,11 +83,11 @@ class Copies:
         return found
 
     def manifest(self, uri: ShareUri) -> Manifest | None:
-        return self._manifest(place_for(uri, self._folder))
+        return self._manifest(self.place(uri))
 
     def erase(self, uri: ShareUri) -> None:
         """Raises, having deleted nothing, if the copy is not ours or another command is using it."""
-        place = place_for(uri, self._folder)
+        place = self.place(uri)
         Destination(uri, place, disk=self._disk, begin=False).close()
         self._disk.rename(self._mark(place), self._leaving(place))
         self._disk.sync(self._marks)

@@ -15,6 +15,7 @@ from lanternfish.archive.catalogue import Item
 from lanternfish.archive.copies import Copies, Copy, footprint
 from lanternfish.archive.mirror_policy import Estimate, Policy
 from lanternfish.archive.order import QUEUE
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.directory import Side
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
@@ -44,7 +45,9 @@ class Holder(Protocol):
 
 
 class Curator:
-    def __init__(self, user: UserNode, holder: Holder, copies: Copies, disk: int) -> None:
+    def __init__(self, user: UserNode, uri: CatalogueUri, holder: Holder, copies: Copies, disk: int) -> None:
+        self.has_chosen = False  # at least once
+        self._link = str(uri)
         self._user = user
         self._host = user.host
         self._holder = holder
@@ -81,7 +84,7 @@ class Curator:
         self._run(partial(self._copies.scan, self._offered), self._on_scanned, self._on_unreadable)
 
     def _on_unreadable(self, cause: str, now: float) -> None:
-        self._host.report("waiting", stage="disk", cause=cause, retry_s=RETRY)
+        self._host.report("waiting", link=self._link, stage="disk", cause=cause, retry_s=RETRY)
         self._timer.set(now + RETRY)
 
     def _on_scanned(self, found: dict[ShareUri, Copy], now: float) -> None:
@@ -135,6 +138,7 @@ class Curator:
         else:
             assert self._began_at is not None
             self._timer.set(max(now, self._began_at + self._period))
+            self.has_chosen = True
             self._report_holdings()
 
     def _seek_witness(self, manifest: Manifest | None, now: float) -> None:
@@ -153,14 +157,14 @@ class Curator:
     def _on_erased(self, _: None, now: float) -> None:
         uri = self._to_drop.pop(0)
         del self._held[uri]
-        message = "Deleted a copy that others seed, to make room."
+        message = f"Deleted the copy in {self._copies.place(uri)} to make room. Others seed it."
         self._host.report("released", link=str(uri), message=message)
         self._drop_next(now)
 
     def _keep(self, cause: str, now: float) -> None:
         uri = self._to_drop.pop(0)
         self._kept_until[uri] = now + KEEP_FOR * self._period
-        message = f"Kept a copy whose room is wanted, because {cause}."
+        message = f"Kept the copy in {self._copies.place(uri)}, though its room is wanted: {cause}."
         self._host.report("kept", link=str(uri), message=message)
         self._drop_next(now)
 
@@ -187,7 +191,9 @@ class Curator:
         )
         if unlisted:
             message += f" That includes the room of {unlisted} more, which the catalogue no longer lists."
-        self._host.report("holding", collections=len(sizes), total_bytes=used, message=message)
+        self._host.report(
+            "holdings", link=self._link, collections=len(sizes), total_bytes=used, message=message
+        )
 
     def _run(
         self, work: Callable[[], T], done: Callable[[T, float], None], failed: Callable[[str, float], None]

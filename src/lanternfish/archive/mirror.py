@@ -47,7 +47,7 @@ class CatalogueMirror:
         self._folder = folder
         self._items: dict[ShareUri, Item] = {}
         self._copies = Copies(self._disk, folder, uri)
-        self._curator = None if disk is None else Curator(user, self, self._copies, disk)
+        self._curator = None if disk is None else Curator(user, uri, self, self._copies, disk)
         self._publisher: CataloguePublisher | None = None
         self._version: int | None = None
         self._told = False
@@ -55,7 +55,9 @@ class CatalogueMirror:
         self._fetching: dict[ShareUri, Order] = {}
         self._seeding: dict[ShareUri, Order] = {}
         self._timer = user.host.timer(self._review, now + REVIEW_INTERVAL)
-        self._subscriber = Subscriber(user, uri, subscriptions, folder, now, on_edition=self._on_edition)
+        self._subscriber = Subscriber(
+            user, uri, subscriptions, folder, now, on_edition=self._on_edition, public=public
+        )
 
     @property
     def started(self) -> Collection[ShareUri]:
@@ -121,9 +123,13 @@ class CatalogueMirror:
         while self._waiting and len(self._fetching) < AT_ONCE and self._waiting[0][1] <= now:
             uri, _ = self._waiting.popleft()
             self._fetching[uri] = self._order(uri, now)
-        if not (self._waiting or self._fetching or self._told or self._curator):
-            self._told = True
-            self._report("mirrored", "Everything in this edition is saved, and is being seeded.")
+        choosing = self._curator is not None and not self._curator.has_chosen
+        if not (self._waiting or self._fetching or self._told or choosing):
+            self._told, what = (
+                True,
+                "All that is chosen for now" if self._curator else "Everything in this edition",
+            )
+            self._report("mirrored", f"{what} is saved, and is being seeded.")
 
     def _order(self, uri: ShareUri, now: float) -> Order:
         claim = partial(Destination, uri, place_for(uri, self._folder), disk=self._disk)

@@ -59,7 +59,13 @@ class Order:
             self._user.host.run(QUEUE, destination.close, ignore)
             return
         self._download = self._user.get(
-            self._uri, destination, now, seed=self._seed, public=self._public, files=self._files, task=self._task
+            self._uri,
+            destination,
+            now,
+            seed=self._seed,
+            public=self._public,
+            files=self._files,
+            task=self._task,
         )
         self._download.bell = self._bell
 

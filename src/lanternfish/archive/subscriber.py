@@ -31,6 +31,7 @@ class Subscriber:
         now: float,
         *,
         on_edition: Callable[[Pointer, Catalogue, float], object] | None = None,
+        public: bool = False,
     ) -> None:
         """Editions are saved below `folder`. With `on_edition` they are seeded too, the one held included."""
         self.uri = uri
@@ -41,6 +42,7 @@ class Subscriber:
         self._subscriptions = subscriptions
         self._folder = folder
         self._on_edition = on_edition
+        self._public = public
         self._heard_at = now
         self._ordered: Pointer | None = None
         self._orders: dict[ShareUri, Order] = {}  # the edition that is held is seeded until the next is
@@ -108,6 +110,7 @@ class Subscriber:
             now,
             partial(self._on_fetched, self._ordered),
             seed=self._on_edition is not None,
+            public=self._public,
             largest=MAX_CATALOGUE,
         )
 

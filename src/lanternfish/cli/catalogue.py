@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from lanternfish.cli.options import DURATION, Common, Parsed, common, limits, link_text
+from lanternfish.cli.options import DURATION, SIZE, Common, Parsed, common, limits, link_text
 from lanternfish.cli.output import Narrator, describe_size, emit, emit_event, printable, remark, result
 from lanternfish.cli.session import perform
 from lanternfish.host import Event
@@ -153,12 +153,22 @@ def unsubscribe(common: Common, which: str) -> None:
 @catalogue.command()
 @click.argument("link", type=CATALOGUE_LINK)
 @click.option(
-    "--to", type=click.Path(file_okay=False, path_type=Path), required=True, help="The folder to fill."
+    "--to",
+    type=click.Path(file_okay=False, path_type=Path),
+    default="mirror",
+    show_default=True,
+    help="The folder to fill.",
 )
+@click.option(
+    "--disk", type=SIZE, help="Fill at most this, such as 500GB, with what is scarce or most wanted."
+)
+@click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
 @common
 @limits
-def mirror(common: Common, link: "CatalogueUri", to: Path, limits: "Limits") -> None:
-    """Download and seed all that a catalogue lists, and follow its new editions, until stopped."""
+def mirror(
+    common: Common, link: "CatalogueUri", to: Path, disk: int | None, public: bool, limits: "Limits"
+) -> None:
+    """Download and seed what a catalogue lists, and follow its new editions, until stopped."""
     from lanternfish.client.transfers import ResumeData
 
     narrator = Narrator()
@@ -169,7 +179,7 @@ def mirror(common: Common, link: "CatalogueUri", to: Path, limits: "Limits") -> 
         elif event["event"] != "sharing":
             narrator(event, now)
 
-    wanted = ResumeData("mirror", os.path.abspath(to), str(link))
+    wanted = ResumeData("mirror", os.path.abspath(to), str(link), public=public, disk=disk)
     perform(common, "mirror", [wanted], limits, emit_event if common.json else narrate)
 
 

@@ -15,6 +15,7 @@ from lanternfish.archive.subscriptions import Subscriptions
 from lanternfish.client.events import (
     Changed,
     Event,
+    Holdings,
     Mirrored,
     NewEdition,
     Published,
@@ -184,10 +185,12 @@ class Mirror(Transfer):
         super().hear(event, now)
         if isinstance(event, NewEdition | Mirrored):
             self._complete = isinstance(event, Mirrored)
+        elif isinstance(event, Holdings):
+            self.resume_data.notice = event.message
 
     def recap(self) -> list[Event]:
         """The rest is about single collections, of which the latest would be a random one."""
-        kept = NewEdition | Mirrored if self._complete else NewEdition | Waiting
+        kept = NewEdition | Holdings | (Mirrored if self._complete else Waiting)
         return [event for event in super().recap() if self.error or isinstance(event, kept)]
 
     @property
@@ -205,5 +208,7 @@ class Mirror(Transfer):
         return storage.subscriptions()
 
     def _on_prepared(self, subscriptions: Subscriptions, now: float) -> None:
-        folder = Path(self.resume_data.path)
-        self._mirror = CatalogueMirror(self._owner.user, self._uri, subscriptions, folder, now)
+        asked, user = self.resume_data, self._owner.user
+        self._mirror = CatalogueMirror(
+            user, self._uri, subscriptions, Path(asked.path), now, public=asked.public, disk=asked.disk
+        )

@@ -87,6 +87,9 @@ class Client:
             resume_data.id, old.resume_data = old.id, resume_data
         elif (old.resume_data.kind, old.resume_data.path) != (resume_data.kind, resume_data.path):
             raise Refused(f"That collection is already in {old.resume_data.path}. First: remove {old.id}")
+        elif resume_data.disk != old.resume_data.disk:
+            old.stop(now)
+            old.resume_data.disk = resume_data.disk
         elif isinstance(old, Get) and (resume_data.files != [] or resume_data.only):
             old.widen(resume_data, now)
             old.insist(now)

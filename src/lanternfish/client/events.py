@@ -109,6 +109,23 @@ class Mirrored(_Event, tag="mirrored", frozen=True):
     message: str
 
 
+class Holdings(_Event, tag="holdings", frozen=True):
+    link: str
+    collections: int
+    total_bytes: int
+    message: str
+
+
+class Released(_Event, tag="released", frozen=True):
+    link: str
+    message: str
+
+
+class Kept(_Event, tag="kept", frozen=True):
+    link: str
+    message: str
+
+
 class Notice(_Event, frozen=True):
     """News of the node or the network, such as a cheating authority, that a client merely passes on."""
 
@@ -133,6 +150,9 @@ Event = (
     | Outdated
     | NewEdition
     | Mirrored
+    | Holdings
+    | Released
+    | Kept
     | Notice
 )
 

@@ -66,6 +66,7 @@ class ResumeData:
     paths: list[str] = field(default_factory=list)  # all that a catalogue is to list; its title is `name`
     links: list[str] = field(default_factory=list, repr=False)  # theirs, once the edition has been signed
     publisher: str | None = None
+    disk: int | None = None  # the bytes that a mirror may fill
 
     @property
     def visibility(self) -> Role | None:

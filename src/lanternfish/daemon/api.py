@@ -71,6 +71,8 @@ class LinkParams(Params):
 
 class MirrorParams(LinkParams):
     to: str
+    public: bool = False
+    disk: Annotated[int, msgspec.Meta(ge=1)] | None = None
 
 
 class CopiesParams(LinkParams):
@@ -239,7 +241,8 @@ class Api:
 
     def _mirror(self, asked: MirrorParams) -> dict[str, Any]:
         link = _parsed(CatalogueUri.parse, asked.link)
-        return self._add(ResumeData("mirror", str(_absolute(asked.to)), str(link)))
+        folder = str(_absolute(asked.to))
+        return self._add(ResumeData("mirror", folder, str(link), public=asked.public, disk=asked.disk))
 
     def _errand(self, request: Request) -> Iterator[Any]:
         return self._followers.stream(lambda now: self._client.begin(request, now))

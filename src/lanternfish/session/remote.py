@@ -58,7 +58,7 @@ class Remote:
                 "publisher": asked.publisher,
                 "public": asked.public,
             },
-            "mirror": {"link": asked.link, "to": asked.path},
+            "mirror": {"link": asked.link, "to": asked.path, "public": asked.public, "disk": asked.disk},
         }
         return dict(self.call(asked.kind, **params[asked.kind]))
 
