@@ -142,7 +142,7 @@ class Reader:
 
     def _ask(self) -> None:
         def accepted() -> object:
-            return self._rig.api(self._home, "get", uri=self._uri, to=str(self._disk.point))
+            return self._rig.api(self._home, "get", link=self._uri, to=str(self._disk.point))
 
         self._rig.expect(self._home, "the API accepts `get`", accepted, self._daemon)
 
