@@ -1,7 +1,9 @@
 import pytest
 
 from lab import MBIT, Weather
+from lab.rigs.link import Rig
 from lab.world import Original, World
+from lanternfish.link import probe
 
 TALK = Original.make("talk", [3_000_000])
 NARROW = 1280 - 20  # the simulator counts IPv4's header, and IPv6's is that much longer
@@ -28,3 +30,29 @@ def test_a_path_that_narrows_during_a_download_changes_nothing(seed):
         return reader.saved_at
 
     assert saved_at(NARROW) == saved_at(1500)
+
+
+@pytest.mark.parametrize(
+    ("mtu", "cells_pass", "too_narrow"), [(1280, True, False), (1259, False, True), (0, False, False)]
+)
+def test_a_probe_tells_a_narrow_path_from_a_blocked_one(mtu, cells_pass, too_narrow):
+    rig = Rig(loss=0.05)
+    user, relay = rig.user(), rig.relay(20)
+    user.mtu = mtu
+    path = probe.PathProbe(user.host, [(relay.address, relay.key.public)])
+    user.node.receive = lambda datagram, source, now: path.receive(datagram)
+    path.start(rig.now)
+    rig.run(10)
+    assert (path.cells_pass, path.too_narrow) == (cells_pass, too_narrow)
+
+
+def test_a_flood_of_probes_is_not_amplified_and_takes_little_of_the_uplink():
+    rig, answers = Rig(), []
+    relay = rig.relay(20)
+    rig.taps.append(lambda sender, to, datagram, now: answers.append(datagram))
+    question = probe.question(relay.key.public, bytes(probe.NONCE))
+    for _ in range(1000):
+        rig.inject(question, ("192.0.2.1", 1), relay)
+    rig.run(1)
+    assert 0 < len(answers) < 50
+    assert all(len(each) < len(question) and not probe.answer(relay.key.public, each) for each in answers)

@@ -19,8 +19,10 @@ from lanternfish.cli.output import emit, remark, result
 from lanternfish.cli.process import Process
 from lanternfish.directory import RelayList, Side
 from lanternfish.host import ignore
+from lanternfish.link.probe import PathProbe
 from lanternfish.runtime import Refused, Udp, explain
 from lanternfish.runtime.units import show_duration, show_size
+from lanternfish.wire import Address, sizes
 
 LOOK_INTERVAL = 0.1
 LITTLE_SPACE = 1_000_000_000
@@ -107,11 +109,17 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
     def look(now: float) -> None:
         nonlocal circuits
         circuits = user.status(now)["circuits_ready"]
+        if answered or circuits:
+            probe.stop()
         if (circuits and user.directory_client.caught_up) or now > began + patience:
             user.stand_by(False, now)
             process.finish(now)
         else:
             timer.set(now + LOOK_INTERVAL)
+
+    def receive(datagram: bytes, source: Address, now: float) -> None:
+        probe.receive(datagram)
+        user.links.receive(datagram, source, now)
 
     with Process(common, "doctor") as process:
         process.show = ignore
@@ -119,12 +127,26 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
         user = UserNode(process.host, process.network, began)
         user.directory_client.on_answer.append(lambda address, now: answered.add(address))
         user.stand_by(True, began)
+        user.receive = receive
+        # After so long a silence the directory client turns to the authorities too.
+        probe = PathProbe(process.host, user.directory_client.listed_authorities())
+        probe.start(began + patience / 2)
         timer = process.host.timer(look, began)
         process.run(user)
         buffers = check_buffers(process.driver.udp)
     if process.signalled:
         raise click.Abort
     if not answered and not circuits:
+        if probe.too_narrow:
+            found = f"short packets get through, but those of {sizes.MTU:,} bytes do not"
+            advice = f"Raise the MTU of your VPN, tunnel or router to {sizes.MTU}, or use another line."
+            yield Finding("UDP", "problem", found, advice)
+            return
+        if probe.cells_pass:
+            found = "gets through, but no directory accepts a link"
+            advice = "Check that the network file is current. If it is, they are busy: try again later."
+            yield Finding("UDP", "problem", found, advice)
+            return
         refusals = [reason for reason in process.host.drops if reason.startswith("send")]
         found = f"nobody answered within {patience:g} s" + "".join(f" ({reason})" for reason in refusals[:1])
         advice = (

@@ -1,6 +1,6 @@
 """Answers datagrams that belong to no link: lets neighbours in, and keeps floods out.
 
-Every answer is as long as its question, so nothing is amplified. Under load a HELLO must first return a
+No answer is longer than its question, so nothing is amplified. Under load a HELLO must first return a
 cookie, which proves its address and lets us ration by address. A handshake becomes a link only when a cell
 under its keys arrives; until then it is one entry in a small table.
 """
@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from lanternfish.crypto import PrivateKey, derive, hybrid
 from lanternfish.host import Host, TokenBucket, budget, trim
-from lanternfish.link import handshake
+from lanternfish.link import handshake, probe
 from lanternfish.link.cell import INDEX, WIRE_BYTES
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import Uplink
@@ -116,6 +116,13 @@ class Gate:
             self._host.drops["bad handshake"] += 1
             return
         self._answer(index + known.reply, source, now)
+
+    def answer_probe(self, datagram: bytes, source: Address, now: float) -> bool:
+        """False if it is no PROBE."""
+        answer = probe.answer(self.identity.public, datagram)
+        if answer and self._affords(self._resets, RESET_FRACTION, now):
+            self._uplink.send_handshake(answer, source, now)
+        return bool(answer)
 
     def respond(self, prologue: bytes, message: bytes, now: float) -> tuple[Session, bytes]:
         """Raises `Malformed`."""

@@ -45,7 +45,8 @@ def hello(responder: bytes, message: bytes, cookie: bytes) -> bytes:
 
 
 def read_hello(responder: bytes, datagram: bytes) -> Hello | None:
-    hello = Hello(datagram[:MESSAGE], datagram[MESSAGE : MESSAGE + MAC], datagram[MESSAGE + MAC :])
+    end = MESSAGE + MAC
+    hello = Hello(datagram[:MESSAGE], datagram[MESSAGE:end], datagram[end : end + COOKIE])
     return hello if hello.mac == mac(responder, b"hello", hello.message) else None
 
 

@@ -75,7 +75,8 @@ class Links:
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
         if len(datagram) != sizes.CELL:
-            self.host.drops["wrong size"] += 1
+            if not (self._gate and self._gate.answer_probe(datagram, source, now)):
+                self.host.drops["wrong size"] += 1
         elif known := self.by_index.get(datagram[:INDEX]):
             link, session = known
             if cell := session.opener.open(datagram[INDEX:]):

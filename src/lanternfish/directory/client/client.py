@@ -58,7 +58,7 @@ class DirectoryClient:
         self.on_answer: list[Callable[[Address, float], None]] = []  # proof that our own network works
         self.periods = periods(network)
         self._host, self._links, self._caches = host, links, caches
-        self._authorities = authorities or self._listed_authorities
+        self._authorities = authorities or self.listed_authorities
         self._queues = authorities is None  # at the authorities' doors. They themselves never wait their turn
         self._relays: dict[bytes, Relay] = {}  # by record
         self._saved_at = -math.inf
@@ -229,7 +229,7 @@ class DirectoryClient:
             return caches + self._authorities()
         return caches
 
-    def _listed_authorities(self) -> list[Whereabouts]:
+    def listed_authorities(self) -> list[Whereabouts]:
         members, choice = self.network.authorities, 0 if self._host.has_ipv4 else -1
         return [(member.addresses[choice], member.key.link) for member in members]
 

@@ -26,7 +26,10 @@ MAX_KNOCK_PAUSE = 5
 SETTLING = 3.0  # once listed, time for the other authorities and relays to get the same list
 LISTING_REPORT_DELAY = 15.0  # before telling the operator what we are waiting for
 MAX_TRAINS = 3 * ATTEMPTS  # for one authority in a `remeasure` period, so that a hostile one costs us little
-NO_ANSWER = "no directory answers: check the network file, and that UDP can leave this machine"
+NO_ANSWER = (
+    "no directory answers: check the network file, and that UDP packets of 1,280 bytes can leave this machine"
+    " (`lanternfish doctor` tests both)"
+)
 
 
 @dataclass(slots=True)
