@@ -64,7 +64,8 @@ def cut_cells(gather: bool) -> None:
     def join_parts(machine: Machine, packet: tuple[bytes, Address, Address]) -> None:
         datagram, source, destination = packet
         if len(datagram) == LARGE_CELL:
-            return deliver(machine, packet)
+            deliver(machine, packet)
+            return
         while datagram:
             number, is_tail = divmod(int.from_bytes(datagram[:LABEL]), 2)
             end = LABEL + (LARGE_CELL - cut_at if is_tail else cut_at)
