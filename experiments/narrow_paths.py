@@ -45,16 +45,18 @@ def cut_cells(gather: bool) -> None:
 
     def flush(sim: Simulator, sender: Machine, address: Address, batch: list[bytes]) -> None:
         if batch:
-            send(sim, sender, [(b"".join(batch), address)])
+            send(sim, sender, [(b"".join(batch), address)], sim.now)
             del tails[sender, address], batch[:]
 
-    def send_in_parts(sim: Simulator, sender: Machine, outbox: list[tuple[bytes, Address]]) -> None:
+    def send_in_parts(
+        sim: Simulator, sender: Machine, outbox: list[tuple[bytes, Address]], now: float
+    ) -> None:
         for cell, address in outbox:
             if min(sender.mtu, sim._at_address.get(address, sender).mtu) > sizes.MTU:
-                send(sim, sender, [(cell, address)])
+                send(sim, sender, [(cell, address)], now)
                 continue
             number, batch = 2 * next(numbers), tails[sender, address]
-            send(sim, sender, [(number.to_bytes(LABEL) + cell[:cut_at], address)])
+            send(sim, sender, [(number.to_bytes(LABEL) + cell[:cut_at], address)], now)
             batch.append((number + 1).to_bytes(LABEL) + cell[cut_at:])
             if not gather or len(batch) == TAILS_TOGETHER:
                 flush(sim, sender, address, batch)

@@ -104,7 +104,8 @@ def check_folder(check: str, path: Path, private: bool = False) -> Finding:
 def _join(common: Common, patience: float) -> Iterator[Finding]:
     from lanternfish.node.user import UserNode
 
-    answered, circuits = set(), 0
+    answered: set[Address] = set()
+    circuits = 0
 
     def look(now: float) -> None:
         nonlocal circuits
