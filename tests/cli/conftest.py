@@ -65,6 +65,7 @@ class Person(contextlib.ExitStack):
     def __init__(self, folder, network_file=None):
         super().__init__()
         self.folder, self.home = folder, folder / "home"
+        self.command = [sys.executable, "-m", "lanternfish"]
         folder.mkdir(parents=True)
         self.environment = {name: value for name, value in os.environ.items() if "LANTERNFISH" not in name}
         self.environment["PYTHONPATH"] = str(Path(lanternfish.__file__).parent.parent)
@@ -74,7 +75,7 @@ class Person(contextlib.ExitStack):
 
     def run(self, *argv, stdin="", **environment):
         return subprocess.run(
-            [sys.executable, "-m", "lanternfish", *map(str, argv)],
+            [*self.command, *map(str, argv)],
             env=self.environment | environment,
             cwd=self.folder,
             input=stdin,
@@ -99,7 +100,7 @@ class Person(contextlib.ExitStack):
 
     def start(self, *argv):
         events = self.folder / f"events-{len(list(self.folder.glob('events-*')))}"
-        command = [sys.executable, "-m", "lanternfish", *map(str, argv), "--json"]
+        command = [*self.command, *map(str, argv), "--json"]
         running = Running(command, self.environment, events)
         self.callback(running.kill)
         return running

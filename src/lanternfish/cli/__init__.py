@@ -16,6 +16,7 @@ from lanternfish.cli import (
     catalogue,
     completion,
     daemon,
+    desktop,
     doctor,
     federation,
     monitor,
@@ -34,7 +35,7 @@ INTERRUPTED = 130
 
 # The modules of commands, under the heading that --help shows them.
 SECTIONS = {
-    "Reading and sharing": (transfers, daemon),
+    "Reading and sharing": (desktop, transfers, daemon),
     "Keeping an archive": (preservation, catalogue),
     "Running the network": (relay, monitor, federation),
     "For everyone": (status, doctor, completion),

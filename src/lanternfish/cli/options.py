@@ -29,6 +29,7 @@ Function = Callable[..., Any]
 
 SETTINGS_FILE = "settings.toml"
 NETWORK_FILE = "network.toml"
+BUNDLED_NETWORK = Path(sys.prefix, NETWORK_FILE)  # for a home that knows no network yet
 MAX_NETWORK_FILE = 1 << 16
 MAX_LINK = 1024
 
@@ -111,7 +112,7 @@ class Common:
     def _network(self) -> Network:
         """Read only once, since the file may be a pipe."""
         path = self.network_file or self.home.path / NETWORK_FILE
-        if self.network_file is None and not path.exists():
+        if self.network_file is None and not path.exists() and not (path := BUNDLED_NETWORK).exists():
             raise Refused("No network is known yet. Name its file once, with --network FILE.")
         try:
             with open(path, "rb") as file:

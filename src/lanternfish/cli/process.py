@@ -75,8 +75,12 @@ class Process(contextlib.ExitStack):
         def respond(method: str, params: dict[str, Any]) -> Any:
             if method == "status":
                 return self.driver.call(lambda now: self.status(node, now))
+            if method == "stop":  # for Windows, which has no signal to send
+                return self.driver.post(interrupt)
             if answer is None:
-                raise Refused(f"`{self._command}` answers only 'status'. Run `lanternfish daemon` for more.")
+                raise Refused(
+                    f"`{self._command}` answers only 'status' and 'stop'. Run `lanternfish daemon` for more."
+                )
             return answer(method, params)
 
         self._common.home.stamp()

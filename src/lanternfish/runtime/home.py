@@ -9,6 +9,7 @@ library.json                the daemon's downloads and shares
 progress.json               how far each unfinished download is
 ROLE-usage.db               the traffic in each month
 disk-*                      one for each mount point that has been saved to, named by a hash of its path
+daemon.log                  what the daemon has said since `open` last started it
 hashes/                     hashes of shared files, and the links that they were given
 fixity/, fixity.log         what each of one's own collections held at its first check, and the checks since
 catalogues.db               the catalogues followed, each with the newest edition ever seen

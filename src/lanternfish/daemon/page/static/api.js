@@ -1,14 +1,18 @@
 // The daemon's API (docs/api.md).
 
 // The token comes after the # of the address, which browsers never send anywhere. It is moved from there at
-// once, so that it is not seen on the screen or kept in a bookmark.
-function takeToken() {
-  if (!location.hash) return;
-  sessionStorage.setItem("token", location.hash.slice(1));
-  history.replaceState(null, "", "/");
+// once, so that it is not seen on the screen or kept in a bookmark. A clicked link may follow it, after an &.
+export function watchAddress(onLink) {
+  function take() {
+    if (!location.hash) return;
+    const [token, link] = location.hash.slice(1).split("&");
+    sessionStorage.setItem("token", token);
+    history.replaceState(null, "", "/");
+    if (link) onLink(link);
+  }
+  take();
+  addEventListener("hashchange", take);
 }
-takeToken();
-addEventListener("hashchange", takeToken);
 
 export async function call(method, params = {}) {
   let response;

@@ -1,6 +1,6 @@
 // Asks the daemon how things stand once a second, and after every action, and shows the answer.
 
-import { call } from "./api.js";
+import { call, watchAddress } from "./api.js";
 import { drawCircuits, drawPieces, drawSpeed } from "./charts.js";
 import { $, count, duration, html, reconcile, say, size, speed } from "./dom.js";
 import { closePlayer, showFiles, wireFiles } from "./files.js";
@@ -160,6 +160,18 @@ $("confirm").onclose = () => {
   closePlayer();
   act(() => call("remove", { id: selected, discard: $("discard").checked }));
   $("link").focus();
+};
+// Any web page can have a link opened, and even looking inside tells its seeder that somebody clicked.
+watchAddress((link) => {
+  say($("clicked-link"), link);
+  $("clicked").returnValue = "";
+  $("clicked").showModal();
+});
+$("clicked").onclose = async () => {
+  if (!$("clicked").returnValue) return;
+  $("link").value = $("clicked-link").textContent;
+  await refresh(); // which tells where to save, in a tab that has only just opened
+  $("get").requestSubmit();
 };
 $("copy").onclick = () =>
   act(async () => {

@@ -1,0 +1,114 @@
+"""`open` and `stop`: the daemon and its page, for those who do not keep a terminal open."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import time
+
+import click
+
+from lanternfish import system
+from lanternfish.cli.options import LINK, Common, common
+from lanternfish.cli.output import emit, remark, result
+from lanternfish.runtime import Home, Refused, ask
+from lanternfish.runtime.control_socket import daemon_socket
+from lanternfish.session.remote import ABSENT, Remote
+
+LOG = "daemon.log"  # of its latest start
+PATIENCE = 120  # for the daemon to start or stop; a virus scanner may first read every library
+POLL_INTERVAL = 0.1
+
+
+@click.command("open")
+@click.argument("link", type=LINK, required=False)
+@click.option("--browser/--no-browser", default=True, help="Without, only print the page's address.")
+@click.option("--handle-links/--no-handle-links", default=None, help="From now on, open clicked links.")
+@click.option("--at-login/--no-at-login", default=None, help="From now on, start the daemon at login.")
+@common
+def open_(
+    common: Common, link: object, browser: bool, handle_links: bool | None, at_login: bool | None
+) -> None:
+    """Open the web page, starting the daemon if need be.
+
+    Given a link, the page asks before anything is fetched.
+    """
+    from lanternfish.system import desktop
+
+    # A stranger writes the link, so it comes after `--`, where nothing can be taken for an option.
+    again = _command("open", common.home)
+    if handle_links is not None:
+        desktop.handle_links([*again, "--"] if handle_links else None)
+        remark(f"A click on a link {'now opens' if handle_links else 'no longer opens'} Lanternfish.")
+    if at_login is not None:
+        desktop.start_at_login([*again, "--no-browser"] if at_login else None)
+        remark(f"Lanternfish {'now starts' if at_login else 'no longer starts'} when you log in.")
+    if {handle_links, at_login} - {None} == {False} and not link:
+        return  # somebody who only turns things off is leaving
+    remote = Remote(common.home)
+    if (network := remote.network()) is None:
+        _start_daemon(common, remote)
+    elif common.network_file and common.network().to_toml() != network:
+        raise Refused("The daemon in this home is on another network. Use another home, with --home.")
+    url = remote.call("page")["url"] + (f"&{link}" if link else "")
+    if common.json:
+        emit({"url": url})
+    elif sys.stdout.isatty() or not browser:  # what a desktop starts may have its output logged
+        result(url)
+    if browser and not desktop.browse(url, common.home.folder("run")):
+        remark("No browser could be started. Open the address that `lanternfish page` prints.")
+
+
+def _command(name: str, home: Home) -> list[str]:
+    """With -P, nothing is imported from whatever folder it is started in."""
+    return [sys.executable, "-P", "-m", "lanternfish", name, "--home", str(home.path)]
+
+
+def _start_daemon(common: Common, remote: Remote) -> None:
+    common.network()  # so that a missing one is refused here, and not in a log
+    named = ["--network", str(common.network_file.absolute())] if common.network_file else []
+    log = common.home.folder() / LOG
+    system.touch_private(log)
+    with open(log, "wb") as errors:
+        daemon = subprocess.Popen(
+            [*_command("daemon", common.home), "--no-page", *named],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=errors,
+            cwd=os.path.expanduser("~"),  # or it would keep a removable disk busy
+            **system.DETACHED,
+        )
+    deadline = time.monotonic() + PATIENCE
+    while remote.network() is None:
+        # Ours may have ended because another `open` was quicker, as after a double click on a link.
+        if daemon.poll() is not None and not _is_held(common.home):
+            last = log.read_text("utf-8", "replace").strip().rpartition("\n")[2]
+            raise Refused(last.removeprefix("lanternfish: ") or "The daemon ended as soon as it began.")
+        if time.monotonic() > deadline:
+            raise Refused(f"The daemon has not started. See {log}.")
+        time.sleep(POLL_INTERVAL)
+
+
+def _is_held(home: Home) -> bool:
+    with contextlib.suppress(Refused), home.exclusive("daemon"):
+        return False
+    return True
+
+
+@click.command()
+@common
+def stop(common: Common) -> None:
+    """Stop the daemon. It carries on when it is next started."""
+    running = Remote(common.home).network() is not None
+    if running:
+        with contextlib.suppress(*ABSENT):  # it may be gone before its answer is
+            ask(daemon_socket(common.home), "stop")
+        deadline = time.monotonic() + PATIENCE
+        while _is_held(common.home):
+            if time.monotonic() > deadline:
+                raise Refused("The daemon has not stopped yet. It may be waiting for a disk.")
+            time.sleep(POLL_INTERVAL)
+    emit({"stopped": running}) if common.json else result("Stopped." if running else "It was not running.")
+
+
+COMMANDS = (open_, stop)
