@@ -191,7 +191,7 @@ class MemoryDisk:
 
     def _find(self, path: Path) -> _Inode | None:
         inode = None if self.gone else self._root
-        for name in path.parts[path.is_absolute() :]:
+        for name in path.parts[bool(path.anchor) :]:
             inode = inode and inode.children.get(name)
         return inode
 

@@ -1,12 +1,15 @@
 """The driver on real loopback sockets, with a node that only echoes."""
 
 import contextlib
+import select
 import socket
+import sys
 import threading
 import time
 
 import pytest
 
+from lanternfish import system
 from lanternfish.runtime import Driver, Refused, SavedState, Udp
 from lanternfish.wire import sizes
 
@@ -63,11 +66,21 @@ def test_datagrams_come_and_go_with_plain_addresses(driver, family, address):
         assert {source for _, source in node.heard} == {(address, other.getsockname()[1])}
 
 
+@pytest.mark.skipif(sys.platform == "win32", reason="Windows drops it")
 def test_an_overlong_datagram_is_not_cut_down_to_a_cell(driver):
     with running(driver), socket.socket(type=socket.SOCK_DGRAM) as other:
         other.settimeout(TIMEOUT)
         other.sendto(bytes(5000), ("127.0.0.1", port(driver, socket.AF_INET)))
         assert len(other.recv(9000)) > sizes.CELL
+
+
+def test_what_follows_an_overlong_datagram_is_read_in_the_same_turn(driver):
+    with socket.socket(type=socket.SOCK_DGRAM) as other:
+        for datagram in bytes(5000), b"next":
+            other.sendto(datagram, ("127.0.0.1", port(driver, socket.AF_INET)))
+    select.select([driver.udp._v4], [], [], TIMEOUT)
+    time.sleep(0.1)
+    assert driver.udp.receive(driver.udp._v4.fileno())[-1][0] == b"next"
 
 
 def test_a_refused_send_is_counted_and_the_rest_leave(driver):
@@ -152,7 +165,7 @@ def test_what_was_remembered_in_the_last_turn_is_recalled_after_a_restart(driver
     driver.post(last_words)
     driver.run(Echo(driver.host))
     assert SavedState(tmp_path / "memory.db").load() == {"entries": b"abc"}
-    assert (tmp_path / "memory.db").stat().st_mode & 0o077 == 0
+    assert system.is_private(tmp_path / "memory.db")
 
 
 def test_a_port_in_use_is_refused_with_advice():

@@ -5,7 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from lanternfish import system
 from lanternfish.runtime import ControlServer, Home, Refused, SavedState, ask, survey
+from lanternfish.system.sockets import Listener, connect
+from tests.store.rig import posix_only
 
 
 def test_racing_processes_agree_on_one_private_key(tmp_path):
@@ -13,8 +16,8 @@ def test_racing_processes_agree_on_one_private_key(tmp_path):
         secrets = set(pool.map(lambda _: Home(tmp_path / "home").secret("relay"), range(8)))
     assert len(secrets) == 1
     assert [path.name for path in (tmp_path / "home").iterdir()] == ["relay.key"]
-    assert (tmp_path / "home").stat().st_mode & 0o077 == 0
-    assert (tmp_path / "home" / "relay.key").stat().st_mode & 0o077 == 0
+    assert system.is_private(tmp_path / "home")
+    assert system.is_private(tmp_path / "home" / "relay.key")
 
 
 def test_a_damaged_key_is_never_replaced(tmp_path):
@@ -57,6 +60,7 @@ def test_control_works_in_a_home_whose_path_is_too_long_for_a_socket_address(tmp
     assert survey(home) == []
 
 
+@posix_only
 def test_the_socket_of_a_killed_process_is_swept_away(tmp_path, monkeypatch):
     monkeypatch.chdir(Home(tmp_path).folder("run"))
     with socket.socket(socket.AF_UNIX) as dead:
@@ -68,13 +72,11 @@ def test_the_socket_of_a_killed_process_is_swept_away(tmp_path, monkeypatch):
 @pytest.mark.parametrize(
     "line", [b"", b"{", b"[]", b'{"method": 1}', b'{"method": "a", "params": []}', b"\xff"]
 )
-def test_a_bad_request_gets_an_error_and_the_next_an_answer(tmp_path, monkeypatch, line):
+def test_a_bad_request_gets_an_error_and_the_next_an_answer(tmp_path, line):
     with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda method, params: params)):
-        monkeypatch.chdir(tmp_path / "run")
-        with socket.socket(socket.AF_UNIX) as connection:
-            connection.connect("daemon.sock")
-            connection.sendall(line + b"\n")
-            assert connection.recv(1000).startswith(b'{"error"')
+        with contextlib.closing(connect(tmp_path / "run" / "daemon.sock", 30)) as channel:
+            channel.send(line + b"\n")
+            assert channel.receive(1000).startswith(b'{"error"')
         assert ask(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == {"a": 1}
 
 
@@ -82,18 +84,18 @@ def test_a_key_restored_with_a_loose_mode_is_made_private(tmp_path):
     (tmp_path / "relay.key").write_text("ab" * 32)
     (tmp_path / "relay.key").chmod(0o644)
     assert Home(tmp_path).secret("relay") == b"\xab" * 32
-    assert (tmp_path / "relay.key").stat().st_mode & 0o077 == 0
+    assert system.is_private(tmp_path / "relay.key")
 
 
 def test_control_outlives_a_lack_of_descriptors_and_a_fault_in_one_answer(tmp_path, monkeypatch):
-    accept, failures = socket.socket.accept, [OSError(errno.EMFILE, "Too many open files")] * 3
+    accept, failures = Listener.accept, [OSError(errno.EMFILE, "Too many open files")] * 3
 
-    def unreliable(listener):
+    def unreliable(listener, timeout):
         if failures:
             raise failures.pop()
-        return accept(listener)
+        return accept(listener, timeout)
 
-    monkeypatch.setattr(socket.socket, "accept", unreliable)
+    monkeypatch.setattr(Listener, "accept", unreliable)
     with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda method, params: params["a"])):
         with pytest.raises(Refused, match="KeyError"):
             ask(tmp_path / "run" / "daemon.sock", "echo")

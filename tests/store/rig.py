@@ -1,7 +1,25 @@
 """Files on a real disk, by their paths below a root. The path "" is the root itself."""
 
+import contextlib
 import os
+import sys
 from pathlib import Path
+
+import pytest
+
+posix_only = pytest.mark.skipif(sys.platform == "win32", reason="Windows has no such thing")
+linux_only = pytest.mark.skipif(sys.platform != "linux", reason="other systems have no such thing")
+
+
+def link(path: Path, target: Path | str) -> None:
+    """Windows lets only some users make a symbolic link, and Wine only pretends to."""
+    if sys.platform == "win32":
+        with contextlib.suppress(OSError):
+            path.symlink_to(target, Path(path.parent, target).is_dir())
+        if not path.is_symlink():
+            pytest.skip("symbolic links cannot be made here")
+    else:
+        path.symlink_to(target)
 
 
 def put(root: Path, files: dict[str, bytes]) -> Path:

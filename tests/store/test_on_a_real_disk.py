@@ -22,7 +22,7 @@ from lanternfish.store import (
     saved_at,
     staging_name,
 )
-from tests.store.rig import contents, put, rot
+from tests.store.rig import contents, link, linux_only, posix_only, put, rot
 
 SIZES = {"a": 10, "b/c": 20_000, "b/empty": 0, "b/large": 3 * PIECE + 1, "d": 7}
 FILES = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
@@ -176,7 +176,7 @@ def test_other_data_is_refused_and_left_alone(fetch, other, late):
 def test_a_symbolic_link_in_the_destination_is_not_followed(fetch, tmp_path, name):
     (tmp_path / "elsewhere").mkdir()
     (fetch.final / name).parent.mkdir(parents=True)
-    (fetch.final / name).symlink_to(tmp_path / "elsewhere")
+    link(fetch.final / name, tmp_path / "elsewhere")
     with pytest.raises(StoreError):
         fetch.start()
 
@@ -222,12 +222,12 @@ def test_a_read_only_file_can_be_mended(fetch):
     path.chmod(0o444)
     store = fetch.start()
     store.audit(store.unaudited())
-    assert fetch.inside("draft/b/large").stat().st_mode & 0o777 == 0o644
+    assert fetch.inside("draft/b/large").stat().st_mode & 0o777 == (
+        0o666 if sys.platform == "win32" else 0o644
+    )
 
 
-@pytest.mark.parametrize(
-    "make", [lambda path: put(path, {"thesis": b"x"}), lambda path: path.symlink_to("d")]
-)
+@pytest.mark.parametrize("make", [lambda path: put(path, {"thesis": b"x"}), lambda path: link(path, "d")])
 def test_what_takes_a_saved_file_s_place_while_we_seed_is_left_there(fetch, make):
     store = fetch.fill(fetch.start())
     (path := store.publish() / "a").unlink()
@@ -268,6 +268,7 @@ def test_a_second_process_is_refused_until_the_first_is_killed(fetch):
     fetch.start()
 
 
+@posix_only  # where a folder can be renamed while a file in it is open
 def test_a_vanished_disk_is_waited_for_and_nothing_is_written_in_its_place(fetch, tmp_path):
     store = fetch.fill(fetch.start(), [0, 1])
     fetch.out.rename(tmp_path / "unplugged")
@@ -324,6 +325,7 @@ def test_a_rotted_shared_path_keeps_its_link_and_serves_the_rest(fetch, tmp_path
         shared_path.manifest.check(piece, shared_path.read(piece)) == []
         for piece in shared_path.pieces() - {2}
     )
+    (root / "b/large").chmod(0o644)
     shutil.rmtree(root)
     with pytest.raises(OSError, match="has gone"):
         shared_path.read(0)
@@ -348,10 +350,10 @@ def test_an_edit_changes_the_link_and_a_rotted_cache_does_not(fetch, tmp_path):
     [
         (shutil.rmtree, "does not exist"),
         (lambda root: [path.unlink() for path in root.rglob("*") if path.is_file()], "holds no files"),
-        (lambda root: (root / "key").symlink_to("/etc/passwd"), "is a link"),
-        (lambda root: os.mkfifo(root / "pipe"), "is a link or a device"),
-        (lambda root: (root / "A").touch(), "ignore case"),
-        (lambda root: (root / os.fsdecode(b"caf\xe9")).touch(), "not UTF-8"),
+        (lambda root: link(root / "key", "/etc/passwd"), "is a link"),
+        pytest.param(lambda root: os.mkfifo(root / "pipe"), "is a link or a device", marks=posix_only),
+        pytest.param(lambda root: (root / "A").touch(), "ignore case", marks=linux_only),
+        pytest.param(lambda root: (root / os.fsdecode(b"caf\xe9")).touch(), "not UTF-8", marks=linux_only),
     ],
 )
 def test_what_cannot_be_shared_is_explained(fetch, spoil, reason):

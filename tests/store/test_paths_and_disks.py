@@ -10,7 +10,7 @@ import pytest
 from lanternfish.manifest import PIECE
 from lanternfish.store import Damaged, Destination, LocalDisk, StoreError, mount_point, mounts
 from lanternfish.store.patience import TRIES
-from tests.store.rig import contents, put, rot
+from tests.store.rig import contents, link, linux_only, posix_only, put, rot
 from tests.store.test_on_a_real_disk import FILES, Fetch
 
 LARGE = 3  # the number of "b/large"
@@ -50,6 +50,7 @@ def test_a_damaged_neighbour_of_a_chosen_file_comes_back_into_view(fetch):
 
 
 @pytest.mark.parametrize("name", ["a", "b/large"])
+@posix_only  # on Windows, mending waits for the editor: see tests/system
 def test_a_file_that_has_been_in_view_is_never_written_to(fetch, tmp_path, name):
     store = fetch.fill(fetch.start())
     os.link(store.publish() / name, mine := tmp_path / "mine")
@@ -152,7 +153,7 @@ def test_a_file_that_the_disk_lists_under_another_spelling_is_still_ours(fetch):
 def test_nothing_is_set_aside_through_a_symbolic_link(fetch, tmp_path):
     store = fetch.fill(fetch.start())
     (store.publish() / "b").rename(tmp_path / "old")
-    (fetch.final / "b").symlink_to(put(tmp_path / "thesis", {"large": b"mine"}))
+    link(fetch.final / "b", put(tmp_path / "thesis", {"large": b"mine"}))
     with pytest.raises(StoreError, match="holds other data"):
         store.forget(1)
     assert contents(tmp_path / "thesis") == {"large": b"mine"}
@@ -164,6 +165,7 @@ def test_a_download_that_must_be_there_already_makes_nothing(fetch):
     assert not fetch.out.exists()
 
 
+@linux_only
 def test_a_bind_mount_is_told_from_its_bare_mount_point(tmp_path, monkeypatch):
     (point := tmp_path / "my disk").mkdir()
     bare = mount_point(point / "not/yet")

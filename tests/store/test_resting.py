@@ -6,7 +6,7 @@ import errno
 import pytest
 
 from lanternfish.manifest import PIECE
-from lanternfish.store import Damaged, Destination, SharedPath, StoreError
+from lanternfish.store import Damaged, Destination, SharedPath, StoreError, below
 
 
 @pytest.fixture
@@ -14,7 +14,7 @@ def resting(tmp_path):
     (tmp_path / "film").write_bytes(bytes(range(256)) * (3 * PIECE // 256))
     shared_path = SharedPath.open(tmp_path / "film")
     parcels = {piece: shared_path.read(piece) for piece in shared_path.pieces()}
-    with contextlib.closing(Destination(shared_path.manifest.uri, tmp_path / "50% ?#")) as destination:
+    with contextlib.closing(Destination(shared_path.manifest.uri, below(tmp_path, "50% ?#"))) as destination:
         store = destination.open(shared_path.manifest)
         store.commit(parcels)
         store.publish()

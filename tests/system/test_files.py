@@ -1,0 +1,146 @@
+"""What every system must do alike, and then what only one of them has to."""
+
+import contextlib
+import errno
+import os
+import sys
+import threading
+import time
+
+import pytest
+
+from lanternfish import system
+from lanternfish.archive import fixity
+from lanternfish.runtime import ControlServer, Home, ask, survey
+from lanternfish.store import LOCAL, SharedPath, saved_at
+from lanternfish.system.sockets import Listener, monotonic
+from tests.store.rig import contents, put, rot
+from tests.store.test_on_a_real_disk import FILES, Fetch
+
+on_windows = pytest.mark.skipif(sys.platform != "win32", reason="only Windows does this")
+
+
+def test_a_rename_replaces_nothing_unless_it_is_told_to(tmp_path):
+    put(tmp_path, {"old": b"1", "new": b"2"})
+    with pytest.raises(FileExistsError):
+        system.rename(tmp_path / "old", tmp_path / "new")
+    system.replace(tmp_path / "old", tmp_path / "new")
+    assert contents(tmp_path) == {"new": b"1"}
+
+
+def test_writes_leave_holes_cut_off_the_rest_and_translate_nothing(tmp_path):
+    system.write(path := tmp_path / "file", 3, b"\n\x1a\r\nxyz", 99)
+    system.write(path, 7, memoryview(b"!"), 8)
+    assert system.read(path, 1, 99) == b"\0\0\n\x1a\r\n!"
+    assert system.read(path, 1 << 40, 1) == b""
+
+
+def test_errors_have_the_numbers_that_the_store_goes_by(tmp_path):
+    for path, number in (tmp_path, errno.EISDIR), (tmp_path / "no/such", errno.ENOENT):
+        with pytest.raises(OSError) as error:
+            system.read(path, 0, 1)
+        assert error.value.errno == number
+
+
+def test_a_read_only_file_can_be_synced_and_removed(tmp_path):
+    (path := put(tmp_path / "file", {"": b"x"})).chmod(0o444)
+    system.sync(path)
+    system.remove(path)
+    assert not path.exists()
+
+
+def test_a_collection_with_long_paths_is_saved_far_down_and_verified(tmp_path):
+    deep = "/".join(["folder" * 10] * 5)
+    put(system.native(tmp_path / "source"), files := {f"{deep}/{name}": FILES[name] for name in FILES})
+    fetch = Fetch(tmp_path)
+    fetch.shared_path, fetch.out = SharedPath.open(tmp_path / "source"), tmp_path / deep
+    saved = fetch.fill(fetch.start()).publish()
+    fetch.destination.close()
+    assert contents(system.native(saved)) == files
+    assert fixity.check(saved_at(saved)) == fixity.Findings([], [], [])
+
+
+def test_keys_and_the_control_channel_are_private_even_in_a_home_that_is_not(tmp_path):
+    home = Home(tmp_path / "open")
+    home.path.mkdir()
+    home.path.chmod(0o755)
+    home.secret("relay")
+    with contextlib.closing(ControlServer(home, "daemon", lambda method, params: params)):
+        assert all(system.is_private(home.path / name) for name in ("relay.key", "run", "run/daemon.sock"))
+        assert ask(home.path / "run/daemon.sock", "echo", large := {"a": "b" * 999_999}) == large
+
+
+def test_a_channel_whose_listener_has_gone_is_swept_and_a_silent_one_times_out(tmp_path):
+    run = Home(tmp_path).folder("run")
+    with contextlib.closing(Listener(run / "get-1.sock")), pytest.raises(TimeoutError):
+        ask(run / "get-1.sock", "status", timeout=0.1)
+    assert survey(Home(tmp_path)) == []
+    assert not os.listdir(run)
+
+
+def test_the_clock_is_fine_enough_to_see_a_queue_grow():
+    assert time.get_clock_info(monotonic.__name__).resolution < 1e-5
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="it plays macOS")
+@pytest.mark.parametrize(
+    ("refusal", "calls"), [(0, ["full"]), (errno.ENOTSUP, ["full", "plain"]), (errno.EIO, None)]
+)
+def test_a_full_sync_is_used_where_there_is_one_and_its_failure_is_not_hidden(
+    tmp_path, monkeypatch, refusal, calls
+):
+    def full(descriptor, command):
+        made.append("full")
+        if refusal:
+            raise OSError(refusal, os.strerror(refusal))
+
+    made = []
+    monkeypatch.setattr("fcntl.F_FULLFSYNC", 51, raising=False)
+    monkeypatch.setattr("fcntl.fcntl", full)
+    monkeypatch.setattr(os, "fsync", lambda descriptor: made.append("plain"))
+    with contextlib.nullcontext() if calls else pytest.raises(OSError):
+        LOCAL.sync(tmp_path)
+    assert made == (calls or ["full"])
+
+
+@on_windows
+def test_files_and_folders_are_really_flushed(tmp_path, monkeypatch):
+    from lanternfish.system import win32
+
+    flushed, flush = [], win32.FlushFileBuffers
+    monkeypatch.setattr(win32, "FlushFileBuffers", lambda handle: flushed.append(flush(handle)))
+    system.sync(put(tmp_path / "file", {"": b"x"}))
+    system.sync(tmp_path)
+    assert flushed == [1, 1]
+
+
+@on_windows
+def test_a_brief_hold_on_a_file_is_waited_out(tmp_path):
+    with open(put(tmp_path / "old", {"": b"x"}), "rb") as scanner:
+        threading.Timer(0.02, scanner.close).start()
+        system.rename(tmp_path / "old", tmp_path / "new")
+
+
+@on_windows
+def test_a_damaged_file_that_another_program_holds_is_mended_once_it_lets_go(tmp_path):
+    fetch = Fetch(tmp_path)
+    store = fetch.fill(fetch.start())
+    rot(path := store.publish() / "b/large")
+    damaged = path.read_bytes()
+    with open(path, "rb"), pytest.raises(OSError, match="another program has it open"):
+        store.forget(*store.pieces())
+    assert path.read_bytes() == damaged
+    assert store.forget(*store.pieces()) == [1]
+    assert contents(fetch.fill(store).publish()) == FILES
+    assert store.set_aside[0].read_bytes() == damaged
+    fetch.destination.close()
+
+
+@on_windows
+def test_a_pipe_that_is_somebody_elses_is_told_nothing(tmp_path, monkeypatch):
+    heard = []
+    with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda *said: heard.append(said))):
+        monkeypatch.setattr("lanternfish.system.win32.is_ours", lambda handle: False)
+        with pytest.raises(ConnectionRefusedError):
+            ask(tmp_path / "run/daemon.sock", "get", {"link": "secret"})
+    assert not heard

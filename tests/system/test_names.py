@@ -1,0 +1,70 @@
+"""Names that Windows cannot hold. The pairing is plain text, so any system can test it, and play the part."""
+
+import re
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from lanternfish import system
+from lanternfish.archive import fixity, sharing
+from lanternfish.store import SharedPath, saved_at
+from lanternfish.system.names import escape, unescape
+from tests.store.rig import contents, put
+from tests.store.test_on_a_real_disk import Fetch
+
+FORBIDDEN = re.compile(r'[<>:"|?*]|[. ]\Z')
+NAMES = st.text('a.: ?"\uf000\uf03a\uf02e\uf020\uf03f\uf061é', min_size=1)
+AWKWARD = {"Who? Me: 1984.": b"a", 'the "end" /why*': b"b" * 300_000, "twin\uf03f": b"c", "what?/<none>": b""}
+
+
+@given(NAMES)
+def test_every_name_has_one_that_windows_can_hold_and_that_leads_back(name):
+    assert not FORBIDDEN.search(escape(name))
+    assert unescape(escape(name)) == name
+    assert len(escape(name).encode("utf-16-le")) <= 2 * len(name.encode())
+
+
+@given(NAMES.filter(lambda name: not FORBIDDEN.search(name)))
+def test_whatever_is_on_a_windows_disk_can_be_shared_and_found_again(name):
+    assert escape(unescape(name)) == name
+
+
+def test_ordinary_names_are_left_alone_and_the_rest_are_spelt_as_in_wsl():
+    assert escape("Brontë, 50% off. vol. 2.txt") == "Brontë, 50% off. vol. 2.txt"
+    assert escape("what?: no.") == "what\uf03f\uf03a no\uf02e"
+
+
+def test_an_escaped_download_is_verified_seeded_and_shared_under_its_own_link(tmp_path, monkeypatch):
+    held = {"/".join(map(escape, name.split("/"))): content for name, content in AWKWARD.items()}
+    monkeypatch.setattr(system, "to_disk", escape)
+    monkeypatch.setattr(system, "from_disk", unescape)
+    fetch = Fetch(tmp_path, held)
+    fetch.shared_path = SharedPath.open(put(tmp_path / escape("maps?"), held))
+    manifest = fetch.shared_path.manifest
+    assert (manifest.name, {"/".join(file.path) for file in manifest.files}) == ("maps?", set(AWKWARD))
+    saved = fetch.fill(fetch.start()).publish()
+    assert (saved.name, contents(saved)) == (escape("maps?"), held)
+    assert fixity.check(saved_at(saved)) == fixity.Findings([], [], [])
+    store = fetch.start()
+    assert all(store.read(piece) == fetch.shared_path.read(piece) for piece in range(manifest.piece_count))
+    fetch.destination.close()
+    assert sharing.offer(saved, tmp_path / "hashes", False).shared_path.manifest.uri == manifest.uri
+    assert sharing.resume(saved, tmp_path / "hashes", str(manifest.uri), False).notice is None
+
+
+@pytest.mark.parametrize("listed", ["Cafe\u0301", "CAFÉ"], ids=["decomposed", "in capitals"])
+def test_a_file_that_the_disk_lists_under_another_spelling_is_neither_missing_nor_added(
+    tmp_path, monkeypatch, listed
+):
+    """As on HFS+, which decomposes accents, and on any disk that ignores case."""
+    fetch = Fetch(tmp_path, {"Café": b"menu"})
+    holding = saved_at(fetch.fill(fetch.start()).publish())
+    fetch.destination.close()
+    names, stat = fixity.LOCAL.names, fixity.LOCAL.stat
+    disk = type(fixity.LOCAL)
+    monkeypatch.setattr(disk, "names", lambda _, path: [n.replace("Café", listed) for n in names(path)])
+    monkeypatch.setattr(
+        disk, "stat", lambda _, path: stat(path.with_name("Café") if path.name == listed else path)
+    )
+    assert fixity.check(holding) == fixity.Findings([], [], [])
