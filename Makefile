@@ -3,7 +3,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo playground test slow-test fuzz lint pins clean
+.PHONY: demo playground test slow-test dist dist-test fuzz lint pins clean
 
 ## Download through a small network on this machine, and lose a relay on the way.
 demo: .venv/installed
@@ -20,6 +20,20 @@ test: .venv/installed-dev
 ## The tests that start real processes, or run for long.
 slow-test: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --maxprocesses 16 --dist worksteal -m slow --durations 10
+
+## The source archive, the wheel and the Windows bundle. NETWORK=FILE puts a network file in the bundle, and
+## WINDOWS_PYTHON=ZIP names another embeddable Python 3.11 than that of deploy/windows/python.txt.
+dist: .venv/installed-dev
+	rm -rf dist
+	LANTERNFISH_PURE=1 $(BIN)/python -m build --quiet
+	$(BIN)/python deploy/windows/bundle.py dist/*.whl \
+		$(if $(NETWORK),--network '$(NETWORK)') $(if $(WINDOWS_PYTHON),--python '$(WINDOWS_PYTHON)')
+
+## Installs each of those somewhere clean, and downloads with it. Needs Wine and MinGW: see .ci/run.
+dist-test: dist
+	$(BIN)/mypy --platform win32 --cache-dir .mypy_cache/win32 -p lanternfish.system
+	$(BIN)/mypy --platform darwin --cache-dir .mypy_cache/darwin -p lanternfish.system
+	DIST=dist $(BIN)/pytest -q -n 4 --dist worksteal tests/installed --durations 6
 
 ## Fuzz every decoder and state machine for FUZZ_S seconds each. Atheris has wheels for few platforms, so it comes here.
 FUZZ_S ?= 10
@@ -41,14 +55,14 @@ pins:
 		-c requirements.txt -o requirements-dev.txt
 
 clean:
-	rm -rf .venv build runs/playground src/*.egg-info src/lanternfish/*/*.so
+	rm -rf .venv build dist runs/playground src/*.egg-info src/lanternfish/*/*.so
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Lanternfish needs Python 3.11 or later: try make PYTHON=python3.11")'
 	$(PYTHON) -m venv .venv
 
 # This also builds the C module in place, where there is a compiler.
-.venv/installed: pyproject.toml requirements.txt $(wildcard src/lanternfish/*/*.c) | $(BIN)/pip
+.venv/installed: pyproject.toml setup.py requirements.txt $(wildcard src/lanternfish/*/*.c) | $(BIN)/pip
 	$(BIN)/pip install -q --disable-pip-version-check -r requirements.txt -e .
 	@touch $@
 

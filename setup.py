@@ -1,0 +1,9 @@
+"""Adds the one C module where it is of use. Without it, runtime/udp.py does the same in Python."""
+
+import os
+import sys
+
+from setuptools import Extension, setup
+
+batches = Extension("lanternfish.runtime._batches", ["src/lanternfish/runtime/_batches.c"], optional=True)
+setup(ext_modules=[batches] if sys.platform == "linux" and "LANTERNFISH_PURE" not in os.environ else [])

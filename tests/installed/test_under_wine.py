@@ -1,0 +1,174 @@
+"""The Windows bundle, on Windows's own Python, under Wine. The network and the other user run on Linux."""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import sys
+import threading
+from pathlib import Path
+from random import Random
+from urllib.request import Request, urlopen
+
+import pytest
+
+from lanternfish.system.names import escape
+from tests.cli.conftest import TIMEOUT, Person
+from tests.store.rig import put, rot
+
+ROOT = Path(__file__).parents[2]
+DEEP = "/".join(["a long name for a folder of tapes " + "x" * 30] * 5)
+FILES = {
+    'Who said "no"? Part 1: why.': b"line\nline\r\n\x1a",
+    "Brontë/手紙.txt": b"Dear",
+    "etc./<empty>": b"",
+    f"{DEEP}/tape": Random(0).randbytes(8 << 20),
+}
+AS_HELD = {"/".join(map(escape, name.split("/"))): content for name, content in FILES.items()}
+
+# Under Wine 8, Python cannot start with its output going straight into a file of Linux's.
+THROUGH_PIPES = 'set -o pipefail; { wine "$@" 2>&1 >&3 | cat >&2; } 3>&1 | cat'
+
+
+def windows_path(path):
+    return "Z:" + str(path).replace("/", "\\")
+
+
+class WindowsUser(Person):
+    """Has a Windows of their own, with nothing on it but the bundle, and keeps the default home."""
+
+    def __init__(self, folder, bundle):
+        super().__init__(folder)
+        self.environment = {"PATH": os.environ["PATH"], "HOME": str(folder), "LC_ALL": "C.UTF-8"}
+        self.environment |= {"WINEPREFIX": str(folder / "wine"), "WINEDEBUG": "-all"}
+        self.environment["WINEDLLOVERRIDES"] = "mscoree,mshtml,winemenubuilder.exe="
+        self.drive = folder / "wine/drive_c"
+        self.drive.mkdir(parents=True)
+        quiet = {"env": self.environment, "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        self.callback(shutil.rmtree, folder / "wine")  # most of a gigabyte
+        self.callback(subprocess.run, ["wineserver", "-w"], **quiet)
+        self.callback(subprocess.run, ["wineserver", "-k"], **quiet)  # only this prefix's processes
+        subprocess.run(["wineserver", "-p"], check=True, **quiet)
+        subprocess.run(["wineboot", "-i"], check=True, **quiet)
+        library, source = self.drive / "windows/system32/bcryptprimitives.dll", Path(__file__).parent
+        if not library.exists():
+            compiler = ["x86_64-w64-mingw32-gcc", "-shared", "-o", library, source / "bcryptprimitives.c"]
+            subprocess.run(compiler, check=True)
+        shutil.unpack_archive(bundle, self.drive / "Zoë's things")
+        self.top = self.drive / "Zoë's things/Lanternfish"
+        self.python = self.top / "program/python.exe"
+        self.command = ["bash", "-c", THROUGH_PIPES, "wine", self.python, "-m", "lanternfish"]
+
+    def wine(self, *argv, timeout=TIMEOUT, cwd=None):
+        """What it printed. It may leave a daemon running, which keeps the pipe open."""
+        said = []
+        process = subprocess.Popen(
+            ["wine", *argv],
+            env=self.environment,
+            cwd=cwd or self.top,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            errors="replace",
+        )
+        (listener := threading.Thread(target=lambda: said.extend(process.stdout), daemon=True)).start()
+        status = process.wait(timeout)
+        listener.join(3)
+        assert status == 0, "".join(said)
+        return "".join(said)
+
+
+@pytest.fixture
+def user(dist, tmp_path):
+    [bundle] = dist.glob("*-windows.zip")
+    with WindowsUser(tmp_path / "user", bundle) as user:
+        yield user
+
+
+@pytest.mark.parametrize(
+    "tests", ["tests/store", "tests/system tests/runtime/test_home.py tests/runtime/test_driver.py"]
+)
+def test_the_tests_of_disks_and_sockets_pass(user, tests):
+    packages = user.top / "program/packages"
+    pip = [sys.executable, "-m", "pip", "install", "-q", "--target", packages, "--platform", "win_amd64"]
+    pip += ["--python-version", "3.11", "--only-binary", ":all:", "-c", ROOT / "requirements-dev.txt"]
+    subprocess.run([*pip, "pytest", "pytest-timeout", "hypothesis", "colorama"], check=True)
+    # The lab and the tests come from the repository, and Lanternfish from the bundle.
+    options = "-q", "-o", "pythonpath=.", "-m", "not slow", "-p", "no:cacheprovider", "--tb=short"
+    print(user.wine(user.python, "-B", "-m", "pytest", *options, *tests.split(), timeout=420, cwd=ROOT))
+
+
+def test_a_download_is_killed_resumed_verified_mended_and_shared_on(user, archivist, reader, network_file):
+    link, out = archivist.offer("Tapes: 1984", FILES), user.drive / "out"
+    saved, get = out / escape("Tapes: 1984"), ("get", link, "--to", r"C:\out")
+    first = user.start(*get, "--network", windows_path(network_file), "--download-limit", "2Mbit")
+    first.wait_for("progress", lambda event: event["verified_bytes"] > 1 << 19)
+    assert "already being fetched" in user.refusal(*get)
+    user.wine(user.python, "-c", f"import os; os.kill({user.ask('status')['pid']}, 9)")  # TerminateProcess
+    first.process.wait(TIMEOUT)  # Linux is told a status of 0, whatever Windows was
+    assert first.said("progress")[-1]["verified_bytes"] < sum(map(len, FILES.values()))
+    assert not saved.exists()
+
+    second = user.start(*get)
+    assert second.wait_for("saved")["path"] == rf"C:\out\{saved.name}"
+    assert second.said("progress")[0]["verified_bytes"] >= first.said("progress")[-1]["verified_bytes"]
+    assert second.process.wait(TIMEOUT) == 0
+    assert user.has(saved) == AS_HELD
+
+    rot(saved / DEEP / "tape", 300_000)
+    assert user.run("verify", "--no-repair", rf"C:\out\{saved.name}").returncode != 0
+    user.run("verify", rf"C:\out\{saved.name}")
+    assert user.has(saved) == AS_HELD
+    assert user.ask("verify", rf"C:\out\{saved.name}")["intact"]
+
+    archivist.close()
+    shutil.copytree(saved, user.drive / "copy" / saved.name)
+    assert user.start("share", rf"C:\copy\{saved.name}").wait_for("sharing")["link"] == link
+    reader.ask("get", link, "--to", "out")
+    assert reader.has("out/Tapes: 1984") == FILES
+
+
+def test_a_double_click_on_a_federations_bundle_opens_a_page_that_needs_only_a_link(
+    dist, archivist, network_file, tmp_path
+):
+    wheel = shutil.copy(next(dist.glob("*.whl")), tmp_path)
+    subprocess.run(
+        [sys.executable, ROOT / "deploy/windows/bundle.py", wheel, "--network", network_file], check=True
+    )
+    with WindowsUser(tmp_path / "user", next(tmp_path.glob("*.zip"))) as user:
+        put(user.drive, {"browser.cmd": b"@echo %1> C:\\opened\r\n"})
+        user.wine("reg", "add", r"HKCR\http\shell\open\command", "/f", "/ve", "/d", r'C:\browser.cmd "%1"')
+
+        def opened():
+            with contextlib.suppress(FileNotFoundError):
+                return (user.drive / "opened").read_text().strip().strip('"')
+
+        user.wine("cmd", "/c", "Open Lanternfish.cmd")
+        page, _, token = user.wait_for(opened).partition("#")
+        assert "<title>Lanternfish" in urlopen(page).read().decode()
+
+        def call(method, **params):
+            request = Request(f"{page}api/{method}", json.dumps(params).encode())
+            request.add_header("Authorization", f"Bearer {token}")
+            return json.load(urlopen(request))["result"]
+
+        link = archivist.offer("tapes", FILES)
+        user.wine("cmd", "/c", "Open links with Lanternfish.cmd")
+        # Windows merges a user's classes with the machine's by itself, and Wine 8 does not.
+        user.wine("reg", "copy", r"HKCU\Software\Classes\lanternfish", r"HKCR\lanternfish", "/s", "/f")
+        user.wine("start", link)
+        user.wait_for(lambda: opened() == f"{page}#{token}&{link}")
+        assert not call("list")["transfers"]
+
+        call("get", link=link, to=r"C:\out")
+        user.wait_for(lambda: call("summary", id=link)["saved"])
+        assert user.has(user.drive / "out/tapes") == AS_HELD
+        assert user.ask("get", link, "--to", r"C:\out")["event"] == "saved"  # through the daemon's pipe
+
+        user.wine("cmd", "/c", "Start Lanternfish at login.cmd")
+        run = r"HKCU\Software\Microsoft\Windows\CurrentVersion\Run"
+        assert "pythonw.exe" in user.wine("reg", "query", run)
+        user.wine("cmd", "/c", "lanternfish.cmd", "open", "--no-handle-links", "--no-at-login")
+        assert "pythonw.exe" not in user.wine("reg", "query", run)
+        assert "Stopped" in user.wine("cmd", "/c", "Stop Lanternfish.cmd")
