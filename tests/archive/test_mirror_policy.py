@@ -113,3 +113,11 @@ def test_it_does_not_count_itself_and_a_seeder_that_passes_changes_nothing():
     assert (estimate.seeders, estimate.public) == (1, 0)
     estimate.update([Tally(4, 1, 0)], seeding=True, public=True)
     assert estimate.is_scarce(held=True) and not estimate.is_scarce(held=False)
+
+
+def test_a_large_rescue_is_not_given_up_for_a_small_one_that_would_fit_its_share():
+    shelf = Shelf(rescued=seen(0, 1), small=seen(0, 9), **many("best", 6, 50))
+    shelf.offered |= {"rescued": 4 * SIZE, "small": SIZE // 2}
+    before = shelf.run()
+    shelf.policy.estimates["small"] = seen(0, 1)
+    assert shelf.run(50) == before

@@ -111,6 +111,17 @@ def test_a_catalogue_is_published_followed_and_mirrored_beside_shares_of_the_sam
     assert next(reader.folder.glob("mirror/*/tape")).read_bytes() == (owner.folder / "tape").read_bytes()
 
 
+def test_a_public_mirror_keeps_to_its_disk_until_it_is_given_more(owner, reader):
+    path = owner.write("tape")
+    link = owner.add("publish", path, paths=[path], name="Harbour").link
+    mirror = reader.add("mirror", str(reader.folder / "mirror"), link, public=True, disk=200_000)
+    assert reader.said(events.Holdings, mirror)[-1].collections == 0
+    assert reader.add("mirror", str(reader.folder / "mirror"), link, public=True, disk=10**6) is mirror
+    assert list(reader.folder.glob("mirror/*/tape")) and "1 of 1" in mirror.resume_data.notice
+    with pytest.raises(Refused):
+        reader.add("share", reader.write("diary"))
+
+
 def test_a_seeder_speaks_to_download_side_relays_only_around_its_downloads(world, owner, reader):
     def sides_spoken_to():
         sides = {relay.address: relay.side for relay in owner.client.user.directory_client.current.relays}

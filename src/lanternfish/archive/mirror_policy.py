@@ -7,8 +7,9 @@ disk or its uplink would be full; then for the rest of what has too few seeders.
 for a wish, and only so much a period, whatever anybody tells it.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import chain
 from random import Random
 from statistics import fmean, median_high
 from typing import Generic, TypeVar
@@ -19,13 +20,11 @@ from lanternfish.rendezvous.messages import Tally
 ENOUGH_SEEDERS = 2
 RESCUE_SHARE = 0.2  # of the disk. Most of a large catalogue has one seeder, and would leave room for no other
 MEMORY = 24  # periods: four days
-MIN_DEMAND = (
-    0.5  # downloads a period. Less is lost in the ring's noise, and one reader adds a sixteenth of it
-)
+MIN_DEMAND = 0.5  # downloads a period. Less is lost in the ring's noise; one reader adds a sixteenth of it
 MAX_SURPRISE = 32  # a tally counts for at most twice what we expect and this, so one lie is soon forgotten
 RIVALRY = 6.0  # what each other public seeder divides a copy's worth by
 MAX_RIVALS = 3  # more are not counted, since anybody can claim to be one
-LOYALTY = 2.0  # a newcomer must be worth this many times the copy that it displaces
+LOYALTY = 2.0  # a newcomer must be worth this many times the copy that it displaces, and the noise besides
 TURNOVER = 0.01  # the part of the disk that may be deleted in a period
 MAX_SAVED_TURNOVER = 0.1
 
@@ -59,8 +58,8 @@ class Estimate:
         return any(few) if held else all(few)
 
     def worth(self, held: bool) -> float:
-        worth = max(0.0, self.demand) / RIVALRY ** min(self.public, MAX_RIVALS)
-        return worth * LOYALTY if held else worth
+        demand = LOYALTY * self.demand + MIN_DEMAND if held else self.demand
+        return max(0.0, demand) / RIVALRY ** min(self.public, MAX_RIVALS)
 
 
 @dataclass(frozen=True, slots=True)
@@ -112,26 +111,29 @@ class Policy(Generic[K]):
     ) -> dict[K, int]:
         estimates = self.estimates
         wishes = {key: size for key, size in held.items() if key in kept}
-        used = sum(wishes.values())
 
-        def wish(key: K, limit: float) -> None:
-            nonlocal used
-            size = held.get(key, offered[key])
-            if key not in wishes and used + size <= limit:
-                wishes[key] = size
-                used += size
+        def fill(keys: Iterable[K], limit: float) -> None:
+            room, crowded = limit - sum(wishes.values()), False
+            for key in (key for key in keys if key not in wishes):
+                size = held.get(key, offered[key])
+                # A copy that does not fit must not be deleted for a lesser one that happens to.
+                crowded |= key in held and size > room
+                if size <= room and (key in held or not crowded):
+                    wishes[key] = size
+                    room -= size
+
+        def wanted(upload: float) -> Iterator[K]:
+            for key in ranked:
+                estimate = estimates[key]
+                if upload > 0 and estimate.demand * (LOYALTY if key in held else 1) >= MIN_DEMAND:
+                    yield key
+                    upload -= estimate.demand * wishes.get(key, 0) / (1 + estimate.public)
 
         ranked = [key for key in offered if key in held or estimates[key].seeders]
         ranked.sort(key=lambda key: estimates[key].worth(key in held), reverse=True)
         scarce = [key for key in ranked if estimates[key].is_scarce(key in held)]
-        scarce.sort(key=lambda key: key not in held)  # one rescue is not given up for another
-        for key in scarce:
-            wish(key, RESCUE_SHARE * self.disk)
-        for key in ranked:
-            if upload > 0 and estimates[key].demand * (LOYALTY if key in held else 1) >= MIN_DEMAND:
-                wish(key, self.disk)
-                if key in wishes:
-                    upload -= estimates[key].demand * wishes[key] / (1 + estimates[key].public)
-        for key in scarce:
-            wish(key, self.disk)
+        # One rescue is not given up for another, nor for a copy that would be kept for its worth anyway.
+        scarce = [key for key in reversed(scarce) if key in held] + [key for key in scarce if key not in held]
+        fill(scarce, RESCUE_SHARE * self.disk)
+        fill(chain(wanted(upload), scarce), self.disk)
         return wishes
