@@ -1,4 +1,62 @@
 # Side channels that give a guard away
 
-A peer with a link and one relay sees a hidden seeder's middles within seconds. At 79e9ced three attacks led on
-from there to its guards, in 79 to 156 s.
+A peer with a link and one relay sees a hidden seeder's middles within seconds, by naming its relay as the
+rendezvous point. At 79e9ced three attacks led on from there to the guards, in 79 to 156 s. Each read something that
+was there for speed: links that stay open, and the round trip and the load that CREATED reported.
+
+A seeder can do the same to a downloader, by choosing its own relay as an introduction point. We had thought that fresh
+middles were a protection. They are the opposite: each one is a new measurement of the same three guards.
+
+The attacks are in `tests/attackers/side_channels`, and their results in
+[the threat model](../docs/threat-model.md#a-peer-who-also-runs-a-relay).
+
+## Warm links
+
+A build is one round trip quicker if the guard already has a link to the middle. Only the last option was built; the
+figures for the others are calculations, for 3,000 relays, of which about 1,360 can be guards.
+
+| option | what it costs | what it leaves |
+|---|---|---|
+| Keep a link from every guard to every relay | 4 million links. A guard holds 12 MB of them, makes 3,000 handshakes at each start, and sends 100 kbit/s to keep them. No simulator holds that network | a link that is stale after a restart |
+| The same, from `seed` guards to 500 lasting middles | 340,000 links, and fewer relays to draw middles from | downloaders, whose middles are any relay |
+| Wait for the link's known round trip before extending | nothing on the wire | a real handshake is slower under loss, and by a whole round trip once a flood makes the middle ask for cookies |
+| A link for each user | a link's memory for almost every circuit, and the middle learns which circuits are one user's | |
+| **A real handshake for each user and middle, thrown away if the link exists** | four datagrams and a round trip, once in four minutes for each pair | which relays a *middle* has lately extended to |
+
+The last makes every link look cold to whoever has not used it, which is what most links of a large network are anyway.
+
+Our first version of the rule was "a handshake for each neighbour", at every hop. That makes a new leak: a middle would
+remember that *this guard* had been to the attacker's relay, and the attacker could ask through each guard in turn. So a
+middle keeps one record for everybody, apart from those that it keeps as a guard.
+
+## Round trips
+
+Taking the round trip out of CREATED is not enough, since anybody can measure it. The attack is simply given the true values.
+
+| option | why not |
+|---|---|
+| The seeder adds a secret delay, fixed for each guard and middle | Noise hides little until it is as wide as the signal, 220 ms, and then costs as much as padding does. It still leaves half a nat for each middle, by calculation, and a downloader has hundreds of middles |
+| The user pads to a constant | It learns the distance only after its CREATE has been timed. And a user makes a cell only when it can leave, so it can easily delay only what it receives, which shows in one-way times |
+| The guard pads to the longest of its own links | Free on an even network. But an attacker with a slow relay could then move one guard's target, and watch whether the victim's round trip follows |
+| **The guard pads to 300 ms** | Chosen. It adds 110 ms on average, and nothing to the slowest paths |
+
+Only circuits whose middle a stranger can see at will are padded: a seeder's, and a downloader's introductions. A
+downloader's own rendezvous point is the attacker's no more often than its middle is, and a middle sees the guard outright.
+
+The guard measures the link by that user's own handshake. The link's running estimate is a few milliseconds sharper when
+others are using it, so padding by it would have brought the first leak back. So would reporting it, and the seeder also
+used to start each connection from the sum of the reports, which its first cells then told the downloader.
+
+## Cost
+
+@COST@
+
+## One relay that knows both users
+
+The audit counted by role, and so missed that a downloader who also seeds has `seed` guards, one of which could be the
+rendezvous point that a public seeder goes straight to. Among 3,000 relays that was 6% of such downloads with ten
+connections (`python -m tests.attackers.side_channels.both_addresses`). Now the downloader avoids them, does not use a spare
+circuit that ends at one, and closes a connection whose rendezvous point becomes one.
+
+Avoiding all six members of the sample, whether or not the user seeds, would need no closing. But it would halve the
+rendezvous points of a network of two dozen relays, and leave none in one of twelve.
