@@ -4,8 +4,8 @@ A peer with a link and one relay sees a hidden seeder's middles within seconds, 
 rendezvous point. At 79e9ced three attacks led on from there to the guards, in 79 to 156 s. Each read something that
 was there for speed: links that stay open, and the round trip and the load that CREATED reported.
 
-A seeder can do the same to a downloader, by choosing its own relay as an introduction point. We had thought that fresh
-middles were a protection. They are the opposite: each one is a new measurement of the same three guards.
+A seeder can do the same to a downloader, by choosing its own relay as an introduction point. Fresh middles
+are no protection: each one is a new measurement of the same three guards.
 
 The attacks are in `tests/attackers/side_channels`, and their results in
 [the threat model](../docs/threat-model.md#a-peer-who-also-runs-a-relay).
@@ -25,7 +25,7 @@ figures for the others are calculations, for 3,000 relays, of which about 1,360 
 
 The last makes every link look cold to whoever has not used it, which is what most links of a large network are anyway.
 
-Our first version of the rule was "a handshake for each neighbour", at every hop. That makes a new leak: a middle would
+The first idea for the rule was "a handshake for each neighbour", at every hop. That makes a new leak: a middle would
 remember that *this guard* had been to the attacker's relay, and the attacker could ask through each guard in turn. So a
 middle keeps one record for everybody, apart from those that it keeps as a guard.
 
