@@ -44,12 +44,23 @@ Only circuits whose middle a stranger can see at will are padded: a seeder's, an
 downloader's own rendezvous point is the attacker's no more often than its middle is, and a middle sees the guard outright.
 
 The guard measures the link by that user's own handshake. The link's running estimate is a few milliseconds sharper when
-others are using it, so padding by it would have brought the first leak back. So would reporting it, and the seeder also
-used to start each connection from the sum of the reports, which its first cells then told the downloader.
+others are using it, so padding by it would have brought the first leak back. So would reporting it in CREATED. A padded
+circuit's guard reports the padded value, since a seeder starts each connection from the sum of the reports, and its first
+cells tell that to the downloader.
 
 ## Cost
 
-@COST@
+Time over ideal time, in the simulator at d06a006:
+
+    python -m benchmarks.defences yardstick/workloads/single-hidden.json --scale 1 --seeds 1 2 3 --without nothing padding timing
+
+| | seed 1 | 2 | 3 |
+|---|---|---|---|
+| as built | 1.071 | 1.072 | 1.068 |
+| without padding | 1.064 | 1.068 | 1.065 |
+| without padding or the extra handshakes | 1.060 | 1.070 | 1.067 |
+
+Padding costs about 0.4%, and the handshakes less than three seeds can show. The simulator does not count their processor time.
 
 ## One relay that knows both users
 

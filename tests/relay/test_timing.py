@@ -49,7 +49,8 @@ def test_a_seeders_circuit_takes_as_long_whatever_its_guards_distance_from_the_m
         first, second = bed.build(), bed.build()
         second.circuit.send(SAY, b"there", bed.sim.now)
         there = bed.sim.run_until(lambda: bed.machines[2].node.heard, step=0.001)
-        return [first.took, second.took, there, bed.sim.run_until(lambda: second.cells, step=0.001)]
+        back = bed.sim.run_until(lambda: second.cells, step=0.001)
+        return [first.took, second.took, second.circuit.rtt, there, back]
 
     assert times(0.02) == pytest.approx(times(0.28), abs=0.011)
 

@@ -64,6 +64,10 @@ class PaddedTransit(Transit):
     def _backward(self, kind: Kind, body: bytes, now: float) -> None:
         self._line.hold(now + self._delay, super()._backward, kind, body, now)
 
+    def _rtt(self) -> float:
+        """As padded: a connection's first round trip is guessed from this, and the peer is told it."""
+        return max(super()._rtt(), PADDED_RTT)
+
     def _proceed(self, now: float) -> None:
         # By this user's own handshake. The link's estimate is sharper if others use it, and would show that.
         assert self._handshake.rtt is not None

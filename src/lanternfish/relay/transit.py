@@ -82,11 +82,15 @@ class Transit(Hop):
     def _hear_progress(self, body: bytes, now: float) -> None:
         if body[0] == Progress.ANSWERED:
             if self._proposed is not None:
-                self._conclude(Verdict.ACCEPTED, self._next_link.rtt, body[1:], now)
+                self._conclude(Verdict.ACCEPTED, self._rtt(), body[1:], now)
             else:
                 self._repeat(now)  # so that two copies going out make two coming back
         elif body[0] == Progress.BUSY and self._proposed is not None:
             self.give_up(Verdict.NEXT_BUSY, now)
+
+    def _rtt(self) -> float:
+        """Not the link's own estimate, which is sharper if others use the link, and would show that."""
+        return self._handshake.rtt or 0.0
 
     def _lose_next(self, now: float) -> None:
         if self._proposed is not None:
