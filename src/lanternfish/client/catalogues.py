@@ -40,6 +40,8 @@ class _Edition:
 
 
 class Publication(Transfer):
+    outcome = Published
+
     def __init__(self, owner: Owner, resume_data: ResumeData) -> None:
         super().__init__(owner, resume_data)
         self._edition: _Edition | None = None
@@ -158,6 +160,8 @@ def _item(shared_path: SharedPath) -> Item:
 
 
 class Mirror(Transfer):
+    outcome = Mirrored
+
     def __init__(self, owner: Owner, resume_data: ResumeData) -> None:
         super().__init__(owner, resume_data)
         self._uri = CatalogueUri.parse(resume_data.link or "")

@@ -8,7 +8,7 @@ import contextlib
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
-from typing import TYPE_CHECKING, Protocol, TypeVar
+from typing import TYPE_CHECKING, ClassVar, Protocol, TypeVar
 
 from lanternfish.client.events import Event, Failed, Waiting, to_json
 from lanternfish.client.storage import Role, Storage
@@ -40,6 +40,8 @@ class Owner(Protocol):
 
 
 class Task(ABC):
+    outcome: ClassVar[type | None] = None  # the kind of event which says that it is settled
+
     def __init__(self, owner: Owner, id: str) -> None:
         self.id = id
         self.error: str | None = None

@@ -119,6 +119,8 @@ class Transfer(Task):
 
 
 class Share(Transfer):
+    outcome = events.Sharing
+
     def __init__(self, owner: Owner, resume_data: ResumeData) -> None:
         super().__init__(owner, resume_data)
         self._shared_path: SharedPath | None = None
@@ -240,6 +242,8 @@ class Share(Transfer):
 
 
 class Get(Transfer):
+    outcome = events.Saved
+
     def __init__(self, owner: Owner, resume_data: ResumeData) -> None:
         super().__init__(owner, resume_data)
         assert resume_data.link

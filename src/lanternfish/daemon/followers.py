@@ -62,12 +62,15 @@ class Followers:
             self._client.remove(follower.task, now)
 
     def _take(self, follower: _Follower, now: float) -> tuple[list[Event], str | None, bool]:
-        events, task = list(follower.backlog), follower.task
+        task = follower.task
+        if self._client.host.events and (task.settled or task.error):  # its last words may be among them
+            follower.bell.set()
+            return [], None, False
+        events = list(follower.backlog)
+        if task.settled:  # scripts read the last line, and a seeding may have spoken since
+            events.sort(key=lambda event: type(event) is task.outcome)
         follower.backlog.clear()
         follower.bell.clear()
-        if self._client.host.events:  # its last words may be among them
-            follower.bell.set()
-            return events, None, False
         if self._client.task(task.id) is not task:
             return events, "It has been removed from the daemon.", False
         return events, task.error, task.settled
