@@ -9,6 +9,8 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [baseline](baseline.md) | How did the first version that worked perform? |
 | **Links and circuits** | |
 | [links](links.md) | How does a link keep floods out, and notice a death without chatter? |
+| [narrow-paths](narrow-paths.md) | Small cells for everybody, or cut them up where a line is narrow? |
+| [hybrid-handshake](hybrid-handshake.md) | How does a post-quantum handshake fit one small packet? |
 | [queue](queue.md) | In which order do cells leave, so that a crowd delays nobody? |
 | [governor](governor.md) | How does a node learn its uplink's real rate? |
 | [cell-cost](cell-cost.md) | Where does a cell's processor time go? |

@@ -1,6 +1,6 @@
 # Links: handshakes, floods and silence
 
-Links follow WireGuard, with three differences. Initiators are anonymous, so the pattern is NK. Every datagram has one size and no
+Links follow WireGuard, with three differences. Initiators are anonymous, so the pattern is NK (since [made hybrid](hybrid-handshake.md)). Every datagram has one size and no
 constant byte, so a mac, not a type field, tells handshakes apart. And a dead neighbour must be noticed in seconds, on links that lose
 5% of packets in runs.
 
