@@ -25,6 +25,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | **Directories** | |
 | [relay-list](relay-list.md) | How do three directories agree on one list, and get it to everybody? |
 | [capacity](capacity.md) | How are relays measured, cheaply, when they may lie? |
+| [ring](ring.md) | How is the ring kept unforeseeable, without seeders and readers ever disagreeing? |
 | [path-weights](path-weights.md) | How are paths drawn so that all relays fill at one pace? |
 | **Finding seeders** | |
 | [rendezvous](rendezvous.md) | How few round trips lead from a link to a channel? |
@@ -32,6 +33,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [side-channels](side-channels.md) | How is a guard hidden from a peer who times links and round trips? |
 | **Attacks** | |
 | [cryptography-review](cryptography-review.md) | What did a second reader find in the cryptography? |
+| [keys](keys.md) | What can a recording yield later, and what does a forged cell do? |
 | [fuzzing](fuzzing.md) | How is code behind the encryption fuzzed, and what broke? |
 | [checking-promises](checking-promises.md) | Do the promises hold when everything fails, and can the checks fail? |
 | **Downloading** | |

@@ -19,6 +19,8 @@ beside [protocol.md](../docs/protocol.md). It was one reading by one reviewer fr
 
 ## Found and left
 
+Findings 7 and 10 [have since been fixed](keys.md), and [the daily ring](ring.md) removes 14.
+
 | | finding | why |
 |---|---|---|
 | 7 | A relay's key lasts for ever, and a CREATE is under it. An entry that records CREATEs and later gets two relays' keys reads those paths and requests | The price of building in one pass. The cure is an onion key in the list that changes weekly, which is a new record format |

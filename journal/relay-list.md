@@ -61,6 +61,8 @@ costs a relay 15.5 kbit/s under `--testing`; [docs/performance.md](../docs/perfo
 
 ## Places on the ring
 
+This has since been replaced by [a daily shuffle](ring.md).
+
 If a relay's place followed from its key, some 750 key pairs would buy one of any collection's four replicas among 3,000
 relays. Tor reshuffles its ring daily, which makes every seeder announce twice over. Here the collections already move
 daily, so relays stay put: a newcomer's place is drawn once, from values that the directories committed to before and

@@ -2,8 +2,11 @@
 
 import pytest
 
+from lab import MBIT
 from lab.rigs.directory import Federation, directory_client, listing, move_calendars
 from lab.rigs.onion import Attempt
+from lab.weather import ROUGH
+from lab.world import Original, World
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Side
 from lanternfish.directory.periods import DAY
@@ -110,3 +113,29 @@ def test_a_secret_that_was_replaced_is_not_left_in_the_file(tmp_path):
         state.note(values)
         state.save()
     assert not any(b"old secret" in file.read_bytes() for file in tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_downloads_finish_while_keys_and_rings_change_and_nodes_fail(seed):
+    world, talk = World(seed, ROUGH), Original.make("talk", [2_000_000])
+    world.seeder(talk, up=2 * MBIT)
+    world.settle()
+    readers, sim = [world.downloader(talk) for _ in range(3)], world.sim
+    sim.run_until(lambda: any(reader.verified for reader in readers))
+    first_keys = {relay.onion_key for relay in directory_client(world.relays[0]).current.relays}
+    for _ in range(12):
+        move_calendars(sim, DAY)
+        victims = sim.random.choice(world.relays), sim.random.choice(world.authorities)
+        for victim in victims:
+            victim.kill()
+        sim.run(3)
+        for victim in victims:
+            victim.restart()
+        sim.run(7)
+    readers.append(world.downloader(talk))
+    readers[-1].machine.clock_error = 12 * DAY  # a new machine has the calendar of the start
+    readers[-1].machine.restart()
+    sim.run_until(lambda: all(reader.saved_at for reader in readers), 600)
+    assert first_keys.isdisjoint(
+        relay.onion_key for relay in directory_client(world.relays[0]).current.relays
+    )

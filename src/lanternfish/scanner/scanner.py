@@ -26,7 +26,7 @@ from lanternfish.scanner.trial import DURATION, RAMP, Trial
 PACE = (0.4, 0.6)  # of the weight. It varies, so that no one rate gives a trial away
 ENOUGH = 0.5  # of the pace, or of the control's rate: with this much a relay keeps its weight
 ATTEMPTS = 3  # the best counts, so that a hostile guard or a bad moment harms nobody
-RETRY = (1 * MINUTE, 10 * MINUTE)
+RETRY = (2 * MINUTE, 30 * MINUTE)
 DEEPEST_CUT = 1 / 32
 RECENT_RELAYS = 31  # whose trials say what is usual; then the oldest is forgotten
 MIN_HELPERS = 12  # to draw from, so that a few relays with false weights are not the only ones
@@ -108,8 +108,8 @@ class Scanner:
                 return None
             # Through slow helpers, every relay would pass.
             free.sort(key=lambda other: -other.capacity)
-            fast_enough = max(MIN_HELPERS, sum(other.capacity >= pace for other in free))
-            helpers.append(self._host.random.choice(free[:fast_enough]))
+            del free[max(MIN_HELPERS, sum(other.capacity >= pace for other in free)) :]
+            helpers += self._host.random.choices(free, [min(other.capacity, 2 * pace) for other in free])
             taken.update(owners(helpers[-1], testing))
         return helpers
 
