@@ -7,10 +7,12 @@ multiplies every relay's links, processor and socket buffer, and the users are f
 number of relays, the routes, the cells, and every timer and limit in the nodes. With more downloads than
 10,000 times the scale, each relay spends more of itself on handshakes than it would in life.
 
+Goodput counts each wanted chunk once, as it arrives: whole pieces come in waves at these speeds.
 Every user begins another download when one is saved. Key exchange is a sham, but is paid for in full.
 """
 
 import gc
+import re
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -32,6 +34,7 @@ from lab.world import OUT, SHARED
 from lanternfish.host import Event
 from lanternfish.node.user import UserNode
 from lanternfish.store import Destination, SharedPath
+from lanternfish.swarm.messages import CHUNK
 
 STEP = 5
 DOWNLOADS_FROM, RAMP = 45, 25
@@ -51,7 +54,7 @@ class Peak:
         self.relays = [machine for machine in self.founded.relays if sim.owns(machine)]
         self.counts: Counter[str] = Counter()
         self._downloads = {}
-        self._verified: Counter[Machine] = Counter()
+        self._tables = []  # of every download so far
         sim.listeners.append(self._hear)
         for number in range(len(shelf) * SEEDERS_A_COLLECTION):
             make = partial(self._seeder, shelf[number % len(shelf)], sim.random.random() < PUBLIC)
@@ -80,14 +83,16 @@ class Peak:
         self.counts["estimated"] = sum(machine.node.links.uplink.rate for machine in running)
         self.counts["overloaded"] = sum(machine.host.load > 0.9 for machine in running)
         for download in self._downloads.values():
-            self.counts["connections"] += len(download.status(self.sim.now)["circuits"])
-            self.counts["waiting"] += bool(download.status(self.sim.now)["waiting"])
+            status = download.status(self.sim.now)
+            self.counts["connections"] += len(status["circuits"])
+            if status["waiting"]:
+                self.counts.update(["waiting", f"told: {re.sub('[0-9]+', 'N', status['waiting']['cause'])}"])
         counts, self.counts = self.counts, Counter()
         counts["processor_s"] = time.process_time()
         return counts
 
     def _totals(self) -> Counter[str]:
-        totals: Counter[str] = Counter()
+        totals = Counter({"goodput": CHUNK * sum(table.received_chunks for table in self._tables)})
         for machine in self.relays:
             totals["sent"] += machine.up.bytes
             totals["overflowed"] += machine.overflowed
@@ -116,14 +121,12 @@ class Peak:
             self._downloads[machine].close(now)
         uri = machine.host.random.choice(self._shelf).manifest.uri
         self._downloads[machine] = machine.node.get(uri, Destination(uri, OUT, disk=MemoryDisk()), now)
-        self._verified[machine] = 0
+        self._tables.append(self._downloads[machine].fetch.table)
 
     def _hear(self, machine: Machine, event: Event) -> None:
         machine.events.clear()
-        if event["event"] == "progress":
-            self.counts["verified"] += event["verified_bytes"] - self._verified[machine]
-            self._verified[machine] = event["verified_bytes"]
-        elif event["event"] == "saved":
+        if event["event"] == "saved":
+            self.counts["saved"] += 1
             machine.host.timer(partial(self._get, machine), event["at"])
 
 
@@ -168,7 +171,7 @@ def main() -> None:
     ):
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--harm", choices=HARMS, default="kill")
-    parser.add_argument("--why", action="store_true", help="also print what relays refused and dropped")
+    parser.add_argument("--why", action="store_true", help="also print refusals, drops, and what users are told")
     options = parser.parse_args()
     share_lists()
     gc.set_threshold(200_000, 20, 50)
@@ -181,19 +184,17 @@ def main() -> None:
         in_shards(options.shards, options.seed, ROUGH, partial(play, options, shelf))
     ):
         counts, second = sum(shares, Counter[str]()), (step + 1) * STEP
-        goodput[second] = counts["verified"] / STEP / MBIT
+        goodput[second] = counts["goodput"] / STEP / MBIT
         print(
             f"{second:4} {goodput[second]:7.1f} {counts['sent'] / STEP / counts['capacity']:8.0%}"
             f" {counts['estimated'] / counts['capacity']:9.0%} {counts['overloaded']:11}"
             f" {counts['admitted'] / STEP:7.0f} {counts['refused'] / STEP:10.0f} {counts['connections']:12}"
             f" {counts['waiting']:8} {time.monotonic() - began:7.0f}"
             f" {max(share['processor_s'] for share in shares):7.0f}",
-            *(
-                [{why: n // STEP for why, n in counts.most_common() if ": " in why and n >= STEP}]
-                * options.why
-            ),
             flush=True,
         )
+        if options.why:
+            print("      ", {why: count for why, count in counts.most_common() if ": " in why})
     back = OUTAGE_AT + OUTAGE
     usual = mean(rate for second, rate in goodput.items() if OUTAGE_AT - BASELINE < second <= OUTAGE_AT)
     during = mean(rate for second, rate in goodput.items() if back - BASELINE < second <= back)
