@@ -37,9 +37,9 @@ from lanternfish.store import Destination, SharedPath
 from lanternfish.swarm.messages import CHUNK
 
 STEP = 5
-DOWNLOADS_FROM, RAMP = 45, 25
-OUTAGE_AT, OUTAGE, AFTERMATH = 110, 40, 80
-BASELINE = 20  # before the outage
+DOWNLOADS_FROM, RAMP = 40, 25
+OUTAGE_AT, OUTAGE, AFTERMATH = 130, 30, 75
+BASELINE = 15  # before the outage
 RECOVERED = 0.9  # of the goodput then
 
 SEEDERS_A_COLLECTION = 10
@@ -164,7 +164,7 @@ def main() -> None:
     parser = new_parser(__doc__)
     for name, default in (
         ("relays", 3000),
-        ("downloads", 1000),
+        ("downloads", 600),
         ("scale", 1 / 30),
         ("cores", 1.0),
         ("shards", 4),

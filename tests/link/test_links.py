@@ -57,6 +57,20 @@ def test_a_link_survives_bursts_of_loss_and_mangling_and_delivers_nothing_twice(
     assert len(set(pushed)) == len(pushed) > 0.85 * 1500
 
 
+def test_many_dead_neighbours_get_few_hellos_each_and_one_alone_gets_them_all():
+    def hellos_each(neighbours):
+        rig = Rig()
+        relay, dead = rig.relay(5), [rig.relay() for _ in range(neighbours)]
+        for machine in dead:
+            machine.kill()
+            relay.node.links.connect(machine.address, machine.key.public, rig.now)
+        rig.run(6)
+        return relay.up.packets / neighbours
+
+    assert hellos_each(1) == 28
+    assert 4 <= hellos_each(50) < 7
+
+
 def test_a_link_to_nobody_fails_in_seconds():
     rig, user, relay = pair()
     relay.kill()

@@ -6,9 +6,9 @@ from collections.abc import Callable, Collection, Container
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.host import Host, budget
+from lanternfish.host import Host, TokenBucket, budget
 from lanternfish.link import handshake
-from lanternfish.link.cell import INDEX, Kind
+from lanternfish.link.cell import INDEX, WIRE_BYTES, Kind
 from lanternfish.link.gate import Gate, netblock_of
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, Loop
@@ -24,6 +24,10 @@ from lanternfish.wire import Address, sizes
 MAX_INCOMING = budget.INCOMING_LINKS.entries
 MAX_INCOMING_BY_NETBLOCK = 128  # many users may share an address
 EVICTION_SEARCH = 128
+
+# For the later rounds of all handshakes together. Beyond it those rounds send nothing.
+LATE_HELLO_FRACTION = 0.05  # of the uplink
+LATE_HELLO_BURST = 48  # what two silent neighbours are sent
 
 NEIGHBOURS_ASKED = 3
 FRESH_FOR = 0.5
@@ -61,6 +65,7 @@ class Links:
         self._incoming: dict[SealedLink, None] = {}  # ordered sets
         self._by_netblock: dict[str, dict[SealedLink, None]] = {}
         self._most_outgoing = most_outgoing
+        self._late_hellos = TokenBucket(LATE_HELLO_BURST)
         self._second_opinion_at = 0.0
         self._loop: Loop | None = None
         self._gate = identity and Gate(
@@ -175,6 +180,9 @@ class Links:
         while True:
             if self.is_free(index := self.host.random.randbytes(INDEX)):
                 return index
+
+    def affords_hello(self, now: float) -> bool:
+        return self._late_hellos.take(LATE_HELLO_FRACTION * self.uplink.rate / WIRE_BYTES, now)
 
     def remove(self, link: SealedLink) -> None:
         if isinstance(link, OutgoingLink):

@@ -17,6 +17,9 @@ from lanternfish.wire import Address, Malformed
 
 # Copies of the HELLO in each round, and the wait after it.
 HELLO_ROUNDS = ((2, 0.35), (2, 0.35), (3, 0.4), (3, 0.4), (4, 0.5), (4, 0.5), (5, 0.5), (5, 2.0))
+# Later rounds are rationed. HELLOs go ahead of every circuit, and when many neighbours die at once their
+# copies would fill the uplink.
+FREE_HELLO_ROUNDS = 2
 # For a neighbour that everybody needs. Its silence is more likely a crowd than loss, and copies add to it.
 GENTLE_HELLO_ROUNDS = ((1, 0.5), (1, 1.5), (1, 3.0))
 GENTLE_PING_ROUNDS, GENTLE_ROUND_TIME = (0, 1, 1), 1.5
@@ -43,6 +46,8 @@ class Dialler(Table, Protocol):
     behind_nat: bool
 
     def is_free(self, index: bytes) -> bool: ...
+
+    def affords_hello(self, now: float) -> bool: ...
 
 
 class OutgoingLink(SealedLink):
@@ -165,8 +170,11 @@ class OutgoingLink(SealedLink):
             self._keyed_at = now
         copies, wait = self._hello_rounds[self._hello_round]
         self._hello_round += 1
-        if not (self._gently and self._cookie):  # silence after a cookie is its way of saying no
-            self._say_hello(copies, now)
+        if self._gently and self._cookie:
+            copies = 0  # silence after a cookie is its way of saying no
+        elif self._hello_round > FREE_HELLO_ROUNDS:
+            copies = sum(self._dialler.affords_hello(now) for _ in range(copies))
+        self._say_hello(copies, now)
         self._timer.set(now + wait)
 
     def _initiate(self, prologue: bytes) -> Initiator:
