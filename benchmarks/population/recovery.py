@@ -171,7 +171,9 @@ def main() -> None:
     ):
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--harm", choices=HARMS, default="kill")
-    parser.add_argument("--why", action="store_true", help="also print refusals, drops, and what users are told")
+    parser.add_argument(
+        "--why", action="store_true", help="also print refusals, drops, and what users are told"
+    )
     options = parser.parse_args()
     share_lists()
     gc.set_threshold(200_000, 20, 50)
