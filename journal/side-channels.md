@@ -62,6 +62,9 @@ Time over ideal time, in the simulator at d06a006:
 
 Padding costs about 0.4%, and the handshakes less than three seeds can show. The simulator does not count their processor time.
 
+Short downloads pay more, since more of their time is round trips. For 15 MB from a hidden seeder (`benchmarks/workloads/short.json`,
+seeds 1 to 8, at 80f2549) the mean was 0.880 against 0.847, or 3.8% more. Single seeds lay between 1% less and 8% more.
+
 ## One relay that knows both users
 
 The audit counted by role, and so missed that a downloader who also seeds has `seed` guards, one of which could be the

@@ -1,10 +1,13 @@
 """What the time that a circuit takes can show of its guard's links."""
 
+import gc
+
 import pytest
 
 from lab import Weather
 from lab.rigs.onion import ECHO, SAY, Bed
 from lanternfish.directory import Side
+from lanternfish.link.outgoing import DummyLink
 from lanternfish.relay import next_hops, padding
 
 
@@ -70,3 +73,32 @@ def test_a_full_delay_line_lets_cells_go_early_and_loses_none(monkeypatch):
         attempt.circuit.send(SAY, b"%d" % number, bed.sim.now)
     bed.sim.run(2)
     assert max(held) == 10 and len(attempt.cells) == 50
+
+
+def test_dummy_handshakes_count_against_the_limit_on_links_and_need_no_collector():
+    def dummies() -> int:
+        return sum(type(each) is DummyLink and each._host is guard.host for each in gc.get_objects())
+
+    bed = Bed()
+    guard = bed.machines[0].node
+    guard.links._most_outgoing = 4
+    attempt = bed.build()
+    gc.disable()
+    try:
+        for number in range(20):
+            bed.begin(user=bed.add_user(f"other{number}"))
+        bed.sim.run_until(lambda: dummies() > 0, step=0.05)
+        assert len(guard.links._outgoing) == 4 and attempt.circuit.is_open
+        bed.sim.run(10)
+        assert dummies() == 0
+    finally:
+        gc.enable()
+
+
+def test_a_handshake_that_failed_is_made_again():
+    bed = Bed()
+    bed.machines[1].cut()
+    assert bed.build().why is not None
+    bed.sim.run(6)
+    bed.machines[1].heal()
+    assert bed.build().reply is not None
