@@ -67,7 +67,8 @@ relays were idle, and a busy one gives a trial only one circuit's share. With he
 a tenth of its link. By calculation that scans 3,000 relays about once a day at 100 Mbit/s, or less often if many need controls.
 
 **Busy relays** (`... weights busy`): with every uplink full, of 3 to 6 circuits for each Mbit/s, the limits came out at 1.5 to 2 times the uplinks.
-We have not run trials against a large network under real demand, where they could make weights oscillate.
+In one run of `scarce-relays.json` with trials made to follow each other without a pause, five of eight were void, two passed, and one fell
+short and was due to be repeated. No weight was cut. We have not run trials against a large network under real demand, where they could make weights oscillate.
 
 **What it does not stop.** A cheat keeps four times what it sustains, since half is asked and half of that is enough. A trial asks at most a third
 of the authority's link, so on an idle network a relay that sustains 17 Mbit/s can hold the cap, until the load that it attracts shows it up.

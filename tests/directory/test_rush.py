@@ -14,7 +14,9 @@ from lanternfish.directory.client.client import MEMORY
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import MAX_PARTS_ASKED, NO_NAME, Ask, Heading
 from lanternfish.directory.relay import DirectoryCache
+from lanternfish.directory.relays import ONION_KEY
 from lanternfish.link import WIRE_BYTES, Links
+from lanternfish.wire import NO_EXTENSIONS
 
 
 class Kiosk:
@@ -146,3 +148,26 @@ def test_a_relay_that_the_authorities_turn_away_gets_the_list_from_other_relays(
     federation.periods(1)
     newcomer = federation.relay()
     federation.sim.run_until(lambda: listing(newcomer, late), 30)
+
+
+@pytest.mark.parametrize(
+    "more", [{}, {"family": bytes(8), "address6": ("2600::1", 7)}], ids=["plain", "largest"]
+)
+def test_a_first_list_of_3000_relays_with_onion_keys_costs_under_400_kb(more):
+    federation = Federation(relays=0)
+    sim, network = federation.sim, federation.network
+    relays = [made_up(n, extensions=NO_EXTENSIONS | {ONION_KEY: secret(-n)}, **more) for n in range(3000)]
+    document = consensus_of(relays, network=network).document()
+    for machine in federation.a, federation.b, federation.c:
+        machine.memory = {MEMORY: document}
+        machine.start(partial(Kiosk, machine.name, network, 100 * MBIT))
+    sizes = []
+    for n in range(20):
+        user = sim.machine(f"user{n}", up=5 * MBIT, down=20 * MBIT)
+        user.start(partial(Newcomer, network))
+        sim.run_until(partial(user.reported, "listed"))
+        sim.run(2)  # for stragglers
+        sizes.append(user.down.bytes)
+        user.kill()
+    print(f"list {len(document)}, mean {sum(sizes) // len(sizes)}, most {max(sizes)}")
+    assert max(sizes) < 400_000
