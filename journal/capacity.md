@@ -85,4 +85,5 @@ Seconds from the end of a 30 s outage until the relay is in the list again, leas
 | before | 4.2-6.7 | 5.4-7.6 | 7.3-10.2 |
 | now | 2.9-5.7 | 3.2-5.9 | 3.2-9.8 |
 
+Under load, in one run of `scarce-relays.json` with its outage cut to 30 s, the busiest relay was back in 4.0 s at its old weight.
 One vote takes 2 to 5 s of that. A relay that was cut off also has to notice that it is back, and knocks ever more seldom so as not to swamp the authorities.
