@@ -39,6 +39,8 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | **Downloading** | |
 | [scheduling](scheduling.md) | Which channel is asked for which chunks, and when? |
 | [fleet-size](fleet-size.md) | How many channels should a download take? |
+| [multipath](multipath.md) | Which one controller holds the peak, without any report of load? |
+| [retry-budget](retry-budget.md) | Why did overload end in collapse, and what stops it? |
 | [going-round-trouble](going-round-trouble.md) | How is a dead or slow relay left behind? |
 | **Content** | |
 | [manifests](manifests.md) | How can a piece be checked with nothing but the manifest? |

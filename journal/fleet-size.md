@@ -1,5 +1,7 @@
 # How many channels a download takes
 
+These rules have since been replaced: see [multipath.md](multipath.md).
+
 ## The problem
 
 The first version gave every download twelve channels. On `swarm.json` its median download beat the ideal
@@ -117,7 +119,7 @@ The second and third rows lost on `three-swarms.json` because its crowd, once ha
 **A price did not work.** Dividing every claim by the measured crowding (`priced`) needs no reference size, and we expected most from it.
 On `scarce-relays.json` with its fault it gave 3.43, 2.72, 3.80, against 3.79, 2.90, 4.14 for `flat` with the same choice of relays. But
 on `three-swarms.json` with two relays killed it gave 4.21 and 1.08 against 3.65 and 1.06. The measure is noisy, so fleets grew and
-shrank, and each new channel overshoots and each closed one loses what it had in flight. `python -m experiments.pool_options` runs both rules.
+shrank, and each new channel overshoots and each closed one loses what it had in flight.
 The figures for `priced` also had surplus channels retired faster, which that script leaves out.
 
 **Weights at the relays** would act at once and need no extra channels. We did not build them. A weight that every hop can see marks

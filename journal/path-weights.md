@@ -1,5 +1,7 @@
 # Entry relays, and the weights of the other hops
 
+The load hints described here have since been removed: see [multipath.md](multipath.md).
+
 **The problem.** Two of a hidden download's five relays are entries, and entries should be fast. If the other three are
 drawn by plain capacity too, the fast relays fill while the slow ones idle.
 
@@ -31,14 +33,14 @@ as before, about four times its part of all capacity, because it has to be among
 1% fewer relayed bytes. On thirty random workloads (`python -m benchmarks.assorted 101 130`) the geometric mean went from 1.103 to 1.089, and the
 worst from 1.81 to 1.64.
 
-It has a price in privacy (`python -m tests.attackers.lying_relay`, [table](../docs/threat-model.md#a-relay-that-says-it-is-idle)). On a quiet network of
+It has a price in privacy (measured by a script that went with the hints). On a quiet network of
 3,000, the fastest relays are now drawn 2.6 times as often as their capacity would give, against 0.6 before, and slow ones hardly at all. A liar among a
 seeder's middles gets 72-83% of its circuits, against 42-61%.
 
 Our first version took an unknown relay to be just typical. Small relays then lost nearly every comparison and idled at 60-70%, so an unknown one now
 counts as half as good again.
 
-It also left a quiet network to its fastest relays (`python -m tests.attackers.lying_relay`). Among 3,000, those of 150 Mbit/s were drawn 2.6 times their
+It also left a quiet network to its fastest relays. Among 3,000, those of 150 Mbit/s were drawn 2.6 times their
 part of all capacity, and those of 20 Mbit/s almost never, which is bad for anonymity and buys nothing. Now no share counts for more than 16 Mbit/s, and the
 figures are 0.7 and 1.9, as the list intends. The same thirty workloads gave 1.101 before that change and 1.082 after, and `fast-lines.json` 1.23, 1.76, 1.17
 and 1.24, 1.30, 1.17. But that limit also applied within a user's lasting sets, where it serves no purpose, and two of the hundred cases in

@@ -74,7 +74,7 @@ class NotedPaths:
     in_use: list[Relay] = field(default_factory=list)
     shunned: list[Relay] = field(default_factory=list)
     lost_guards: list[Relay] = field(default_factory=list)
-    hints: dict[Relay, float] = field(default_factory=dict)
+    failed_guards: list[Relay] = field(default_factory=list)
 
     def guards(self, now: float) -> list[Relay]:
         return self.in_use
@@ -85,8 +85,11 @@ class NotedPaths:
     def guard_failed(self, relay: Relay, now: float) -> None:
         self.lost_guards.append(relay)
 
-    def observed(self, relay: Relay, fair_rate: float, now: float) -> None:
-        self.hints[relay] = fair_rate
+    def opened(self, path: Sequence[Relay], now: float) -> None:
+        pass
+
+    def failed_through(self, guard: Relay, now: float) -> None:
+        self.failed_guards.append(guard)
 
 
 class Attempt:

@@ -148,13 +148,16 @@ class Auditor:
         return sum(bool(neighbours[a.user, True] & neighbours[b.user, False]) for a, b in self.connections())
 
     def at_a_guard_of_the_downloader(self) -> int:
-        """Connections whose public end was at a relay while that was a first hop of the downloader."""
+        """Connections whose public end was at a relay while that was a first hop of the downloader.
+
+        A connection ends when either half does. After a lost DESTROY the other lingers, carrying nothing.
+        """
         spans: defaultdict[tuple[Machine, Machine], list[Trail]] = defaultdict(list)
         for trail in self.trails():
             if len(trail.relays) > 1:
                 spans[trail.user, trail.relays[0]].append(trail)
         return sum(
-            any(self._overlap(far, own) for own in spans[near.user, far.relays[0]])
+            any(self._overlap(near, far, own) for own in spans[near.user, far.relays[0]])
             for near, far in self.connections()
             if len(far.relays) == 1
         )
@@ -167,8 +170,8 @@ class Auditor:
         return sum(bool(neighbours[near.user] & neighbours[far.user]) for near, far in self.connections())
 
     @staticmethod
-    def _overlap(one: Trail, other: Trail) -> bool:
-        return max(one.held[0], other.held[0]) + CLOSING_TIME < min(one.held[1], other.held[1])
+    def _overlap(*trails: Trail) -> bool:
+        return max(trail.held[0] for trail in trails) + CLOSING_TIME < min(trail.held[1] for trail in trails)
 
     def addresses_were_read(self) -> bool:
         by_chance = self.decrypted_bytes * len(self.users) / 2**32

@@ -227,7 +227,7 @@ def onion_formats(script: Script) -> None:
     with suppress(Malformed):
         create = script.spoil(depth.to_bytes() + message, sizes.BODY).ljust(sizes.BODY, b"\0")
         request = onion.Proposed(KEY, create)
-        assert len(request.answer(onion.Verdict.ACCEPTED, 1, 1, b"", random)[1]) <= sizes.BODY
+        assert len(request.answer(onion.Verdict.ACCEPTED, 1, b"", random)[1]) <= sizes.BODY
     with suppress(Malformed):
         Responder(KEY, b"", script.rest())
 

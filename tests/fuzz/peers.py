@@ -154,14 +154,14 @@ class Puppet(Circuit):
 
     def __init__(self, stage, host, owner, uri, path, request, now, on_open, on_cell, on_close, **_) -> None:
         self.path, self.request = tuple(path), request
-        self.is_open = self.closed = self.woken = False
-        self.fair_rate, self.rtt, self.failed_at, self.source = 0.0, 0.0, None, None
+        self.is_open = self.has_opened = self.closed = self.woken = False
+        self.rtt, self.failed_at, self.source = 0.0, None, None
         self.on_cell, self.on_close, self._on_open, self._owner = on_cell, on_close, on_open, owner
         self.foe: Foe | None = None
         stage.puppets.append(self)
 
-    def open(self, reply: bytes, fair_rate: float, rtt: float, now: float) -> None:
-        self.is_open, self.fair_rate, self.rtt = True, fair_rate, rtt
+    def open(self, reply: bytes, rtt: float, now: float) -> None:
+        self.is_open, self.has_opened, self.rtt = True, True, rtt
         self._on_open(reply, now)
 
     def deliver(self, command: int, payload: bytes, now: float) -> None:
@@ -210,10 +210,11 @@ class Stage:
         return [puppet for puppet in self.puppets if puppet.request[0] == kind and not puppet.closed]
 
     def open(self, kind: Request, reply: bytes = b"") -> None:
-        fair_rate, rtt = self.script.number(4, 50_000) / 256, self.script.pick((0.1, 0.3, 0.0, 8.0))
+        self.script.take(4)  # unused, but the corpus counts on it
+        rtt = self.script.pick((0.1, 0.3, 0.0, 8.0))
         for puppet in self.built(kind):
             if not puppet.is_open and not puppet.closed:
-                puppet.open(reply, fair_rate, rtt, self.loop.now)
+                puppet.open(reply, rtt, self.loop.now)
 
     def connection(self) -> Puppet | None:
         connections = [puppet for puppet in self.puppets if puppet.foe and puppet.is_open]

@@ -31,7 +31,6 @@ def test_warm_links_build_in_one_round_trip():
     cold, warm = bed.build(), bed.build()
     assert warm.took < 0.31
     assert cold.circuit.rtt == pytest.approx(0.3, abs=0.03)
-    assert 0 < warm.circuit.fair_rate == min(bed.user.paths.hints.values())
 
 
 def test_builds_are_sure_on_the_worst_links():

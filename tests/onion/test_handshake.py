@@ -32,7 +32,7 @@ def walk(request, verdicts=(Verdict.ACCEPTED,) * 3, reply=b"pong"):
         create = requests[-1].inner
     keys, answers = [], [b"\0" + reply]
     for hop, verdict in reversed(list(zip(requests, verdicts, strict=True))):
-        hop_keys, answer = hop.answer(verdict, 2.5, 0.1 if hop.depth else 0, answers[-1][1:], random)
+        hop_keys, answer = hop.answer(verdict, 0.1 if hop.depth else 0, answers[-1][1:], random)
         keys.insert(0, hop_keys)
         answers.append(answer)
     return proposal, requests, keys, answers[-1]
@@ -44,13 +44,13 @@ def test_each_hop_learns_only_the_next_and_shares_keys_with_the_originator():
     assert requests[2].inner == b"ping"
     reports = proposal.read(answer[1:])
     assert [(r.keys.send, r.keys.receive) for r in reports] == [(k.receive, k.send) for k in keys]
-    assert (reports[0].fair_rate, reports[0].rtt, reports[2].inner) == (2.5, 0.1, b"pong")
+    assert (reports[0].rtt, reports[2].inner) == (0.1, b"pong")
 
 
 def test_the_vector_in_the_protocol_document():
     proposal, _, _, answer = walk(b"ping")
     assert hashlib.sha256(proposal.create).hexdigest()[:32] == "27a978f92d77ca9a368b904c767274c3"
-    assert hashlib.sha256(answer).hexdigest()[:32] == "86c329470014a1cd28964f5adbd9499a"
+    assert hashlib.sha256(answer).hexdigest()[:32] == "78b4695bef2a0e8268cf0d24110636bf"
 
 
 @pytest.mark.parametrize("size", [0, MAX_REQUEST])

@@ -8,7 +8,6 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfish.swarm import bits, messages
-from lanternfish.swarm.download import sizing
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import Picker
 from lanternfish.swarm.messages import Hello, Up
@@ -83,22 +82,6 @@ def test_the_rarest_piece_comes_first_unless_one_is_preferred(seed):
         assert picker.choose(messages.EVERYTHING) == expected
         picker.unstarted ^= 1 << expected
     assert picker.choose(messages.EVERYTHING) is None
-
-
-def test_a_crowd_takes_fewer_circuits_each_but_only_on_busy_relays():
-    def size(others: int, rivals: float, left: int = 1000) -> int:
-        return sizing.pool_size(1000, left, others, rivals)
-
-    assert size(200, rivals=50) < size(0, rivals=50) < size(0, rivals=50, left=50)
-    assert size(200, rivals=1) == size(0, rivals=1)
-
-
-def test_on_busy_relays_the_smaller_download_goes_first_and_of_equals_the_earlier():
-    def size(pieces: int, left: int) -> int:
-        return sizing.pool_size(pieces, left, others_downloading=0, rivals=50)
-
-    assert size(80_000, 80_000) < size(800, 800) < size(100, 100)
-    assert size(800, 800) < size(1600, 800)
 
 
 def test_a_greetings_length_tells_the_rendezvous_point_relay_nothing():

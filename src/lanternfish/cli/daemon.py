@@ -71,7 +71,7 @@ def _log(event: Event, now: float) -> None:
             remark("The daemon is running. See `lanternfish list`, or `lanternfish page`.")
         case {"event": "waiting"} if "link" not in event:
             log.info("%s", printable(describe_wait(event)))
-        case {"event": "upgrade", "message": message}:
+        case {"event": "upgrade" | "warning", "message": message}:
             log.warning("%s", message)
         case {"event": "failed" | "damaged" | "changed" | "set_aside"}:
             log.warning("A collection needs attention. See `lanternfish list`.")

@@ -91,9 +91,16 @@ class UserNode:
             circuit_pool = (
                 None if self._preemptive_circuits is None else self._preemptive_circuits.hand_over(now)
             )
-            circuits = self.circuits(Side.DOWNLOAD)
             return ConnectionPool(
-                self.host, circuits, self.directory_client, uri, owner, now, circuit_pool, self._downlink
+                self.host,
+                self.circuits(Side.DOWNLOAD),
+                self.directory_client,
+                uri,
+                owner,
+                now,
+                circuit_pool,
+                self._downlink,
+                size=circuits,
             )
 
         if seed:
@@ -106,7 +113,6 @@ class UserNode:
             new_pool=new_pool,
             new_seeding=partial(self._seed, public=public) if seed else None,
             throttle=self._throttle,
-            circuits=circuits,
             files=files,
         )
         if task:

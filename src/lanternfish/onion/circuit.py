@@ -16,6 +16,7 @@ from lanternfish.onion.outbound import OutboundCircuit
 # the build, so copies are sent before any could be missed. journal/circuit-building.md has the figures.
 SECOND_COPY_AFTER = 0.03
 REPEAT_EVERY = 0.4
+SPARING_REPEAT_EVERY = 0.8  # and no second copy, while relays are refusing circuits
 GUARD_TIMEOUT = 3.0  # for any sign of life: a live guard answers every repeat
 BUILD_TIMEOUT = 8.0  # hops give up on each other sooner, so only a faulty guard lets this run out
 
@@ -50,7 +51,7 @@ _NEXT_HOP_FAILURES = {
 
 
 class Owner(Protocol):
-    def opened(self, circuit: "Circuit", reports: list[Report], now: float) -> None: ...
+    def opened(self, circuit: "Circuit", now: float) -> None: ...
 
     def ended(self, circuit: "Circuit", why: Closed | None, now: float) -> None: ...
 
@@ -69,11 +70,11 @@ class Circuit:
         on_close: Callable[[Closed, float], object],
         *,
         padded: bool = False,
+        sparingly: bool = False,
     ) -> None:
         self.path = tuple(path)
-        self.is_open = False
+        self.is_open = self.has_opened = False
         self.closed = False
-        self.fair_rate = 0.0  # the lowest of the hops' hints, in cells/s
         self.rtt = 0.0  # to the last hop, without queues
         self.failed_at: int | None = None  # the position of the hop at which it failed, if that is known
         self.on_cell = on_cell
@@ -96,7 +97,8 @@ class Circuit:
         self._id = OutboundCircuit(self._receive, self._lose_link).attach(link, host.random)
         self._flow_queue = link.flow_queue(self._id)
         self._flow_queue.push(Kind.CREATE, self._proposal.create, now)
-        self._timer = host.timer(self._expire, now + SECOND_COPY_AFTER)
+        self._repeat_every = SPARING_REPEAT_EVERY if sparingly else REPEAT_EVERY
+        self._timer = host.timer(self._expire, now + (self._repeat_every if sparingly else SECOND_COPY_AFTER))
 
     @property
     def blamed(self) -> Relay | None:
@@ -149,7 +151,7 @@ class Circuit:
             # Until the link opens, or the last copy has left, more would only pile up behind it.
             if not self._flow_queue.waiting and (self._link.is_open or now - self._started_at < REPEAT_EVERY):
                 self._flow_queue.push(Kind.CREATE, self._proposal.create, now)
-            self._timer.set(now + REPEAT_EVERY)
+            self._timer.set(now + self._repeat_every)
 
     def _receive(self, kind: Kind, body: bytes, now: float) -> None:
         if kind is DATA and self.is_open:
@@ -175,14 +177,13 @@ class Circuit:
         self._proposal = None
         self._sealers = [Sealer(report.keys.send) for report in reversed(reports)]
         self._openers = [Opener(report.keys.receive) for report in reports]
-        self.fair_rate = min(report.fair_rate for report in reports)
         # The build's own time includes link handshakes and repeats, so it only caps what the hops claim.
         self.rtt = min(self._link.rtt + sum(report.rtt for report in reports), now - self._started_at)
-        self.is_open = True
+        self.is_open = self.has_opened = True
         self._heard_at = self._sent_at = now
         self._flow_queue.source = self._pull
         self._timer.set(now + min(self._quiet_allowed, KEEPALIVE))
-        self._owner.opened(self, reports, now)
+        self._owner.opened(self, now)
         on_open, self._on_open = self._on_open, ignore
         on_open(reports[-1].inner, now)
         if self.source is not None:

@@ -8,11 +8,16 @@ from lanternfish.directory.client import PathSelector
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.onion.circuit import Circuit, Closed
-from lanternfish.onion.handshake import Report
+from lanternfish.onion.retry_budget import RetryBudget
 from lanternfish.onion.seed_guards import SeedGuards
 from lanternfish.onion.unknown_circuits import UnknownCircuits
+from lanternfish.wire import sizes
 
-BACKLOGGED_ABOVE = 0.25
+LAST_HOP = sizes.HOPS - 1
+
+# With a longer queue in our own uplink, more circuits would make the others late, and those would be
+# replaced too.
+MAX_BACKLOG = 0.25
 
 
 class Circuits:
@@ -22,14 +27,14 @@ class Circuits:
         self.paths = paths
         self.seed_guards = seed_guards or SeedGuards(host)  # both roles of a user share it
         self.busy: Counter[bytes] = Counter()  # open or building circuits through each relay, by id
+        self.budget = RetryBudget()
         self._host = host
         self.links = links
         links.on_stray = UnknownCircuits(links).disown
 
-    @property
-    def backlogged(self) -> bool:
-        """Our uplink is behind. More circuits would make the others late, and those would be replaced too."""
-        return self.links.uplink.backlog_s > BACKLOGGED_ABOVE
+    def wait(self, now: float) -> float:
+        """Seconds until something new may be begun. Only a step that finishes something need not ask."""
+        return max(self.budget.wait(now), self.links.uplink.backlog_s - MAX_BACKLOG)
 
     def build(
         self,
@@ -49,15 +54,28 @@ class Circuits:
         """
         padded = padded or self.paths.side is Side.SEED
         link = self.links.connect(path[0].address, path[0].key, now)
+        sparingly = self.budget.strained(now)
         circuit = Circuit(
-            self._host, self, link, path, request, now, on_open, on_cell, on_close, padded=padded
+            self._host,
+            self,
+            link,
+            path,
+            request,
+            now,
+            on_open,
+            on_cell,
+            on_close,
+            padded=padded,
+            sparingly=sparingly,
         )
+        self.budget.spend(now)
         self.busy.update(relay.id for relay in self._counted(path))
         return circuit
 
-    def opened(self, circuit: Circuit, reports: list[Report], now: float) -> None:
-        for relay, report in zip(circuit.path, reports, strict=True):
-            self.paths.observed(relay, report.fair_rate, now)
+    def opened(self, circuit: Circuit, now: float) -> None:
+        self.paths.opened(circuit.path, now)
+        self.budget.opened(circuit.path[0].id, now)
+        self._pace(circuit, now)
 
     def ended(self, circuit: Circuit, why: Closed | None, now: float) -> None:
         for relay in self._counted(circuit.path):
@@ -68,12 +86,30 @@ class Circuits:
             self._blame(circuit, circuit.blamed, why, now)
         elif why in (Closed.TIMED_OUT, Closed.SILENT):
             self.doubt(circuit, now)
+        if why is not None and not circuit.has_opened:
+            self._charge(circuit, why, now)
 
     def doubt(self, circuit: Circuit, now: float) -> None:
         """It is slow to open, and nothing says at which hop."""
         for relay in self._counted(circuit.path):
             if relay in circuit.suspects(now):
                 self.paths.doubt(relay, now)
+
+    def _charge(self, circuit: Circuit, why: Closed, now: float) -> None:
+        """A failure at the last hop is not counted, since a stranger may have chosen that relay."""
+        first_hop = circuit.path[0]
+        if why is Closed.GUARD_LOST:
+            self.budget.unanswered(first_hop.id)
+        elif why is not Closed.REFUSED and circuit.failed_at != LAST_HOP:
+            self.budget.refused(first_hop.id, now)
+            self.paths.failed_through(first_hop, now)
+        self._pace(circuit, now)
+
+    def _pace(self, circuit: Circuit, now: float) -> None:
+        if len(circuit.path) > 1:
+            self.budget.follow([guard.id for guard in self.paths.guards(now)], now)
+        else:  # a public seeder has no guards for these
+            self.budget.follow(self.budget.first_hops, now)
 
     def _counted(self, path: Sequence[Relay]) -> Sequence[Relay]:
         """Strangers choose a seeder's third hops. If those counted, they could steer it off its guards."""

@@ -17,14 +17,12 @@ from lanternfish.wire.reader import sized
 DEEPEST = sizes.HOPS - 1
 PADDED = 0x80  # beside the depth, for a guard: see `relay/padding.py`
 
-_REPORT = 1 + 4 + 2  # verdict, share, round trip
+_REPORT = 1 + 2  # verdict, round trip
 _CREATE_STEP = HANDSHAKE_OVERHEAD + ID_SIZE
 _CREATED_STEP = HANDSHAKE_OVERHEAD + _REPORT
 
 MAX_REQUEST = sizes.BODY - 1 - DEEPEST * _CREATE_STEP - HANDSHAKE_OVERHEAD - 2
 MAX_REPLY = sizes.BODY - 1 - sizes.HOPS * _CREATED_STEP - 2
-
-_FAIR_RATE_UNITS = 256  # to a cell a second: a crowded relay's share is about two cells
 
 
 class Progress(IntEnum):
@@ -50,7 +48,6 @@ class Report:
     """One hop's part of CREATED."""
 
     verdict: Verdict
-    fair_rate: float  # cells/s that one more bulk circuit would get there
     rtt: float  # to its next hop
     keys: Keys
     inner: bytes = field(repr=False)  # the next hop's part; at the last hop, the service's reply
@@ -105,8 +102,8 @@ class Proposal:
         # Only the last hop has a service to refuse, and only the others have a next hop to complain of.
         if verdict > max(Verdict) or (verdict and (verdict == Verdict.REFUSED) != (depth == 0)):
             raise Malformed("impossible verdict")
-        fair_rate, rtt = reader.uint(4) / _FAIR_RATE_UNITS, reader.uint(2) / 1000
-        return Report(Verdict(verdict), fair_rate, rtt, keys, reader.rest() if depth else reader.sized())
+        rtt = reader.uint(2) / 1000
+        return Report(Verdict(verdict), rtt, keys, reader.rest() if depth else reader.sized())
 
 
 class Proposed:
@@ -125,16 +122,13 @@ class Proposed:
         # The next hop's CREATE; at the last hop, the request for a service.
         self.inner = (depth - 1).to_bytes() + reader.rest() if depth else reader.sized()
 
-    def answer(
-        self, verdict: Verdict, fair_rate: float, rtt: float, inner: bytes, random: Random
-    ) -> tuple[Keys, bytes]:
+    def answer(self, verdict: Verdict, rtt: float, inner: bytes, random: Random) -> tuple[Keys, bytes]:
         """The hop's keys, and the body of its CREATED. `inner` is as in `Report`."""
         room = reply_size(self.depth) - _CREATED_STEP
         if self.depth == 0 and len(inner) > MAX_REPLY:
             raise ValueError("the reply is too long for a CREATED")
         payload = (
             verdict.to_bytes()
-            + int(min(fair_rate * _FAIR_RATE_UNITS, 2**32 - 1)).to_bytes(4)
             + int(min(rtt * 1000, 2**16 - 1)).to_bytes(2)
             + (inner[:room] if self.depth else sized(inner)).ljust(room, b"\0")
         )

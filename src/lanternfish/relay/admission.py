@@ -1,5 +1,8 @@
 """Which new circuits a relay takes on, so that its uplink, processor and memory suffice for those it has.
 
+A circuit that comes from another relay has been admitted there, and refusing it would waste that work. So a
+busy relay turns away its own users first, and finishes what the network has begun.
+
 Rations apply to each source: a listed relay, or a user's address with all its links. When the table is
 full, the source that holds most gives way, so that a few addresses cannot lock everyone else out.
 """
@@ -26,20 +29,29 @@ class Ration:
     hops: int
     handshakes_per_second: float  # each costs about a quarter of a millisecond
     handshake_burst: float
+    # A handshake costs the uplink three to six cells, which go ahead of bulk traffic. So the sources of one
+    # kind that are drawing on their allowances share this many, for each cell that the uplink can send.
+    handshakes_per_cell: float = 0.02
+    min_fair_rate: float = 1.2  # cells a second. With less to give, the relay refuses
 
 
 # A download uses up to 64 circuits, and a public seeder has one for each circuit of each downloader.
 USER = Ration(hops=1024, handshakes_per_second=40, handshake_burst=256)
-RELAY = Ration(hops=MAX_HOPS, handshakes_per_second=250, handshake_burst=1000)
+RELAY = Ration(
+    hops=MAX_HOPS,
+    handshakes_per_second=250,
+    handshake_burst=1000,
+    handshakes_per_cell=0.06,
+    min_fair_rate=0.5,
+)
 
-# A handshake also costs the uplink three to six cells, which go ahead of bulk traffic. So the sources that
-# are drawing on their allowances share this many between them, for each cell that the uplink can send.
-HANDSHAKES_PER_CELL = 0.08
-MIN_HANDSHAKES = 40.0
-FAR_FROM_RESTED = 0.5  # such a source counts at once, or a flood would have its way until the next sweep
+MIN_UPLINK = 500.0  # cells a second. A slower relay gives handshakes as much as one of this speed
+
+# A source this far into its allowance counts at once, or a flood would have its way until the next sweep.
+FAR_FROM_RESTED = 0.5
 
 # Acting on a repeated CREATE costs the uplink as much. Repeats have one ration, for all sources.
-REPEATS_PER_HANDSHAKE = 1.5
+REPEATS_PER_CELL = 0.12
 REPEAT_BURST = 2.0
 
 
@@ -67,7 +79,8 @@ class Admission:
         self._links = links
         self._sources: dict[Address | str, Source] = {}
         self._repeats_rested_at = -math.inf
-        self._drawing: set[Source] = set()  # not rested at the last sweep, or far from it since
+        # By kind, the sources that were not rested at the last sweep, or have been far from it since.
+        self._drawing: dict[Ration, set[Source]] = {USER: set(), RELAY: set()}
         self._largest: Source | None = None  # exact after a sweep, and kept up as sources grow
 
     @property
@@ -80,26 +93,28 @@ class Admission:
             return Refusal.LEAVING
         if self._host.load > MAX_LOAD:
             return Refusal.PROCESSOR
-        if self._links.uplink.crowded(now):
-            return Refusal.UPLINK
         source = self._source_of(link, now)
         if source is None or (self._is_full and self._who_yields_to(source) is None):
             return Refusal.MEMORY
-        ration = source.ration
+        ration, drawing = source.ration, self._drawing[source.ration]
+        if self._links.uplink.fair_rate(now) < ration.min_fair_rate:
+            return Refusal.UPLINK
         if len(source.hops) >= ration.hops:
             return Refusal.SOURCE_HOPS
         if (source.rested_at - now) * ration.handshakes_per_second >= ration.handshake_burst:
             return Refusal.SOURCE_RATE
-        rate = min(ration.handshakes_per_second, self._shared_rate() / max(1, len(self._drawing)))
+        rate = min(
+            ration.handshakes_per_second, ration.handshakes_per_cell * self._uplink / max(1, len(drawing))
+        )
         source.rested_at = max(source.rested_at, now) + 1 / rate
         if source.rested_at > now + FAR_FROM_RESTED:
-            self._drawing.add(source)
+            drawing.add(source)
         return source
 
     def allows_repeat(self, now: float) -> bool:
         if self._repeats_rested_at > now + REPEAT_BURST:
             return False
-        cost = 1 / (REPEATS_PER_HANDSHAKE * self._shared_rate())
+        cost = 1 / (REPEATS_PER_CELL * self._uplink)
         self._repeats_rested_at = max(self._repeats_rested_at, now) + cost
         return True
 
@@ -118,8 +133,8 @@ class Admission:
 
     def fit(self, now: float) -> None:
         """Follows a change in the host's room. Those who hold most give way, and their newest go first."""
-        ranked = [guard for source in self._sources.values() for guard in enumerate(source.hops)]
-        ranked.sort(key=lambda guard: guard[0])
+        ranked = [entry for source in self._sources.values() for entry in enumerate(source.hops)]
+        ranked.sort(key=lambda entry: entry[0])
         while len(self.hops) > MAX_HOPS * self._host.room:
             ranked.pop()[1].destroy(now)
             self._host.drops["circuit evicted"] += 1
@@ -128,11 +143,13 @@ class Admission:
         self._sources = {key: s for key, s in self._sources.items() if s.hops or s.rested_at > now}
         for source in self._sources.values():
             source.hops = dict(source.hops)  # a table keeps its size when its entries go
-        self._drawing = {source for source in self._sources.values() if source.rested_at > now}
+        drawing = [source for source in self._sources.values() if source.rested_at > now]
+        self._drawing = {kind: {each for each in drawing if each.ration is kind} for kind in (USER, RELAY)}
         self._largest = max(self._sources.values(), key=lambda source: len(source.hops), default=None)
 
-    def _shared_rate(self) -> float:
-        return max(MIN_HANDSHAKES, HANDSHAKES_PER_CELL * self._links.uplink.rate / WIRE_BYTES)
+    @property
+    def _uplink(self) -> float:
+        return max(MIN_UPLINK, self._links.uplink.rate / WIRE_BYTES)
 
     def _who_yields_to(self, source: Source) -> Source | None:
         largest = self._largest

@@ -48,6 +48,7 @@ class Forwarder:
         self._next_hops = NextHops(links)
         self._delay_line = DelayLine(host)
         self._unknown_circuits = UnknownCircuits(links)
+        self._refusals = UnknownCircuits(links)  # with a ration of their own, for they make users ask less
         self._admitted = 0
         self._refused: Counter[str] = Counter()
         self._sweeper = host.timer(self._sweep)
@@ -99,7 +100,7 @@ class Forwarder:
         source = self._admission.consider(link, now)
         if isinstance(source, Refusal):
             self._refused[source.value] += 1
-            self._unknown_circuits.answer(link, circuit_id, Kind.CREATED, Progress.BUSY.to_bytes(), now)
+            self._refusals.answer(link, circuit_id, Kind.CREATED, Progress.BUSY.to_bytes(), now)
             return
         proposed = self._open(create)
         if proposed is None:

@@ -104,8 +104,7 @@ class Hop:
     def _conclude(self, verdict: Verdict, rtt: float, inner: bytes, now: float) -> None:
         """After a refusal the hop lingers without keys, only to repeat it."""
         assert self._proposed is not None
-        fair_rate = self._table.links.uplink.fair_rate(now)
-        keys, self._answer = self._proposed.answer(verdict, fair_rate, rtt, inner, self._table.host.random)
+        keys, self._answer = self._proposed.answer(verdict, rtt, inner, self._table.host.random)
         self._proposed = None
         if verdict is Verdict.ACCEPTED:
             self._opener, self._sealer = Opener(keys.receive), Sealer(keys.send)

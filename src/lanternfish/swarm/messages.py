@@ -97,8 +97,8 @@ def read_set(reader: Reader) -> int:
 
 
 def coarse(fair_rate: float) -> int:
-    """One of seven values. A seeder that also runs a relay would recognise an exact hint as its own."""
-    return max((step for step in FAIR_RATE_STEPS if step <= fair_rate), default=FAIR_RATE_STEPS[0])
+    """Rounded up to one of seven values, so that it tells the seeder little about our other connections."""
+    return min((step for step in FAIR_RATE_STEPS if step >= fair_rate), default=FAIR_RATE_STEPS[-1])
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,7 +106,7 @@ class Hello:
     """Rides in the introduction, so that the seeder can start without waiting a round trip."""
 
     token: bytes  # the same on one download's connections to one seeder, and unrelated to any other
-    fair_rate: int  # of the downloader's circuit, in cells a second
+    fair_rate: int  # the most that the downloader expects of this connection, in cells a second
     rtt: float  # of the downloader's circuit
     watch: bool
     wants_manifest: bool

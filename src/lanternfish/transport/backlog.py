@@ -46,6 +46,7 @@ SPURT_SPAN_CELLS = (16, 48)
 QUEUE_SPAN = 0.2
 QUEUE_SPAN_CELLS = 16
 QUEUE_SPAN_RTTS = 0.5
+TELLING = 1.5  # cells times seconds
 
 # Relays drop what has waited longer, so a longer predicted backlog does not exist.
 MAX_BACKLOG = 1.5
@@ -149,7 +150,8 @@ class BacklogController:
         # The receiver's clock may lie, so it can claim only a few times the rate that we sent at.
         seconds = max(end.arrived - start.arrived, (end.sent - start.sent) / BOLD)
         cells = end.ordinal - start.ordinal
-        if seconds >= QUEUE_SPAN / 2 and cells >= min(QUEUE_SPAN_CELLS / 2, 2 + self.rate):
+        # A few cells are enough if they took long. Waiting for more would overrun a crowded path.
+        if seconds >= QUEUE_SPAN / 2 and cells >= min(QUEUE_SPAN_CELLS / 2, max(2, TELLING / seconds)):
             self.rate = self._losses.carried(start, end, queue > OVERFULL) / seconds
             self._hint = 0.0
 

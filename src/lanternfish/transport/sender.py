@@ -34,7 +34,8 @@ PROMPT_HOLD = 0.025
 MAX_HOLD = 10.0
 
 # In each round trip of a stall, since half may go unanswered. After some round trips they grow rarer.
-PROBES = 8
+# Only a download that is ending waits for these. Otherwise its other connections have work meanwhile.
+PROBES, ENDGAME_PROBES = 2, 8
 ROUND_TRIPS_BEFORE_BACKOFF = 4
 
 # An acknowledgement costs relays as much as a data cell. So one comes for every 32 cells, or more if that
@@ -62,8 +63,6 @@ SPRINT_GAP = 0.02
 # `delivery` rests on about this many cells, which tell it to one point.
 DELIVERY_CELLS = 1000
 TELLING_CELLS = 200
-ACKS_EXCUSED = 2
-MISSED_ACK = 0.75  # what each further one leaves of it
 
 # One number in about this many is skipped, to catch a receiver that acknowledges what it never got.
 SKIP_ONE_IN = 256
@@ -121,12 +120,14 @@ class Sender:
     def unacknowledged(self) -> int:
         return self._flight.unacknowledged
 
-    def delivery(self, now: float) -> float | None:
-        """The chance that a cell arrives, once known. It falls fast when acknowledgements stop."""
-        if self._settled < TELLING_CELLS:
-            return None
-        missed = max(0.0, self._flight.sent_before(now - self.rtt) / self._spacing - ACKS_EXCUSED)
-        return self._arrived / self._settled * math.pow(MISSED_ACK, missed)
+    @property
+    def delivery(self) -> float | None:
+        """The chance that a cell arrives, once known."""
+        return self._arrived / self._settled if self._settled >= TELLING_CELLS else None
+
+    def missed_acks(self, now: float) -> float:
+        """How many acknowledgements should have come since the last one that did."""
+        return self._flight.sent_before(now - self.rtt) / max(self._spacing, SLOW_SPACING)
 
     @property
     def _sprinting(self) -> bool:
@@ -202,13 +203,13 @@ class Sender:
     def _stalled(self, now: float) -> bytes | None:
         """Nothing more may go. Loss shows only when a later cell arrives, so probes follow the last one."""
         if self._flight.unacknowledged:
-            pause = max(PROMPT_HOLD, 2 / self.rate)
+            pause, probes = max(PROMPT_HOLD, 2 / self.rate), PROBES if self.copies == 1 else ENDGAME_PROBES
             if self._probe_at == math.inf:
-                self._probe_at = now + max(pause, self.rtt / PROBES / 2)
+                self._probe_at = now + max(pause, self.rtt / probes / 2)
             elif now >= self._probe_at and (message := self._flight.next_probe()) is not None:
                 silence = now - self._progress_at
                 self._probe_at = now + max(
-                    pause, max(self.rtt, silence / ROUND_TRIPS_BEFORE_BACKOFF) / PROBES
+                    pause, max(self.rtt, silence / ROUND_TRIPS_BEFORE_BACKOFF) / probes
                 )
                 head = header(DATA, self._spacing, PROMPT_HOLD, self.rtt, self._inbox.delivered)
                 return self._transmit(message, head, now)
@@ -270,7 +271,9 @@ class Sender:
     def _plan_feedback(self) -> None:
         rate = self._controller.rate
         least = min(SLOW_SPACING, max(CRAWL_SPACING, rate * CRAWL_ACK_INTERVAL))
-        wanted = max(rate * self.rtt / ACKS_A_ROUND_TRIP, min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), least)
+        # Where our own uplink is the limit, a round trip holds fewer cells than the path would carry.
+        in_flight = min(rate * self.rtt, self._flight.sent - self._flight.reported)
+        wanted = max(in_flight / ACKS_A_ROUND_TRIP, min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), least)
         wanted = min(wanted, max(FIRST_SPACING, rate * FIRST_ACK_INTERVAL) + self._flight.reported / 2)
         if self.copies > 1 and self._dry:
             wanted = max(FIRST_SPACING, wanted / HURRIED_ACKS)

@@ -13,8 +13,6 @@ from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.client.guards import ALONE_AFTER, FIRST_REST
 from lanternfish.directory.periods import DAY, HOUR
-from lanternfish.wire import sizes
-from tests.attackers.lying_relay import haul
 
 RELAYS = [made_up(number) for number in range(60)]
 
@@ -80,7 +78,7 @@ def test_a_dead_guard_is_stood_in_for_as_soon_as_anybody_else_answers_and_later_
     dead, *others = guards = paths.guards(0)
     paths.guard_failed(dead, 1)
     assert paths.guards(1) == others
-    paths.observed(others[0], 100, 1.3)
+    paths.opened(others[:1], 1.3)
     assert len(paths.guards(1.3)) == 3 and dead not in paths.guards(1.3)
     assert paths.guards(2 + FIRST_REST) == guards
 
@@ -91,7 +89,7 @@ def test_a_short_outage_of_our_own_brings_in_no_stand_in():
     for guard in guards:
         paths.guard_failed(guard, 1)
     assert paths.guards(ALONE_AFTER) == guards
-    paths.observed(guards[1], 100, ALONE_AFTER)
+    paths.opened(guards[1:2], ALONE_AFTER)
     assert paths.guards(2 * ALONE_AFTER) == guards
 
 
@@ -114,7 +112,7 @@ def test_a_month_of_broken_links_herds_a_seeder_nowhere():
                 middles.add(middle)
             paths.guard_failed(guard, second)
             paths.failed(middle, second)
-            paths.observed(rendezvous_point, 100, second)
+            paths.opened([rendezvous_point], second)
     assert len(guards) == 6 and len(middles) == 8
 
 
@@ -141,19 +139,30 @@ def test_a_seeder_chooses_the_same_hops_whichever_rendezvous_point_is_named():
         assert paths_over(RELAYS, Side.SEED)[1].towards(rendezvous_point, 0) == (*own, rendezvous_point)
 
 
-def test_a_hint_can_lower_a_relays_chance_but_not_raise_it_above_an_idle_ones():
-    def chance(share):
-        _, paths = paths_over(RELAYS[:4])
-        if share:
-            paths.observed(RELAYS[0], share, 0)
-        return sum(paths.pick(0, side=None) == RELAYS[0] for _ in range(500))
+def test_a_doubt_lowers_a_relays_chance_and_fades():
+    _, paths = paths_over(RELAYS[:4])
 
-    assert chance(1) < chance(None) / 2
-    assert chance(1e9 / sizes.CELL) == chance(None)
+    def chance(now):
+        return sum(paths.pick(now, side=None) == RELAYS[0] for _ in range(1000))
+
+    before = chance(0)
+    paths.doubt(RELAYS[0], 0)
+    assert chance(0) < before * 0.6
+    assert chance(120) > before * 0.8
 
 
-def test_relays_that_always_claim_to_be_idle_are_drawn_about_four_times_as_often_at_most():
-    assert 2.5 < haul(100, 20, mbit=20, busy=True, lying=True).drawn < 4.5
+def test_fast_guards_come_back_after_an_outage_in_which_slow_ones_stood_in():
+    relays = [made_up(n, capacity=(100 if n < 24 else 5) * MBIT) for n in range(80)]
+    reader, paths = paths_over(relays)
+    fast = paths.guards(0)
+    for guard in fast:
+        paths.guard_failed(guard, 1)
+    reader.publish(relays[24:])
+    for now in range(10, DAY, HOUR):
+        slow = paths.guards(now)
+    assert len(slow) == 3 and all(guard.capacity == 5 * MBIT for guard in slow)
+    reader.publish(relays)
+    assert paths.guards(DAY) == fast
 
 
 def test_without_ipv4_a_user_enters_only_through_second_addresses():

@@ -1,16 +1,16 @@
 """How soon a download is back at speed when something on its way fails."""
 
 import math
-from statistics import median
 
 import pytest
 
 from lab import MBIT, Weather
 from lab.world import Original, User, World
+from lanternfish.link import WIRE_BYTES
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 ATLAS = Original.make("atlas", [12_000_000])
-FULL_SPEED = 310  # chunks a second from a seeder with 4 Mbit/s
+FULL_SPEED = 310 * 1400 / WIRE_BYTES  # chunks a second from a seeder with 4 Mbit/s
 
 # Much depends on how many connections a fault happens to hit, so one seed shows little.
 SEEDS = [0, 1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 20))]
@@ -72,15 +72,12 @@ def test_the_death_of_the_busiest_guard_costs_less_than_three_seconds(seed):
     assert speed(world, reader, 1) > 0.8
 
 
-@pytest.mark.slow
-def test_most_downloads_are_back_at_speed_soon_after_that_death():
-    def recovered(seed: int) -> float:
-        world, _, reader = flowing(seed)
-        guards(world, reader)[0].kill()
-        world.sim.run(2.5)
-        return speed(world, reader, 1)
-
-    assert median(map(recovered, range(20))) > 0.8
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_download_is_back_at_speed_soon_after_that_death(seed):
+    world, _, reader = flowing(seed)
+    guards(world, reader)[0].kill()
+    world.sim.run(2.5)
+    assert speed(world, reader, 1) > 0.8
 
 
 @pytest.mark.parametrize("seed", SEEDS)

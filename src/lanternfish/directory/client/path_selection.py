@@ -16,7 +16,8 @@ from lanternfish.directory.addresses import is_ipv6, subnet
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.guard_sample import GuardSample
 from lanternfish.directory.client.guards import Guards
-from lanternfish.directory.client.weights import Load, Pool, Weights
+from lanternfish.directory.client.path_bias import SUSPICIOUS_BELOW, PathBias
+from lanternfish.directory.client.weights import Doubts, Pool, Weights
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.host import Host, ignore, trim
@@ -24,17 +25,12 @@ from lanternfish.host import Host, ignore, trim
 GUARDS, GUARD_TERM = 6, 120 * DAY
 MIDDLES, MIDDLE_TERM = 8, 12 * DAY
 REVIEW_EVERY = 10.0
+WARN_EVERY = 3600.0
 
 SHUN_FOR = 20.0
 MAX_SHUNNED = 1024  # then the oldest is forgiven
 LAST_RESORT = 1e-6  # the appeal of a shunned relay: in a tiny network it may be the only way
 
-# A relay drawn by the list's weights gives way to any of these few that promises clearly more. They are drawn
-# by plain capacity, so that one which has less guard duty than the list suggests is found out.
-CHALLENGERS = 3
-MARGIN = 1.1
-# Cells a second. One connection needs no more, and to prefer more would leave a quiet network to its fastest.
-AMPLE_FAIR_RATE = 1500.0
 SHUFFLE = 1.25  # within a sample, the best placed relay is taken unless another comes this close
 
 Path = tuple[Relay, Relay, Relay]
@@ -47,7 +43,7 @@ _weigh = lru_cache(maxsize=1)(Weights)
 class PathSelector:
     def __init__(self, host: Host, directory_client: DirectoryClient, side: Side) -> None:
         self.side = side
-        self._random, self._directory_client = host.random, directory_client
+        self._host, self._random, self._directory_client = host, host.random, directory_client
         interval = directory_client.periods.new_guard
         # Only some relays can be reached without IPv4, so such a network has guards of its own.
         self._ipv6_only = not host.has_ipv4
@@ -57,7 +53,9 @@ class PathSelector:
             GuardSample(host, "middles", MIDDLES, MIDDLE_TERM, interval) if side is Side.SEED else None
         )
         self._guards = Guards()
-        self._load = Load()
+        self._doubts = Doubts()
+        self._path_bias = PathBias()
+        self._warned_at = -math.inf
         self._shunned: dict[bytes, float] = {}  # until when, by relay id
         self._listed = RelayList(0, ())
         self._weights = Weights(self._listed)
@@ -85,7 +83,7 @@ class PathSelector:
         """A path that ends at `last`, or else at any relay of `last_side`. None if the list allows none."""
         self._directory_client.used(now)
         for guard in self._ranked(self.guards(now), busy, now):
-            end = last or self._draw(last_side, [guard], busy, now)
+            end = last or self._draw(last_side, [guard], now)
             if end and not self._related(guard, [end]) and (middle := self._middle([guard, end], busy, now)):
                 return guard, middle, end
         return None
@@ -103,7 +101,7 @@ class PathSelector:
     def pick(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
         self._directory_client.used(now)
         self._review(now)
-        return self._draw(side, list(avoid), NOT_BUSY, now)
+        return self._draw(side, list(avoid), now)
 
     def failed(self, relay: Relay, now: float) -> None:
         self._shunned.pop(relay.id, None)
@@ -112,7 +110,7 @@ class PathSelector:
 
     def doubt(self, relay: Relay, now: float) -> None:
         """It may be what spoilt a circuit. This shifts circuits among the guards, and adds none."""
-        self._load.doubt(relay, now)
+        self._doubts.add(relay, now)
 
     def guard_failed(self, relay: Relay, now: float) -> None:
         """The link to it failed."""
@@ -120,11 +118,27 @@ class PathSelector:
         self._guards.failed(relay, now)
         self._directory_client.hurry(now)  # any answer will show that the fault is not ours
 
-    def observed(self, relay: Relay, fair_rate: float, now: float) -> None:
-        """A hop answered, and said what rate it could give one more circuit, in cells a second."""
-        self._load.observe(relay, fair_rate, now)
-        self._shunned.pop(relay.id, None)
-        self._guards.heard(relay.address, now)
+    def opened(self, path: Sequence[Relay], now: float) -> None:
+        for relay in path:
+            self._shunned.pop(relay.id, None)
+            self._guards.heard(relay.address, now)
+        self._path_bias.count(path[0].id, True, now)
+
+    def failed_through(self, guard: Relay, now: float) -> None:
+        """It answered, but the circuit did not get as far as the last hop."""
+        guards = self.guards(now)
+        if guard not in guards:
+            return
+        self._path_bias.count(guard.id, False, now)
+        success = self._path_bias.success(guard.id, now)
+        best = max(self._path_bias.success(other.id, now) for other in guards)
+        if success < SUSPICIOUS_BELOW * best and now >= self._warned_at + WARN_EVERY:
+            self._warned_at = now
+            message = (
+                f"Entry relay {guard.id.hex()[:8]} fails most circuits, while your others do not. It may be "
+                "overloaded, or trying to steer your paths. It now gets fewer of them."
+            )
+            self._host.report("warning", message=message)
 
     def status(self, now: float) -> dict[str, Any]:
         return {"side": self.side.value, "entries": len(self._guards.in_use(now))}
@@ -163,27 +177,23 @@ class PathSelector:
 
     def _middle(self, others: list[Relay], busy: Mapping[bytes, int], now: float) -> Relay | None:
         if self._middles is None:
-            return self._draw(None, others, busy, now)
+            return self._draw(None, others, now, busy)
         ranked = self._ranked(self._middles.members, busy, now)
         return next((relay for relay in ranked if not self._related(relay, others)), None)
 
     def _draw(
-        self, side: Side | None, others: list[Relay], busy: Mapping[bytes, int], now: float
+        self, side: Side | None, others: list[Relay], now: float, busy: Mapping[bytes, int] = NOT_BUSY
     ) -> Relay | None:
-        """The best of a few. However well a relay speaks of itself, it has to be drawn first."""
+        """A relay with more than its part of our circuits is passed over: its death would cost more."""
+        hops = sum(busy.values())
 
         def appeal(relay: Relay) -> float:
-            return 0 if self._related(relay, others) else self._standing(relay, now)
+            if self._related(relay, others):
+                return 0
+            part = (1 + hops * relay.capacity / self._weights.capacity) / (1 + busy.get(relay.id, 0))
+            return self._standing(relay, now) * min(1, part) ** 2
 
-        best = self._weights.others[side].draw(self._random, appeal)
-        if best is None:
-            return None
-        for _ in range(CHALLENGERS):
-            challenger = self._weights.challengers[side].draw(self._random, appeal) or best
-            promised = min(AMPLE_FAIR_RATE, self._promise(challenger, busy, now))
-            if promised > MARGIN * self._promise(best, busy, now):
-                best = challenger
-        return best
+        return self._weights.others[side].draw(self._random, appeal)
 
     def _ranked(self, relays: Sequence[Relay], busy: Mapping[bytes, int], now: float) -> list[Relay]:
         """Best first. A user has few circuits, too few for chance to spread them evenly."""
@@ -192,10 +202,12 @@ class PathSelector:
         )
 
     def _promise(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
-        return self._standing(relay, now) * self._load.fair_rate(relay, busy.get(relay.id, 0), now)
+        """So that our circuits come to be spread in proportion to capacity."""
+        appeal = self._standing(relay, now) * self._path_bias.appeal(relay.id, now)
+        return appeal * relay.capacity / (1 + 2 * busy.get(relay.id, 0))
 
     def _standing(self, relay: Relay, now: float) -> float:
-        return LAST_RESORT if now < self._shunned.get(relay.id, now) else 1
+        return LAST_RESORT if now < self._shunned.get(relay.id, now) else self._doubts.appeal(relay, now)
 
     def _related(self, relay: Relay, others: Iterable[Relay]) -> bool:
         testing = self._directory_client.network.testing

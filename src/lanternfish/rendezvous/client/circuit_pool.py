@@ -3,18 +3,18 @@
 A new connection then costs one introduction.
 """
 
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 
 from lanternfish.directory import Relay
 from lanternfish.host import Host, ignore
-from lanternfish.onion import Circuits
+from lanternfish.onion import Circuit, Circuits
 from lanternfish.rendezvous.client.rendezvous_circuit import RendezvousCircuit
 from lanternfish.rendezvous.descriptors import SeederDescriptor
-from lanternfish.wire.sizes import CELL
 
 MAX_BUILDING = 12
 
-# Its relays' hints have gone stale by then, and nobody has wanted it.
+# Nobody has wanted it for this long, and watching it costs its relays as much as building another.
 MAX_IDLE_TIME = 20.0
 
 # After a failure, so that a dead network is not asked in a tight loop.
@@ -24,8 +24,6 @@ PAUSE = 0.25
 SLOW_BUILD = 2.0
 
 JUST_CHOSEN = 0.7  # a path this new was chosen with the present trouble in mind
-
-NEWS_WEIGHT = 0.25  # of each new circuit, in a geometric mean
 
 
 class CircuitPool:
@@ -37,8 +35,6 @@ class CircuitPool:
         self._seed_side: dict[RendezvousCircuit, bool] = {}  # every spare, ready or not
         self._ready: dict[RendezvousCircuit, float] = {}  # since when
         self._resume_at = 0.0
-        self._built = 0
-        self.rivals = 1.0  # how many bulk circuits a new one shares its narrowest relay with, lately
 
     def __len__(self) -> int:
         return len(self._ready)
@@ -49,8 +45,6 @@ class CircuitPool:
         for rendezvous, since in list(self._ready.items()):
             if now > since + max_idle_time:
                 self._discard(rendezvous, now)
-        if self._circuits.backlogged:
-            return
         counted = [
             side
             for rendezvous, side in self._seed_side.items()
@@ -58,7 +52,8 @@ class CircuitPool:
         ]
         for seed_side, wanted in (True, for_public), (False, for_hidden):
             for _ in range(wanted - counted.count(seed_side)):
-                if now >= self._resume_at and len(self._seed_side) - len(self._ready) < MAX_BUILDING:
+                building = len(self._seed_side) - len(self._ready)
+                if now >= self._resume_at and building < MAX_BUILDING and not self._circuits.wait(now):
                     rendezvous = RendezvousCircuit(
                         self._host,
                         self._circuits,
@@ -77,12 +72,13 @@ class CircuitPool:
         for rendezvous in self._ready:
             rendezvous.circuit.watch(interval, now)
 
-    def take(self, descriptor: SeederDescriptor) -> RendezvousCircuit | None:
-        """The spare whose relays have the most to give."""
+    def take(self, descriptor: SeederDescriptor, beside: Iterable[Circuit]) -> RendezvousCircuit | None:
+        """The spare that has least in common with those circuits, so that one relay's death takes few."""
         suitable = [rendezvous for rendezvous in self._ready if rendezvous.suits(descriptor)]
         if not suitable:
             return None
-        best = max(suitable, key=lambda rendezvous: rendezvous.circuit.fair_rate)
+        used = Counter(relay.id for circuit in beside for relay in circuit.path)
+        best = min(suitable, key=lambda spare: sum(used[relay.id] for relay in spare.circuit.path))
         del self._ready[best], self._seed_side[best]
         return best
 
@@ -102,10 +98,6 @@ class CircuitPool:
 
     def _became_ready(self, rendezvous: RendezvousCircuit, now: float) -> None:
         self._ready[rendezvous] = now
-        narrowest = min(relay.capacity for relay in rendezvous.circuit.path) / CELL
-        rivals = max(1, narrowest / max(1, rendezvous.circuit.fair_rate))
-        self._built += 1
-        self.rivals *= (rivals / self.rivals) ** max(NEWS_WEIGHT, 1 / self._built)
         self.on_ready(now)
 
     def _failed(self, rendezvous: RendezvousCircuit, now: float) -> None:

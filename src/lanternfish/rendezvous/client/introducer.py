@@ -31,6 +31,7 @@ class Introducer:
         introduction: bytes,
         on_undeliverable: Callable[[float], None],
     ) -> None:
+        self.reached_a_point = False
         self._host = host
         self._circuits = circuits
         self._introduction = introduction
@@ -44,6 +45,8 @@ class Introducer:
 
     def send(self, now: float, copies: int = COPIES) -> None:
         """The introduction circuits take turns."""
+        if self._circuits.budget.strained(now):
+            copies = 0 if self._attempts else 1
         for intro_circuit in [
             intro_circuit for intro_circuit in self._intro_circuits if intro_circuit not in self._attempts
         ]:
@@ -98,6 +101,7 @@ class Introducer:
 
     def _answered(self, intro_circuit: IntroCircuitAddress, bid: int, reply: bytes, now: float) -> None:
         self._finish(intro_circuit, now)
+        self.reached_a_point = True
         reader = Reader(reply)
         try:
             delivery = reader.uint(1)

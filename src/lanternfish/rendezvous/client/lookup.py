@@ -18,6 +18,7 @@ READERS = 3
 # Ring relays tell their readers of changes. Polls repair losses, and show that the circuit is alive.
 EAGER_INTERVAL = 4.0
 CALM_INTERVAL = 15.0
+CROWDED_PAUSE = 120.0  # on a crowded network, a reader that has read everything leaves for about this long
 POLLS_UNANSWERED = 4  # then the circuit is taken for dead
 UNANSWERED_AFTER = 1.5
 # A ring relay may be new, lying or flooded, so one reader roams among the others.
@@ -56,6 +57,7 @@ class Lookup(Generic[R]):
         on_descriptor: Callable[[R, float], object],
     ) -> None:
         self.answered = False  # by any ring relay
+        self.crowded = False  # our connections are so slow that polling would be a large part of our traffic
         self._host = host
         self._circuits = circuits
         self._directory_client = directory_client
@@ -129,6 +131,9 @@ class Lookup(Generic[R]):
     def _list_changed(self, now: float) -> None:
         for reader in self._readers:
             reader.follow_the_list(now)
+
+    def _is_sparing(self, now: float) -> bool:
+        return (self.crowded and not self._eager) or self._circuits.budget.strained(now)
 
     def _topic(self, now: float) -> Topic:
         return Topic.of(self._uri, day_of(self._uri, self._host.unix_time(now)))
@@ -218,6 +223,8 @@ class _Reader:
     def hurry(self) -> None:
         if self._circuit is not None and self._circuit.is_open:
             self._timer.set_by(self._polled_at + EAGER_INTERVAL)
+        elif self._circuit is None and self._roams:
+            self._timer.set_by(self._polled_at + HOT_PAUSE)
 
     def rouse(self) -> None:
         if self._circuit is None or self._circuit.is_open:
@@ -268,6 +275,12 @@ class _Reader:
 
     def _build(self, now: float) -> None:
         lookup, circuits = self._lookup, self._lookup._circuits
+        if wait := circuits.wait(now):
+            self._timer.set(now + wait + RETRY_PAUSE)
+            return
+        if circuits.budget.strained(now) and not self._roams:
+            self._timer.set(now + HOT_PAUSE)  # one reader has to do
+            return
         self._topic, self._visiting = lookup._topic(now), now < self._hot_until
         for relay in lookup._candidates(self._topic, self._visiting, now):
             if path := circuits.paths.choose(now, last=relay, busy=circuits.busy):
@@ -315,6 +328,8 @@ class _Reader:
         done_here = not (behind and lookup.eager) if self._visiting else page.hot and self._found
         if done_here:
             self._leave((HOT_PAUSE if lookup.eager else CALM_HOT_PAUSE) * spread, now)
+        elif self._found and whole and not behind and lookup._is_sparing(now):
+            self._leave(CROWDED_PAUSE * spread, now)
         elif self._should_move(now):  # a stream of pages keeps the timer from firing
             self._move(now)
         elif behind:

@@ -25,6 +25,9 @@ NO_PATH_PAUSE = 0.5  # so that an owner who tries again at once does not spin
 RETRY_AFTER = 3.0
 INTRODUCTION_TIMEOUT = 10.0
 
+# While relays refuse to carry the introduction, the seeder is not to blame, and this circuit is kept.
+MAX_HOLD_UP = 90.0
+
 
 @dataclass(frozen=True, slots=True, repr=False)
 class _Invited:
@@ -157,9 +160,13 @@ class RendezvousCircuit:
 
     def _send_again(self, now: float) -> None:
         assert self._invited is not None
+        held_up = self._circuits.budget.strained(now) and not self._invited.introducer.reached_a_point
+        if held_up and now < self.invited_at + MAX_HOLD_UP:
+            self._deadline.set(now + INTRODUCTION_TIMEOUT)
         if self._deadline.due > now + 2 * RETRY_AFTER:
             self._retry.set(now + RETRY_AFTER)
-        self._invited.introducer.send(now)
+        if not self._circuits.wait(now):
+            self._invited.introducer.send(now)
 
     def _undeliverable(self, now: float) -> None:
         self.cause = "the seeder has left its introduction points"

@@ -88,6 +88,9 @@ class Announcer:
 
     def _start_some(self, now: float) -> None:
         while self._queue and self._in_flight < MAX_IN_FLIGHT:
+            if wait := self.circuits.wait(now):
+                self._timer.set(now + max(wait, FIRST_RETRY))
+                return
             self._in_flight += self._queue.popleft().start(now)
 
 

@@ -1,5 +1,6 @@
 """A seeder's introduction circuits, which it holds open to three introduction points and keeps in repair."""
 
+from collections import Counter
 from collections.abc import Callable
 
 from lanternfish.directory import Relay, RelayList, Side
@@ -12,6 +13,7 @@ from lanternfish.wire import Malformed, Reader
 WATCH_INTERVAL = 5.0
 TRIES_PER_POINT = 3  # a new point has to be announced, so a new circuit to the old one comes first
 DRAWS = 8  # for a relay that is not one of our points already
+AVOIDED = 1000  # a relay of one introduction circuit counts as this many circuits against the next
 MAX_PAUSE = 5.0
 MIN_PAUSE = 1.0  # between circuits: whoever closes one at once must not make us spin
 
@@ -61,18 +63,28 @@ class IntroCircuits:
     def _path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self._public:
             return (relay,)
-        return self._circuits.paths.choose(now, last=relay, busy=self._circuits.busy)
+        return self._circuits.paths.choose(now, last=relay, busy=self._crowding())
 
     def _path_to_new_point(self, now: float) -> tuple[Relay, ...] | None:
         taken = [member.relay for member in self._members if member.relay is not None]
         if self._public:
             relay = self._circuits.paths.pick(now, side=Side.SEED, avoid=taken)
             return None if relay is None else (relay,)
+        usable = None
         for _ in range(DRAWS):
-            path = self._circuits.paths.choose(now, busy=self._circuits.busy)
+            path = self._circuits.paths.choose(now, busy=self._crowding())
             if path is not None and all(path[-1].id != relay.id for relay in taken):
-                return path
-        return None
+                usable = path
+                if path[-1].id not in self._crossed():
+                    break
+        return usable
+
+    def _crossed(self) -> list[bytes]:
+        return [relay.id for member in self._members if member.circuit for relay in member.circuit.path]
+
+    def _crowding(self) -> Counter[bytes]:
+        """Keeps the circuits apart, so that one relay's trouble leaves the others working."""
+        return self._circuits.busy + Counter(dict.fromkeys(self._crossed(), AVOIDED))
 
 
 class _OwnIntroCircuit:
@@ -106,6 +118,9 @@ class _OwnIntroCircuit:
 
     def _build(self, now: float) -> None:
         owner = self._owner
+        if wait := owner._circuits.wait(now):
+            self._timer.set(now + max(wait, MIN_PAUSE / 4))
+            return
         path = None
         if self.relay is not None and self._failures < TRIES_PER_POINT:
             path = owner._path_to(self.relay, now)

@@ -18,6 +18,8 @@ BUILDS = 3
 # take seconds more, so another route is tried beside it. The rendezvous point takes whichever comes first.
 SECOND_ROUTE_AFTER = 1.5
 BUSY_PAUSE = 1.0
+BUDGET_SLACK = 0.05  # so that many which wait for the retry budget do not all wake for every circuit
+JOIN_TIMEOUT = 8.0  # the downloader will have left
 GREETING_REPEATS = 6  # then the swarm's own patience decides
 MIN_GREETING_GAP = 0.5
 GREETING_GAP_GROWTH = 1.5
@@ -43,6 +45,7 @@ class Join:
         self._reply = reply  # the handshake's second message, which holds the greeting
         self._greeting = greeting
         self._done = done
+        self._deadline = now + JOIN_TIMEOUT
         self._builds = self._repeats = 0
         self._building: dict[int, Circuit] = {}
         self._circuit: Circuit | None = None
@@ -55,6 +58,12 @@ class Join:
             circuit.close(now)
 
     def _build(self, now: float) -> None:
+        if wait := self._circuits.wait(now):
+            if now + wait < self._deadline:
+                self._builder.set(now + wait + BUDGET_SLACK)
+            elif not self._building:
+                self._done(self, None, now)
+            return
         for circuit in self._building.values():
             self._circuits.doubt(circuit, now)
         path = self._route(now)

@@ -21,9 +21,16 @@ MIN_RATE = 0.25
 # About what arrives while a request waits for an acknowledgement to carry it.
 CHUNKS_PER_ACK = 16
 
-# What a new connection is expected to deliver at most, whatever its relays hint.
+# What a new connection is expected to deliver at most.
 HOPEFUL_RATE = 100.0
 HOPE_WEIGHT = 0.5  # it weighs as much as this much measuring
+
+# Slow start. Until a download has measured any connection, a new one may be on relays that give it a cell a
+# second. So it is asked for one flight, and for more only when more have come than relays let a new circuit
+# send out of turn. By then it has shown its pace.
+FIRST_FLIGHT = 40
+PROVING_CHUNKS = 24
+UNPROVEN_RATE = 4.0  # what its silences are judged by meanwhile
 
 # Measuring starts a round trip after the first request. That figure is the seeder's word, so it has a limit.
 MAX_GRACE = 5.0
@@ -60,24 +67,24 @@ class PeerState:
     taken: int = 0  # parcels that it is sending to others who seed
     connections: list["DownloadConnection"] = field(default_factory=list)
     invitations: int = 0
-    doubtful: int = 0  # of its connections and invitations, those that are too late to count on
+    late_invitations: int = 0  # those of them that are too late to count on
     failures: int = 0  # since it last answered
     rest_until: float = 0
-    scouted_at: float = -math.inf
-    worth: float | None = None  # the rate that a connection to it last gave
+    tried_at: float = -math.inf
+    last_rate: float | None = None  # of the last connection to it that closed; zero if that brought nothing
+    has_served: bool = False
     banned: bool = False
     irreplaceable: bool = False  # it has pieces that the rest of the swarm lacks
     full_until: float = 0  # its own uplink is what holds our connections back
 
     @property
-    def established(self) -> int:
-        return len(self.connections) + self.invitations - self.doubtful
+    def connections_counted_on(self) -> int:
+        """Open, or soon to be."""
+        sound = sum(not (connection.doubted or connection.retires_at) for connection in self.connections)
+        return sound + self.invitations - self.late_invitations
 
-    @property
-    def rate(self) -> float:
-        return sum(
-            connection.rate for connection in self.connections if connection.measured_for > RATE_WINDOW
-        )
+    def is_full(self, now: float) -> bool:
+        return now < self.full_until
 
 
 class DownloadConnection:
@@ -91,6 +98,7 @@ class DownloadConnection:
         on_message: Callable[["DownloadConnection", bytes, float], None],
         on_close: Callable[["DownloadConnection", float], None],
         downlink: Downlink | None,
+        slow_start: bool,
     ) -> None:
         self.peer = peer
         self.circuit = established.circuit
@@ -104,10 +112,7 @@ class DownloadConnection:
         self.served_up_to = now  # seeders work in order, so whatever was asked before this was sent and lost
         self.outstanding = 0
         self.delivered = 0
-        siblings = [
-            connection.usual_rate for connection in peer.connections if connection.measured_for > RATE_WINDOW
-        ]
-        hope = min(hello.fair_rate / 2, HOPEFUL_RATE, max(siblings, default=HOPEFUL_RATE))
+        hope = min(hello.fair_rate / 2, HOPEFUL_RATE)
         self.rate: float = max(MIN_RATE, hope)  # chunks a second, while it has work
         self.usual_rate: float = self.rate  # the same, but slow to fall
         self.measured_for: float = 0
@@ -115,7 +120,8 @@ class DownloadConnection:
         self.retires_at: float | None = None  # if set, it only finishes what it has been asked for
         self.fed_at = now  # when its peer last had work for it
         self._counted, self._counted_at = 0, now
-        self._rate_when_heard = self.rate
+        self._slow_start = slow_start
+        self.rate_when_heard = self.rate  # unspoilt by a silence, which says nothing of the relays' load
         self._expected_since = now
         self._wants: list[tuple[int, int]] = []
         self._cancels: list[tuple[int, int]] = []
@@ -141,6 +147,24 @@ class DownloadConnection:
         """
         return HORIZON_RTTS * self.receiver.rtt + HORIZON_SLACK + CHUNKS_PER_ACK / self.rate
 
+    @property
+    def max_outstanding(self) -> float:
+        return math.inf if self.is_proven else FIRST_FLIGHT - self.delivered
+
+    @property
+    def is_proven(self) -> bool:
+        return not self._slow_start or self.delivered >= PROVING_CHUNKS
+
+    @property
+    def is_measured(self) -> bool:
+        return self.measured_for > RATE_WINDOW
+
+    @property
+    def is_irreplaceable(self) -> bool:
+        """It is our last connection to a peer that has what nobody else has."""
+        others = (other for other in self.peer.connections if other is not self and not other.retires_at)
+        return self.peer.irreplaceable and not any(others)
+
     def starved(self, now: float) -> bool:
         """Its peer has nothing that we need."""
         return now > self.fed_at + STARVED_AFTER
@@ -164,7 +188,8 @@ class DownloadConnection:
         if not self.outstanding:
             return 2 * (now - max(self.receiver.heard_at, self.opened_at)) / IDLE_SILENCE
         silent = now - max(self.receiver.heard_at, self._expected_since)
-        return silent / (self.receiver.rtt + SILENCE_SLACK + MAX_RUN_LOST / self._rate_when_heard)
+        rate = self.rate_when_heard if self.is_proven else min(self.rate_when_heard, UNPROVEN_RATE)
+        return silent / (self.receiver.rtt + SILENCE_SLACK + MAX_RUN_LOST / rate)
 
     def ailing(self, now: float) -> bool:
         """It may yet recover, but is not to be counted on."""
@@ -189,7 +214,7 @@ class DownloadConnection:
         self.rate = max(MIN_RATE, self.rate + weight * (arrived / elapsed - self.rate))
         self.usual_rate = max(self.rate, self.usual_rate * math.exp(-elapsed / USUAL_RATE_LIFE))
         if arrived:
-            self._rate_when_heard = self.rate
+            self.rate_when_heard = self.rate
 
     def ask(self, number: int, chunks: int, now: float) -> None:
         if not self.outstanding:

@@ -1,6 +1,6 @@
 """The connections of one download: opens them, watches them, and replaces them.
 
-`peer_list` says with whom.
+`multipath` says how many, and with whom.
 """
 
 from functools import partial
@@ -10,13 +10,12 @@ from lanternfish.crypto import derive
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
-from lanternfish.onion import Circuits
+from lanternfish.onion import Circuit, Circuits
 from lanternfish.rendezvous import Connection, SeederDescriptor
 from lanternfish.rendezvous.client import CircuitPool, Finder, RendezvousCircuit
 from lanternfish.swarm import messages
-from lanternfish.swarm.download import sizing
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
-from lanternfish.swarm.download.flood_alarm import FloodAlarm
+from lanternfish.swarm.download.multipath import Multipath
 from lanternfish.swarm.download.peer_list import MAX_REST_WHEN_STRANDED, PeerList
 from lanternfish.swarm.download.stall_recovery import StallRecovery
 from lanternfish.swarm.messages import Down, Hello, Up
@@ -25,30 +24,33 @@ from lanternfish.transport import Downlink
 from lanternfish.wire import Malformed, Reader
 
 MAX_INVITATIONS = 16
-SPARE_CIRCUITS = 2
+
+# Rendezvous circuits kept ready: one for every few connections, so none on a crowded network.
+CONNECTIONS_PER_SPARE = 3
+MAX_SPARES = 2
 
 # Connections to peers that have nothing for us just now cost next to nothing, so they do not count towards
 # the size of the connection pool. This many of them may be kept on top of it.
 MAX_STARVED = 8
+STARVED_TOO_LONG = 12.0  # then it makes way for a peer that we are not connected to
+REST_AFTER_STARVING = 15.0
 
 # A connection is given up once it has been silent for this many times what loss would explain.
 DEAD_SILENCE = 2.0
 
-# Slow connections are replaced one by one. But a relay that has slowed to a crawl spoils several at once.
-REPLACE_INTERVAL = 1.5
-CRAWLING = 0.08
+# A relay that has slowed to a crawl spoils several connections at once, too many for resampling.
+CRAWLING = 0.08  # of the best connection's rate
 
+COPIES_ABOVE = 50.0  # chunks a second on one connection
 
 LATE = 3.5  # for an invitation, of which 95% are answered in 2.1 s
-MAX_DOUBTFUL = 6  # connections to one peer that are being replaced before they have failed
 
 FAILURES_WHEN_OUTDATED = 4  # then any record of the peer's is as likely to work as the one we have
 
 # News of holdings can cross on its way, and leave us believing for good that a peer lacks what we need.
 RECOUNT_WHEN_STARVED = 15.0
 
-FULL_FOR = 10.0  # how long a line is taken to be full, after the last sign of it
-DOWNLINK_FULL_FOR = 5.0
+FULL_FOR = 10.0  # how long a seeder's uplink is taken to be full, after the last sign of it
 
 _CHUNK = int(Down.CHUNK)  # looked up once, not for every chunk
 
@@ -82,21 +84,21 @@ class ConnectionPool:
         now: float,
         circuit_pool: CircuitPool | None = None,
         downlink: Downlink | None = None,
+        size: int | None = None,
     ) -> None:
+        """With a `size`, it keeps exactly that many connections."""
         self.connections: list[DownloadConnection] = []
-        self.size = 1  # how many connections should be at work
+        self.multipath = Multipath(host.random, now, size)
         self.seeds = False  # whether what it fetches will be passed on
         self._host = host
-        self._paths = circuits.paths
+        self._circuits = circuits
         self._downlink = downlink
         self._directory_client = directory_client
         self._uri = uri
         self._owner = owner
         self._secret = host.random.randbytes(32)
-        self._peer_list = PeerList(host.random)
         self._invited: dict[RendezvousCircuit, PeerState] = {}
-        self._doubtful = 0
-        self._replace_at = self._recount_at = self._downlink_full_until = now
+        self._recount_at = now
         self._circuit_pool = CircuitPool(host, circuits) if circuit_pool is None else circuit_pool
         self._circuit_pool.on_ready = self._invite
         self._circuit_pool.on_failed = self._on_unanswered
@@ -108,8 +110,8 @@ class ConnectionPool:
             on_unanswered=self._on_unanswered,
             drop=self.drop,
         )
-        self._alarm = FloodAlarm(now)
         self._finder = Finder(host, circuits, directory_client, uri, now, self._on_descriptor)
+        self._peer_list = PeerList(self._finder.forget)
 
     @property
     def peers(self) -> list[PeerState]:
@@ -119,26 +121,18 @@ class ConnectionPool:
         """For our own record, which lookups bring like any other."""
         self._peer_list.own_key = key
 
-    def resize(self, pieces: int | None, pieces_left: int, now: float) -> None:
-        """Chooses `size`.
-
-        A connection pool that is never resized keeps exactly the size that it was given.
-        """
-        self._peer_list.fixed = False
-        self.size = sizing.pool_size(
-            pieces, pieces_left, self._peer_list.others_downloading, self._circuit_pool.rivals
-        )
-        rate = sum(peer.rate for peer in self.peers)
-        if self._downlink and self._downlink.is_full:
-            self._downlink_full_until = now + DOWNLINK_FULL_FOR
-        if now < self._downlink_full_until:
-            self.size = min(self.size, sizing.through_a_full_downlink(rate))
+    def affords_copies(self, now: float) -> bool:
+        """Asking twice saves a round trip. That is not worth it where relays' bytes are scarce."""
+        return self.multipath.typical_rate > COPIES_ABOVE and not self._circuits.budget.strained(now)
 
     def waiting(self, now: float) -> Wait:
         """For when nothing arrives."""
         if self._directory_client.current is None:
             cause = self._directory_client.waiting or "asking the directories"
             return Wait("relay list", cause, self._directory_client.retry_in(now))
+        if self._circuits.budget.strained(now):
+            cause = "the network is busy, and relays are asking us to wait our turn"
+            return Wait("busy", cause, self._circuits.wait(now))
         if not self._peer_list.peers:
             return Wait("lookup", self._finder.waiting, self._finder.interval)
         if not self.connections:
@@ -147,21 +141,18 @@ class ConnectionPool:
         cause = "no seeder that we can reach is sending the missing pieces"
         return Wait("transfer", cause, self._finder.interval)
 
-    def review(self, now: float) -> None:
-        self._peer_list.take_stock(self._circuit_pool.rivals)
-        for connection in list(self.connections):
-            connection.measure(now)
-            if connection.ailing(now) and not connection.doubted:
-                self._doubt_path(connection, now)
-            connection.doubted = connection.ailing(now)
-            if connection.silence(now) > DEAD_SILENCE or connection.has_retired(now):
-                self.drop(connection, now)
-        if now >= self._replace_at:
-            self._replace_one(now)
-        self._count_doubtful(now)
-        self._recount_if_starved(now)
-        self._stall_recovery.review(self._peer_list.peers.values(), self.connections, self.size, now)
-        self._finder.alarmed = self._alarm.rings(self._peer_list.peers.values(), self.connections, now)
+    def review(self, chunks_left: int, now: float) -> None:
+        self._examine(now)
+        working = self._working(now)
+        self.multipath.update(working, chunks_left, self._circuits.budget.strained(now), now)
+        if worst := self.multipath.to_retire(working, bool(self._candidates(now)), now):
+            worst.retire(now)
+        self._count_late(now)
+        self._tend_starved(now)
+        self._stall_recovery.review(
+            self._peer_list.peers.values(), self.connections, self.multipath.size, now
+        )
+        self._finder.alarmed = self._stall_recovery.alarmed
         self._invite(now)
 
     def drop(self, connection: DownloadConnection, now: float) -> None:
@@ -169,8 +160,9 @@ class ConnectionPool:
         connection.close(now)
         self.connections.remove(connection)
         peer.connections.remove(connection)
-        peer.doubtful = 0
-        peer.worth = 0 if connection.starved(now) else connection.rate
+        served = connection.delivered and not connection.starved(now)
+        peer.last_rate = connection.rate_when_heard if served else 0
+        peer.has_served |= connection.delivered > 0
         if not peer.connections:
             peer.has = peer.taken = 0
         elif connection.watching:
@@ -201,16 +193,35 @@ class ConnectionPool:
         for rendezvous in [rendezvous for rendezvous, invited in self._invited.items() if invited is peer]:
             rendezvous.follow(descriptor, now)
 
-    def _count_doubtful(self, now: float) -> None:
-        """Their replacements are invited at once, without waiting to be sure."""
-        late = [peer for rendezvous, peer in self._invited.items() if now > rendezvous.invited_at + LATE]
-        late += [
-            connection.peer for connection in self.connections if connection.retires_at or connection.doubted
+    def _examine(self, now: float) -> None:
+        """Doubts the connections that ail, and drops those that are dead, finished or replaced."""
+        for connection in self.connections:
+            connection.measure(now)
+        best = max((connection.rate for connection in self.connections if connection.is_measured), default=0)
+        for connection in list(self.connections):
+            crawling = connection.is_measured and connection.outstanding and connection.rate < CRAWLING * best
+            ailing = connection.ailing(now) or bool(crawling and not self.multipath.fixed)
+            if ailing and not connection.doubted:
+                self._doubt_path(connection, now)
+            connection.doubted = ailing
+            replaced = ailing and len(self._working(now)) >= self.multipath.size
+            if connection.silence(now) > DEAD_SILENCE or connection.has_retired(now) or replaced:
+                self.drop(connection, now)
+
+    def _working(self, now: float) -> list[DownloadConnection]:
+        """The connections that can be counted on."""
+        return [
+            connection
+            for connection in self.connections
+            if not (connection.retires_at or connection.doubted or connection.starved(now))
         ]
-        self._doubtful = 0 if self._peer_list.fixed else min(len(late), self.size)
+
+    def _count_late(self, now: float) -> None:
+        """Such invitations are replaced at once, and may still succeed."""
+        late = [peer for rendezvous, peer in self._invited.items() if now > rendezvous.invited_at + LATE]
         for peer in self._peer_list.peers.values():
-            has_answered = peer.connections or peer.worth is not None
-            peer.doubtful = min(late.count(peer), MAX_DOUBTFUL) if has_answered else 0
+            has_answered = peer.connections or peer.last_rate is not None
+            peer.late_invitations = late.count(peer) if has_answered else 0
 
     def _doubt_path(self, bad: DownloadConnection, now: float) -> None:
         """The fault may be in the seeder's half. It is not at a relay that carries a sound connection."""
@@ -221,24 +232,18 @@ class ConnectionPool:
         ]
         for relay in bad.circuit.suspects(now):
             if not any(relay in connection.circuit.path for connection in sound):
-                self._paths.doubt(relay, now)
+                # A guard is a suspect only if our own link to it shows trouble too.
+                for _ in range(2 if relay is bad.circuit.path[0] else 1):
+                    self._circuits.paths.doubt(relay, now)
                 self._circuit_pool.avoid(relay, now)
 
-    def _replace_one(self, now: float) -> None:
-        connections = [connection for connection in self.connections if not connection.retires_at]
-        worst = self._peer_list.to_replace(connections, self.size, self._vacancies(now) <= 0, now)
-        if worst is None:
-            return
-        if worst.outstanding and worst.rate < CRAWLING * max(
-            connection.rate for connection in connections if connection.delivered or connection is worst
-        ):
-            self._doubt_path(worst, now)
-            self.drop(worst, now)
-        else:
-            self._replace_at = now + REPLACE_INTERVAL
-            worst.retire(now)
-
-    def _recount_if_starved(self, now: float) -> None:
+    def _tend_starved(self, now: float) -> None:
+        idlest = min(self.connections, key=lambda connection: connection.fed_at, default=None)
+        if idlest and now > idlest.fed_at + STARVED_TOO_LONG and not idlest.asked:
+            others = self._peer_list.available(False, now)
+            if not self.multipath.fixed and any(not peer.connections for peer in others):
+                idlest.peer.rest_until = now + REST_AFTER_STARVING
+                self.drop(idlest, now)
         if not all(connection.starved(now) for connection in self.connections):
             self._recount_at = now + RECOUNT_WHEN_STARVED
         elif now >= self._recount_at:
@@ -248,23 +253,28 @@ class ConnectionPool:
                     connection.tell(Up.WATCH, now)
 
     def _vacancies(self, now: float) -> int:
-        starved = (
-            0 if self._peer_list.fixed else sum(connection.starved(now) for connection in self.connections)
-        )
-        return (
-            self.size
-            + min(starved, MAX_STARVED)
-            + self._doubtful
-            - len(self.connections)
-            - len(self._invited)
-        )
+        size, held = self.multipath.size, len(self.connections) + len(self._invited)
+        if self.multipath.fixed or self._circuits.budget.strained(now):
+            return size - held
+        starved = sum(connection.starved(now) for connection in self.connections)
+        late = sum(now > rendezvous.invited_at + LATE for rendezvous in self._invited)
+        doubtful = late + len(self.connections) - len(self._working(now)) - starved
+        return size - held + min(starved, MAX_STARVED) + min(doubtful, size)
+
+    def _in_use(self) -> list[Circuit]:
+        sound = [connection.circuit for connection in self.connections if not connection.retires_at]
+        return sound + [rendezvous.circuit for rendezvous in self._invited]
+
+    def _candidates(self, now: float) -> list[PeerState]:
+        stranded = not self.connections and not self._circuits.budget.strained(now)
+        return self.multipath.rank(self._peer_list.available(stranded, now), now)
 
     def _invite(self, now: float) -> None:
         if self._directory_client.current is None:
             return
         while self._vacancies(now) > 0 and len(self._invited) < MAX_INVITATIONS and len(self._circuit_pool):
-            for peer in self._peer_list.to_invite(self.connections, now):
-                if rendezvous := self._circuit_pool.take(peer.descriptor):
+            for peer in self._candidates(now):
+                if rendezvous := self._circuit_pool.take(peer.descriptor, self._in_use()):
                     self._send_invitation(rendezvous, peer, now)
                     break
             else:
@@ -272,26 +282,25 @@ class ConnectionPool:
         self._restock(now)
 
     def _restock(self, now: float) -> None:
-        peers = [peer.descriptor for peer in self._peer_list.peers.values() if not peer.banned]
+        known = [peer for peer in self._peer_list.peers.values() if not peer.banned]
         vacancies = max(0, self._vacancies(now))
-        room = sum(self._peer_list.room(s, not self.connections, now) for s in self._peer_list.peers.values())
-        wanted = int(min(vacancies, room if peers else vacancies, MAX_INVITATIONS)) + SPARE_CIRCUITS
-        public = sum(descriptor.public for descriptor in peers) / len(peers) if peers else 0.5
-        for_public = max(1, round(wanted * public)) if public else 0
-        self._circuit_pool.stock(for_public, max(1, wanted - for_public) if public < 1 else 0, now)
-        self._finder.eager = vacancies > 0 or len(peers) < self.size
+        wanted = min(self.multipath.size // CONNECTIONS_PER_SPARE, MAX_SPARES)
+        if self._candidates(now) or not (known or self._circuits.budget.strained(now)):
+            wanted += min(vacancies, MAX_INVITATIONS)
+        # A public seeder needs a rendezvous point on its own side, which would suit a hidden one as well.
+        public = any(peer.descriptor.public for peer in known)
+        for_public = wanted * public if known else wanted // 2
+        self._circuit_pool.stock(for_public, wanted - for_public, now)
+        self._finder.eager = all(connection.starved(now) for connection in self.connections)
+        self._finder.crowded = self.multipath.crowded
 
     def _send_invitation(self, rendezvous: RendezvousCircuit, peer: PeerState, now: float) -> None:
         hello = Hello(
             token=derive(self._secret, peer.descriptor.key, messages.TOKEN),
-            # A fixed connection pool opens all at once, and each circuit was told what just one more would
-            # get.
-            fair_rate=messages.coarse(
-                rendezvous.circuit.fair_rate / (self.size if self._peer_list.fixed else 1)
-            ),
+            fair_rate=messages.coarse(2 * self.multipath.typical_rate),
             rtt=rendezvous.circuit.rtt,
             watch=not peer.connections and not peer.invitations,
-            wants_manifest=self._owner.wants_manifest(),
+            wants_manifest=self._owner.wants_manifest() and not self._is_enclosed(peer),
             seeds=self.seeds,
         )
         # Through an open connection if there is a lively one, which spares the peer's introduction points.
@@ -302,12 +311,16 @@ class ConnectionPool:
             partial(self._introduce, max(lively, key=lambda connection: connection.rate)) if lively else None
         )
         peer.invitations += 1
-        self._alarm.note_trial(peer, now)
+        self._stall_recovery.note_trial(peer, now)
         self._invited[rendezvous] = peer
         on_open = partial(self._on_open, rendezvous)
         rendezvous.invite(peer.descriptor, self._uri, hello.encode(), now, via=via, on_open=on_open)
         if via and any(connection.doubted for connection in peer.connections):
             rendezvous.post(now)
+
+    def _is_enclosed(self, peer: PeerState) -> bool:
+        """Whether the manifest will come with the greeting anyway."""
+        return peer.descriptor.complete and self._uri.manifest_size < messages.GREETING_SIZE
 
     def _introduce(self, connection: DownloadConnection, introduction: bytes, now: float) -> None:
         if connection in self.connections:
@@ -316,7 +329,7 @@ class ConnectionPool:
     def _on_unanswered(self, rendezvous: RendezvousCircuit, now: float) -> None:
         if peer := self._invited.pop(rendezvous, None):
             peer.invitations -= 1
-            peer.doubtful = 0
+            peer.late_invitations = 0
             self._peer_list.unanswered(peer, now)
             if peer.failures >= FAILURES_WHEN_OUTDATED:
                 self._finder.forget(peer.descriptor.key)
@@ -324,7 +337,7 @@ class ConnectionPool:
     def _on_open(self, rendezvous: RendezvousCircuit, established: Connection, now: float) -> None:
         peer = self._invited.pop(rendezvous)
         peer.invitations -= 1
-        peer.failures = peer.doubtful = 0
+        peer.failures = 0
         peer.rest_until = now
         try:
             has = messages.read_greeting(established.greeting)
@@ -341,6 +354,7 @@ class ConnectionPool:
             on_message=self._on_message,
             on_close=self.drop,
             downlink=self._downlink,
+            slow_start=not self.multipath.has_measured,
         )
         if not connection.watching and not any(other.watching for other in peer.connections):
             connection.watching = True

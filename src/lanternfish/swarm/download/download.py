@@ -43,7 +43,6 @@ class Download:
         new_pool: Callable[[PoolOwner, float], ConnectionPool],
         new_seeding: NewSeeding | None,
         throttle: Throttle,
-        circuits: int | None,
         files: Collection[int] | None,
     ) -> None:
         self.uri = uri
@@ -73,7 +72,6 @@ class Download:
             new_pool,
             throttle,
             seeding=new_seeding is not None,
-            circuits=circuits,
             on_manifest=self._on_encoded_manifest,
             on_piece=self._on_piece,
         )

@@ -32,7 +32,7 @@ def end_game(table: RequestTable, connections: list[DownloadConnection], copies:
             connection.tell(Up.ENDGAME, now)
         if last_gasp and rank < LAST_GASP_CONNECTIONS:
             _ask_for_the_rest(table, connection, now)
-        else:
+        elif connection.is_proven:
             _help(table, connection, max(connections, key=DownloadConnection.finish_time), now)
 
 

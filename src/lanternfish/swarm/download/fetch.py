@@ -10,7 +10,6 @@ from functools import partial
 from lanternfish.host import Host
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.swarm import bits
-from lanternfish.swarm.download import sizing
 from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.partial_piece import PartialPiece
@@ -41,19 +40,16 @@ class Fetch:
         now: float,
         *,
         seeding: bool,
-        circuits: int | None,
         on_manifest: Callable[[bytes, float], None],
         on_piece: Callable[[int, bytes, float], None],
     ) -> None:
         self._host = host
         self._uri = uri
-        self._circuits = circuits
         self._on_manifest = on_manifest
         self._on_piece = on_piece
         self._parts = manifest_parts(uri)
         self._manifest: Manifest | None = None
         self._manifest_parts: dict[int, PartialPiece] | None = None  # while the manifest is being fetched
-        self._pieces = 0
         self._turn = 0.0
         self._turn_ends = now
         self._closed = False
@@ -62,7 +58,6 @@ class Fetch:
         self._scheduler = Scheduler(self.table)
         self.pool = new_pool(self, now)
         self.pool.seeds = seeding
-        self.pool.size = circuits or sizing.FIRST_CIRCUITS
         self._timer = host.timer(self._tick, now)
 
     def want_manifest(self) -> None:
@@ -72,7 +67,6 @@ class Fetch:
     def want(self, manifest: Manifest, pieces: int, now: float) -> None:
         self._manifest = manifest
         self.table.picker.unstarted |= pieces << self._parts
-        self._pieces += pieces.bit_count()
         self._timer.set_by(now)
 
     def prefer(self, pieces: Iterable[int]) -> None:
@@ -120,17 +114,15 @@ class Fetch:
         self._timer.set(now + ASSIGN_INTERVAL)
         if now >= self._review_at:
             self._review_at = now + REVIEW_INTERVAL
-            if self._circuits is None:
-                self.pool.resize(self._pieces or None, self.table.parcels_left, now)
             peers, picker = self.pool.peers, self.table.picker
             picker.survey([s.has for s in peers], [s.taken for s in peers])
             for peer in peers:
                 peer.irreplaceable = picker.has_rarities(peer.has)
-            self.pool.review(now)
+            self.pool.review(self.table.parcels_left * MAX_PARCEL // CHUNK, now)
         if self._turn and self._manifest_parts is not None:
             self._give_turns(now)
         # Every connection brings a small manifest anyway, and more copies would use up its relays' credit.
-        self._scheduler.endgame_allowed = not self.wants_manifest()
+        self._scheduler.endgame_allowed = not self.wants_manifest() and self.pool.affords_copies(now)
         self._scheduler.assign(self.pool.connections, now)
 
     def _on_whole(self, partial_piece: PartialPiece) -> None:

@@ -32,7 +32,7 @@ class Pinger:
     ) -> None:
         self._host = host
         self._interval = interval
-        self._pool = ConnectionPool(host, circuits, directory_client, uri, self, now)
+        self._pool = ConnectionPool(host, circuits, directory_client, uri, self, now, size=1)
         self._seq = 0
         self._sent_at: dict[int, float] = {}
         self._losses = 0
@@ -66,7 +66,7 @@ class Pinger:
         self._review_timer.set(now + REVIEW_INTERVAL)
         for connection in self._pool.connections:
             connection.fed_at = now
-        self._pool.review(now)
+        self._pool.review(0, now)
         waiting = None if self._pool.connections else self._pool.waiting(now)
         if waiting and waiting != self._waiting:
             self._host.report("waiting", **asdict(waiting))

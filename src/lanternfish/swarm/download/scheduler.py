@@ -79,16 +79,17 @@ class Scheduler:
                     self._table.take_back(connection, number, bits.tail(chunks, excess))
 
     def _top_up(self, connection: DownloadConnection, now: float) -> None:
-        table, depth = self._table, _depth(connection, now)
+        table, depth = self._table, min(_depth(connection, now), connection.max_outstanding)
         while connection.outstanding < depth and not connection.retires_at and table.throttle.left(now) > 0:
             if (partial_piece := self._work_for(connection)) is None:
-                if table.has_room:
+                if table.has_room and (table.picker.unstarted or table.with_free):
                     return  # its peer has nothing that we need
                 break
             chunks = partial_piece.free & ~connection.asked.get(partial_piece.number, 0)
             # A tainted one goes to one connection, so that a second failure names it.
             if not partial_piece.tainted:
                 bite = max(MIN_BITE, depth - connection.outstanding, connection.rate * BITE_TIME)
+                bite = min(bite, connection.max_outstanding - connection.outstanding)
                 chunks = bits.head(chunks, int(bite))
             table.ask(connection, partial_piece, chunks, now)
         connection.fed_at = now

@@ -1,9 +1,11 @@
-"""What a download does while nothing arrives: it tries every peer it knows, many at a time and each in turn.
+"""What a download does while nothing arrives: it tries every peer that it knows, and then raises an alarm.
 
-A connection pool invites a few peers and prefers the promising. But most of those announced may have left, or
-be an attacker's inventions, and nothing tells them from a real seeder except asking.
+The controller invites a few peers and prefers the promising. But most of those announced may have left, or be
+an attacker's inventions, and nothing tells them from a real seeder except asking. If asking does not help
+either, a real seeder may be hidden behind a flood of announcements. The alarm has it bid for its place.
 """
 
+import math
 from collections.abc import Callable, Iterable
 
 from lanternfish.host import Host
@@ -11,15 +13,21 @@ from lanternfish.onion import Circuits
 from lanternfish.rendezvous.client import RendezvousCircuit
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 
-# A download is stranded once it has known of peers for this long without getting this many chunks.
-STRANDED_AFTER = 5.0
+# A download has stalled once it has known of peers for this long without getting this many chunks.
+STALLED_AFTER = 5.0
 FLOWING_CHUNKS = 16
 
-# A silent peer takes ten seconds to give up on, and three ring relays can name some 200.
-MAX_SCOUTS = 80
-SCOUTS_PER_SECOND = 16  # three circuits each, which the guards allow
+# Three ring relays can name some 200 peers. One that is silent makes way after it has had two invitations.
+SILENT_FOR = 5.0
+MAX_TRIALS = 80
+TRIALS_PER_SECOND = 16  # three circuits each, which the guards allow
 TRIAL_TIME = 4.0  # for a connection that opens but brings nothing
 FIRST_REST, MAX_REST = 3.0, 60.0
+
+# The alarm sets seeders to work, so the download's own troubles must not raise it. A peer counts as tried
+# only once it has been invited, which takes a circuit that works.
+ALARM_AFTER = 12.0
+ENOUGH_TRIED = 48  # or else half of those known
 
 
 class StallRecovery:
@@ -33,6 +41,7 @@ class StallRecovery:
         on_unanswered: Callable[[RendezvousCircuit, float], None],
         drop: Callable[[DownloadConnection, float], None],
     ) -> None:
+        self.alarmed = False
         self._host = host
         self._circuits = circuits
         self._invite = invite
@@ -41,45 +50,62 @@ class StallRecovery:
         self._building: dict[RendezvousCircuit, PeerState] = {}
         self._invited: list[RendezvousCircuit] = []
         self._delivered: dict[DownloadConnection, int] = {}  # as of when chunks last flowed
-        self._flowed_at = self._sent_at = now
-        self._out = False
+        self._tried_at: dict[PeerState, float] = {}  # since then; at most `ENOUGH_TRIED`
+        self._flowed_at = self._alone_at = self._sent_at = now
+        self._searching = False
+
+    def note_trial(self, peer: PeerState, now: float) -> None:
+        if len(self._tried_at) < ENOUGH_TRIED:
+            self._tried_at.setdefault(peer, now)
 
     def review(
         self, peers: Iterable[PeerState], connections: list[DownloadConnection], size: int, now: float
     ) -> None:
         peers = [peer for peer in peers if not peer.banned]
-        arrived = sum(connection.delivered - self._delivered.get(connection, 0) for connection in connections)
-        if arrived >= FLOWING_CHUNKS or len(peers) < 2:
+        if sum(each.delivered - self._delivered.get(each, 0) for each in connections) >= FLOWING_CHUNKS:
+            self._flowed_at, self._tried_at = now, {}
             self._delivered = {connection: connection.delivered for connection in connections}
-            self._flowed_at = self._sent_at = now
-            if self._out:
-                self._recall(connections, size, now)
-        elif now > self._flowed_at + STRANDED_AFTER:
-            self._send(peers, connections, now)
+        if len(peers) < 2:
+            self._alone_at = now
+        if now > max(self._flowed_at, self._alone_at) + STALLED_AFTER:
+            self._search(peers, connections, now)
+        elif self._searching:
+            self._call_off(connections, size, now)
+        self.alarmed = now >= self._flowed_at + ALARM_AFTER and self._tried_in_vain(peers, connections, now)
 
     def close(self, now: float) -> None:
         for rendezvous in self._building:
             rendezvous.close(now)
         self._building = {}
 
-    def _send(self, peers: list[PeerState], connections: list[DownloadConnection], now: float) -> None:
+    def _tried_in_vain(
+        self, peers: list[PeerState], connections: list[DownloadConnection], now: float
+    ) -> bool:
+        for connection in connections:
+            self.note_trial(connection.peer, connection.opened_at)
+        in_vain = sum(now > then + TRIAL_TIME for then in self._tried_at.values())
+        return in_vain >= min(ENOUGH_TRIED, len(peers) // 2)
+
+    def _search(self, peers: list[PeerState], connections: list[DownloadConnection], now: float) -> None:
         self._invited = [rendezvous for rendezvous in self._invited if rendezvous.is_pending]
-        waiting = [s for s in peers if not s.connections and not s.invitations and now >= self._due(s)]
-        waiting.sort(key=lambda peer: peer.scouted_at)  # those never tried in the order of finding
-        allowed = int(min(now - self._sent_at, 1) * SCOUTS_PER_SECOND)
-        idle = [
-            connection
-            for connection in connections
-            if not connection.delivered and now > connection.opened_at + TRIAL_TIME
-        ]
+        waiting = [peer for peer in peers if not (peer.connections or peer.invitations) and now >= _due(peer)]
+        # On crowded relays every peer trickles, and asking the same ones again would only add to the crowd.
+        if any(each.delivered and not each.doubted and not each.starved(now) for each in connections):
+            waiting = [peer for peer in waiting if peer.tried_at == -math.inf and peer.last_rate is None]
+        waiting.sort(key=lambda peer: peer.tried_at)  # those never tried in the order of finding
+        allowed = int(min(now - self._sent_at, 1) * TRIALS_PER_SECOND)
+        idle = [each for each in connections if not each.delivered and now > each.opened_at + TRIAL_TIME]
         for peer in waiting[:allowed]:
-            if self._circuits.backlogged:
+            if self._circuits.wait(now) or self._circuits.budget.strained(now):
                 break
-            if len(self._building) + len(self._invited) + len(connections) >= MAX_SCOUTS:
-                if not idle:
+            if len(self._building) + len(self._invited) + len(connections) >= MAX_TRIALS:
+                if idle:
+                    self._drop(idle.pop(0), now)
+                elif self._invited and now > self._invited[0].invited_at + SILENT_FOR:
+                    self._give_up(self._invited.pop(0), now)
+                else:
                     break
-                self._drop(idle.pop(0), now)
-            self._out, self._sent_at, peer.scouted_at = True, now, now
+            self._searching, self._sent_at, peer.tried_at = True, now, now
             rendezvous = RendezvousCircuit(
                 self._host,
                 self._circuits,
@@ -89,10 +115,6 @@ class StallRecovery:
                 on_failed=self._failed,
             )
             self._building[rendezvous] = peer
-
-    @staticmethod
-    def _due(peer: PeerState) -> float:
-        return peer.scouted_at + min(MAX_REST, FIRST_REST * (1 << peer.failures))
 
     def _ready(self, rendezvous: RendezvousCircuit, now: float) -> None:
         peer = self._building.pop(rendezvous)
@@ -106,12 +128,19 @@ class StallRecovery:
         if self._building.pop(rendezvous, None) is None:
             self._on_unanswered(rendezvous, now)
 
-    def _recall(self, connections: list[DownloadConnection], size: int, now: float) -> None:
+    def _give_up(self, rendezvous: RendezvousCircuit, now: float) -> None:
+        rendezvous.close(now)
+        self._on_unanswered(rendezvous, now)
+
+    def _call_off(self, connections: list[DownloadConnection], size: int, now: float) -> None:
         self.close(now)
         for rendezvous in self._invited:
             if rendezvous.is_pending:
-                rendezvous.close(now)
-                self._on_unanswered(rendezvous, now)
+                self._give_up(rendezvous, now)
         for connection in sorted(connections, key=lambda connection: -connection.delivered)[size:]:
             self._drop(connection, now)
-        self._invited, self._out = [], False
+        self._invited, self._searching = [], False
+
+
+def _due(peer: PeerState) -> float:
+    return peer.tried_at + min(MAX_REST, FIRST_REST * (1 << peer.failures))

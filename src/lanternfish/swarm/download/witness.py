@@ -42,7 +42,6 @@ class Witness:
             throttle,
             now,
             seeding=False,
-            circuits=None,
             on_manifest=ignore,
             on_piece=self._on_piece,
         )

@@ -77,7 +77,7 @@ class UploadConnection:
             supply=self._supply,
             on_message=self._on_message,
             on_dead=self.close,
-            fair_rate=min(hello.fair_rate, self.circuit.fair_rate),
+            fair_rate=hello.fair_rate,
             rtt=min(hello.rtt, 3) + self.circuit.rtt,
         )
         self.circuit.source = self._poll
@@ -99,8 +99,12 @@ class UploadConnection:
     def only_copying(self) -> bool:
         return self._sender.copies > 1 and not self.busy
 
-    def delivery(self, now: float) -> float | None:
-        return self._sender.delivery(now)
+    @property
+    def delivery(self) -> float | None:
+        return self._sender.delivery
+
+    def missed_acks(self, now: float) -> float:
+        return self._sender.missed_acks(now)
 
     def waited_for_uplink(self) -> bool:
         """Since the last call, it had a cell ready at nearly every turn: its path was not the limit."""

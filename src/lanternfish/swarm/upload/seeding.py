@@ -1,5 +1,6 @@
 """Serving one collection: whom to admit, and how the uplink is divided among them."""
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import asdict
@@ -36,7 +37,11 @@ COPY_WEIGHT = 0.3
 # arrive.
 GOOD_ENOUGH = 0.97
 CHOOSINESS = 16
-MIN_MERIT = 0.05
+MIN_MERIT = 0.02
+
+# A connection whose acknowledgements stop is probably dead. A false alarm only lends out its turns.
+ACKS_EXCUSED = 1.2
+MISSED_ACK = 0.01  # what each further one leaves of its weight
 
 REVIEW_INTERVAL = 0.25
 CENSUS_INTERVAL = 0.7
@@ -101,7 +106,7 @@ class Seeder:
         for connection in self._connections:
             by_token.setdefault(connection.token, []).append(connection)
         for connections in by_token.values():
-            merits = _merits([connection.delivery(now) for connection in connections])
+            merits = _merits(connections, now)
             total = sum(
                 merit for connection, merit in zip(connections, merits, strict=True) if connection.busy
             )
@@ -111,9 +116,14 @@ class Seeder:
                 )
 
 
-def _merits(deliveries: list[float | None]) -> list[float]:
-    good = GOOD_ENOUGH * max((each for each in deliveries if each), default=1)
-    return [1 if each is None else max(MIN_MERIT, min(1, each / good) ** CHOOSINESS) for each in deliveries]
+def _merits(connections: list[UploadConnection], now: float) -> list[float]:
+    good = GOOD_ENOUGH * max((each.delivery for each in connections if each.delivery), default=1)
+    merits = []
+    for connection in connections:
+        merit = 1 if connection.delivery is None else min(1, connection.delivery / good) ** CHOOSINESS
+        missed = max(0, connection.missed_acks(now) - ACKS_EXCUSED)
+        merits.append(max(MIN_MERIT, merit * math.pow(MISSED_ACK, missed)))
+    return merits
 
 
 class Seeding:
