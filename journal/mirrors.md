@@ -51,10 +51,16 @@ That fifth costs two points, and doubles the rescued collections, from 160 to 32
 network, where less rises above it: with 1,000 readers and 1,000 collections, one mirror gets 83% of the best and three get 79%. With 100
 readers and 300 collections one gets 55%.
 
+## With real processes
+
+Eight relays of 20 Mbit/s on loopback, and a collection of 12 MB with two hidden seeders. The mirror took it up after some twenty downloads. It was
+killed with its disk full, again while fetching, and again while serving, and lost no verified byte. What the relays sent for each verified byte fell
+from 6.30 to 4.21. Before downloads preferred public seeders, it fell only from 6.23 to 5.60, and in another run from 5.85 to 5.57.
+
 ## What went wrong
 
 - **The first version served 53%.** Mirrors with the same figures took the same collections, saw each other, and both let go. Dividing
-  a copy's worth by 16 for each rival, and not 6, gave 51%. Fetching the wishes in random order gave 91%, with no other change.
+  a copy's worth by 16 for each rival, and not 6, gave 51%. Fetching the wishes in random order gave 93%, with no other change.
 - **It deleted all that it was allowed to, even when popularity stood still.** We blamed the rescues, and then the packing of large
   collections, and mended both to no effect on that. A log showed copies wanted 0.4 times a period being traded for ones wanted 0.8 times,
   which is only noise. A newcomer must now beat a copy by the noise too. Deleting fell from 5.9% a day to 3.4%, and the service by two points.
