@@ -14,7 +14,7 @@ from urllib.request import Request, urlopen
 import pytest
 
 from lanternfish.system.names import escape
-from tests.cli.conftest import TIMEOUT, Person
+from tests.cli.conftest import TIMEOUT, Person, Running
 from tests.store.rig import put, rot
 
 ROOT = Path(__file__).parents[2]
@@ -29,6 +29,16 @@ AS_HELD = {"/".join(map(escape, name.split("/"))): content for name, content in 
 
 # Under Wine 8, Python cannot start with its output going straight into a file of Linux's.
 THROUGH_PIPES = 'set -o pipefail; { wine "$@" 2>&1 >&3 | cat >&2; } 3>&1 | cat'
+
+# Python's `open` keeps others from renaming or deleting a file, as careless scanners do.
+SCANNER = """
+import contextlib, pathlib, time
+while True:
+    with contextlib.suppress(OSError):
+        for path in pathlib.Path("C:/out").rglob("*"):
+            with contextlib.suppress(OSError), open(path, "rb"):
+                time.sleep(0.05)
+"""
 
 
 def windows_path(path):
@@ -59,6 +69,11 @@ class WindowsUser(Person):
         self.top = self.drive / "Zoë's things/Lanternfish"
         self.python = self.top / "program/python.exe"
         self.command = ["bash", "-c", THROUGH_PIPES, "wine", self.python, "-m", "lanternfish"]
+
+    def terminate(self, running):
+        """With no warning, as the Task Manager does. Wine tells Linux a status of 0 all the same."""
+        self.wine(self.python, "-c", f"import os; os.kill({self.ask('status')['pid']}, 9)")
+        running.process.wait(TIMEOUT)
 
     def wine(self, *argv, timeout=TIMEOUT, cwd=None):
         """What it printed. It may leave a daemon running, which keeps the pipe open."""
@@ -105,8 +120,7 @@ def test_a_download_is_killed_resumed_verified_mended_and_shared_on(user, archiv
     first = user.start(*get, "--network", windows_path(network_file), "--download-limit", "2Mbit")
     first.wait_for("progress", lambda event: event["verified_bytes"] > 1 << 19)
     assert "already being fetched" in user.refusal(*get)
-    user.wine(user.python, "-c", f"import os; os.kill({user.ask('status')['pid']}, 9)")  # TerminateProcess
-    first.process.wait(TIMEOUT)  # Linux is told a status of 0, whatever Windows was
+    user.terminate(first)
     assert first.said("progress")[-1]["verified_bytes"] < sum(map(len, FILES.values()))
     assert not saved.exists()
 
@@ -127,6 +141,47 @@ def test_a_download_is_killed_resumed_verified_mended_and_shared_on(user, archiv
     assert user.start("share", rf"C:\copy\{saved.name}").wait_for("sharing")["link"] == link
     reader.ask("get", link, "--to", "out")
     assert reader.has("out/Tapes: 1984") == FILES
+
+
+def test_a_busy_daemon_is_killed_again_and_again_while_a_scanner_holds_its_files(
+    user, archivist, network_file
+):
+    originals = {
+        f"box{n}": {
+            f"{m}": Random(f"{n}/{m}").randbytes(size) for m, size in enumerate([3 << 20, *[999] * 20])
+        }
+        for n in range(4)
+    }
+    links = [archivist.offer(name, files) for name, files in originals.items()]
+    (out := user.drive / "out").mkdir()
+    user.environment["LANTERNFISH_NETWORK"] = windows_path(network_file)
+    told = {}
+
+    def look():
+        """How much is verified in all. No figure ever falls, and whatever is in view is whole."""
+        for one in user.ask("list")["transfers"]:
+            assert not one["error"]
+            assert one["verified_bytes"] >= told.get(one["link"], 0)
+            told[one["link"]] = one["verified_bytes"]
+        assert all(
+            user.has(out / name) == files for name, files in originals.items() if (out / name).exists()
+        )
+        return sum(told.values())
+
+    daemon = user.daemon("--download-limit", "2Mbit")
+    for link in links:
+        user.start("get", link, "--to", r"C:\out", "--seed")
+    user.wait_for(lambda: look() and len(told) == len(links))
+    scanner = Running([*user.command[:-2], "-c", SCANNER], user.environment, user.folder / "scanner")
+    for _ in range(3):
+        user.wait_for(lambda before=look(): look() > before)  # noqa: B008
+        user.terminate(daemon)
+        daemon = user.daemon("--download-limit", "2Mbit")
+    user.terminate(daemon)
+    user.daemon()
+    assert scanner.process.poll() is None
+    user.wait_for(lambda: look() and all((out / name).exists() for name in originals))
+    assert all(user.has(out / name) == files for name, files in originals.items())
 
 
 def test_a_double_click_on_a_federations_bundle_opens_a_page_that_needs_only_a_link(

@@ -41,7 +41,7 @@ def expected_at(
     baseline, vetted = LOCAL.stat(record), record.with_suffix(".own")
     if not accept and (download := download_at(path, since=baseline.modified if baseline else 0)):
         return download
-    if not path.exists():
+    if not system.native(path).exists():
         raise StoreError("it is not there; check the path, and that its disk is connected")
     # Early versions made baselines of downloads that they failed to recognise, so those are vetted too.
     if not (accept or (baseline and (LOCAL.stat(vetted) or saved_at(path)))):

@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from lanternfish import system
 from lanternfish.client.events import Event, Failed, Listed, ManifestArrived, Outdated, Waiting
 from lanternfish.client.task import Owner, Task
 from lanternfish.host import ignore
@@ -220,7 +221,7 @@ class _Updating(Errand):
         return self._owner.storage.folder("edition") / f"update-{self.id}"
 
     def _clear_scratch(self) -> None:
-        shutil.rmtree(self._scratch(), ignore_errors=True)
+        shutil.rmtree(system.native(self._scratch()), ignore_errors=True)
 
 
 class _Pinging(Errand):

@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from lanternfish import system
 from lanternfish.client import events
 from lanternfish.client.events import Event
 from lanternfish.client.storage import Role
@@ -21,6 +22,7 @@ from lanternfish.store import (
     PieceStore,
     SharedPath,
     StoreError,
+    below,
     mount_point,
     staging_name,
 )
@@ -474,7 +476,7 @@ class Get(Transfer):
     # The rest runs on the queue.
 
     def _is_staged(self) -> bool:
-        return Path(self.resume_data.path, STAGING, staging_name(self._uri)).exists()
+        return system.native(Path(self.resume_data.path, STAGING, staging_name(self._uri))).exists()
 
     def _claim_or_explain(self, insisted: bool) -> tuple[Destination, str, bool] | str:
         """The claim, its mount point and whether it was there already; or else what is being waited for."""
@@ -490,7 +492,7 @@ class Get(Transfer):
                 return cause
             # An emptied folder cannot be told from another disk in the same place, so its owner decides.
             if resume_data.verified_bytes and not (
-                insisted or (resume_data.name and (folder / resume_data.name).exists())
+                insisted or (resume_data.name and system.native(below(folder, resume_data.name)).exists())
             ):
                 return (
                     f"what had been fetched has gone from {folder}: reconnect its disk or put it back. "
