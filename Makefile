@@ -30,10 +30,11 @@ dist: .venv/installed-dev
 		$(if $(NETWORK),--network '$(NETWORK)') $(if $(WINDOWS_PYTHON),--python '$(WINDOWS_PYTHON)')
 
 ## Installs each of those somewhere clean, and downloads with it. Needs Wine and MinGW: see .ci/run.
+## With addresses at random, the heap now and then lies where Wine must put a page, and Wine does not start.
 dist-test: dist
 	$(BIN)/mypy --platform win32 --cache-dir .mypy_cache/win32 -p lanternfish.system
 	$(BIN)/mypy --platform darwin --cache-dir .mypy_cache/darwin -p lanternfish.system
-	DIST=dist $(BIN)/pytest -q -n 4 --dist worksteal tests/installed --durations 6
+	DIST=dist setarch -R $(BIN)/pytest -q -n 4 --dist worksteal tests/installed --durations 6
 
 ## Fuzz every decoder and state machine for FUZZ_S seconds each. Atheris has wheels for few platforms, so it comes here.
 FUZZ_S ?= 10

@@ -43,6 +43,13 @@ Pipe names can be listed, and taken over after a crash, so the caller checks the
 It holds a key, and on Linux every user can read a browser's arguments. A key that works once would only turn that into a
 race. As in Jupyter, the browser is sent to a private file that redirects it.
 
+## One failure that is not fully explained
+
+In the first run of the test that kills a busy daemon, one `list` ended with status 1 and said nothing. It did not come
+back in 20 more kills, nor in 148 more `list`s. Wine itself ends in just that way when its heap happens to cover
+0x7FFE0000, and its complaint was switched off. That happened once in 24,000 starts of Wine, and never in 24,000 under
+`setarch -R`, which the tests now use. It is rare enough to leave doubt, so the complaint is now shown.
+
 ## What Wine cannot show
 
 That a flush reaches the platter. That another account is kept out: the tests read permissions back, and Wine derives them

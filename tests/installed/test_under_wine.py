@@ -51,7 +51,7 @@ class WindowsUser(Person):
     def __init__(self, folder, bundle):
         super().__init__(folder)
         self.environment = {"PATH": os.environ["PATH"], "HOME": str(folder), "LC_ALL": "C.UTF-8"}
-        self.environment |= {"WINEPREFIX": str(folder / "wine"), "WINEDEBUG": "-all"}
+        self.environment |= {"WINEPREFIX": str(folder / "wine"), "WINEDEBUG": "-all,err+virtual"}
         self.environment["WINEDLLOVERRIDES"] = "mscoree,mshtml,winemenubuilder.exe="
         self.drive = folder / "wine/drive_c"
         self.drive.mkdir(parents=True)
