@@ -9,7 +9,7 @@ import pytest
 
 from lanternfish.archive import sharing
 from lanternfish.manifest import PIECE
-from lanternfish.store import LOCAL, Damaged, SharedPath, StoreError
+from lanternfish.store import LOCAL, Damaged, Rules, SharedPath, StoreError
 from lanternfish.store.hashes import record_of, save
 from tests.store.rig import put, rot
 
@@ -49,7 +49,7 @@ def test_a_link_outlives_additions(folder, cache, share, restart):
             offering = sharing.resume(folder, cache, uri, False)
             assert (links(offering), offering.notice) == ([uri], None)
         else:
-            offering = sharing.offer(folder, cache, False)
+            offering = sharing.offer(folder, cache, False, Rules(hidden=True))
             assert links(offering) == [str(SharedPath.open(folder).manifest.uri), uri]
     assert len(os.listdir(record_of(cache, folder, ".links"))) <= sharing.MAX_LINKS + 1
 
@@ -57,7 +57,7 @@ def test_a_link_outlives_additions(folder, cache, share, restart):
 def test_a_link_outlives_an_addition_that_cannot_be_shared(folder, cache):
     bagit.make_bag(str(folder))
     before = links(sharing.offer(folder, cache, False))
-    (folder / "data/.DS_Store").touch()
+    (folder / "data/stray").touch()
     offering = sharing.offer(folder, cache, False)
     assert links(offering) == before
     assert "not a valid bag" in offering.notice

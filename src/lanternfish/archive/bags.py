@@ -16,7 +16,8 @@ from typing import Any
 from lanternfish import system
 from lanternfish.archive.fixity import check
 from lanternfish.manifest import shown
-from lanternfish.store import LOCAL, Holding, SharedPath, StoreError, below, staging_name, walk
+from lanternfish.store import LOCAL, Holding, Rules, SharedPath, StoreError, below, staging_name, walk
+from lanternfish.store.selection import Selection, some
 
 DECLARATION = "bagit.txt"
 CHECKSUMS = ["sha256", "sha512"]
@@ -24,19 +25,34 @@ CHECKSUMS = ["sha256", "sha512"]
 logging.getLogger("bagit").setLevel(logging.CRITICAL)  # it would name every file, and we report its errors
 
 
-def open_shared_path(path: Path, cache: Path) -> SharedPath:
+def open_shared_path(path: Path, cache: Path, rules: Rules | None = None) -> SharedPath:
     """Like `SharedPath.open`, but refuses a bag that is not valid.
 
     Each bag is validated once. After that the shared path's own hashes guard it, so a restart is quick, and
     rot costs the damaged pieces and not the whole collection.
     """
-    shared_path = SharedPath.open(path, cache)
+    shared_path = SharedPath.open(path, cache, rules=rules)
     mark = cache / f"valid-bag-{staging_name(shared_path.manifest.uri)}"
     if is_bag(shared_path.path) and not mark.exists():
         validate(shared_path.path)
+        require_whole(shared_path.path, shared_path.left_out)
         with contextlib.suppress(OSError):
             mark.touch()
     return shared_path
+
+
+def require_whole(path: Path, selection: Selection) -> None:
+    """A bag's checksums cover its whole payload, so readers must get all of it."""
+    left_out = [*selection.hidden, *selection.excluded, *selection.unacceptable]
+    if is_bag(path) and (needed := [shown("/".join(p)) for p in left_out if _is_of_the_bag(p[0])]):
+        raise StoreError(
+            f"{shown(path)} is a bag, and would not be valid without {some(needed, 3)};"
+            " share it whole, with --hidden if need be, or bag it again"
+        )
+
+
+def _is_of_the_bag(name: str) -> bool:
+    return name in ("data", DECLARATION, "bag-info.txt") or name.startswith("manifest-")
 
 
 def is_bag(path: Path) -> bool:

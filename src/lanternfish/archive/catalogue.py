@@ -10,6 +10,8 @@ from lanternfish.wire import Malformed
 
 FILE_NAME = "catalogue.json"
 MAX_CATALOGUE = 16 << 20  # some 40,000 collections with a few lines about each
+MAX_NAMES = 8 << 20  # bytes of that for the names of files, which are listed only so that they can be found
+MAX_NAMES_EACH = 256 << 10
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
 
@@ -20,6 +22,8 @@ class Item(msgspec.Struct, frozen=True):
     files: Count
     bytes: Count
     description: str = ""
+    # The paths of its first files. An edition from before there were any must encode as it was signed.
+    names: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         ShareUri.parse(self.link)

@@ -6,15 +6,16 @@ Each link that is given out is recorded, with all that it takes to serve it. Eve
 import contextlib
 import errno
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
 
 from lanternfish.archive.bags import open_shared_path
 from lanternfish.manifest import Manifest, shown
 from lanternfish.manifest.names import likeness
-from lanternfish.store import LOCAL, STAGING, Changes, Kind, SharedPath, StoreError, named, staging_name, walk
+from lanternfish.store import AS_BEFORE, LOCAL, Changes, Rules, SharedPath, StoreError, staging_name
 from lanternfish.store.hashes import Hashes, load, record_of, save
+from lanternfish.store.selection import is_hidden, recall_rules, remember_rules, select, some
 
 # Of one path. Beyond it, links that cannot be served are forgotten first, and then the oldest.
 MAX_LINKS = 32
@@ -39,35 +40,61 @@ class Offering:
     notice: str | None
 
 
-def resume(path: Path, cache: Path, uri: str, public: bool) -> Offering:
+def rules_for(path: Path, cache: Path, asked: Rules = AS_BEFORE) -> Rules:
+    return asked.over(recall_rules(LOCAL, cache, LOCAL.resolve(path)) or AS_BEFORE)
+
+
+def resume(path: Path, cache: Path, uri: str, public: bool, rules: Rules = AS_BEFORE) -> Offering:
     """Keeps to the link that was being served, whatever has happened to the files or their disk."""
     given = _given(path, cache)
     shared_path = next((one.shared_path for one in given if str(one.shared_path.manifest.uri) == uri), None)
     if shared_path is None:
-        return offer(path, cache, public)
-    return _offering(shared_path, given, cache, public, _additions(shared_path))
+        return offer(path, cache, public, rules)
+    return _offering(shared_path, given, cache, public, _additions(shared_path, rules_for(path, cache)))
 
 
-def offer(path: Path, cache: Path, public: bool) -> Offering:
-    """Shares what is there now, and with it each earlier link whose files are all still there."""
-    given = _given(path, cache)
-    last = given[0].shared_path if given else None
+def offer(path: Path, cache: Path, public: bool, rules: Rules = AS_BEFORE) -> Offering:
+    """Shares what is there now, and with it each earlier link whose files are all still there.
+
+    A link with a file that is now excluded is forgotten, since its owner wants that file kept in.
+    """
+    given, rules = _given(path, cache), rules_for(path, cache, rules)
+    last = given[0] if given else None
+    given = [one for one in given if not _has_excluded(one.shared_path.manifest, rules)]
     try:
-        shared_path = open_shared_path(path, cache)
+        shared_path = open_shared_path(path, cache, rules)
     except StoreError as error:
         # Something that was added cannot be shared, which is no reason to stop serving the rest.
         was_served = LOCAL.stat(record_of(cache, LOCAL.resolve(path), ".links"))
-        if last and was_served and given[0].public >= public and _is_whole(last):
-            return _offering(last, given, cache, public, f"It is shared as it was before, since {error}.")
+        if last and last in given and was_served and last.public >= public and _is_whole(last.shared_path):
+            notice = f"It is shared as it was before, since {error}."
+            return _offering(last.shared_path, given, cache, public, notice)
         raise
-    notice = None
-    if last and last.manifest.uri != shared_path.manifest.uri:
-        served = _is_part(last.manifest, shared_path.manifest) and given[0].public >= public
-        fate = "still" if served else "no longer"
-        notice = (
-            f"{shared_path.manifest.name} has changed, so it has a new link. The old one is {fate} served."
-        )
-    return _offering(shared_path, given, cache, public, notice)
+    remember_rules(LOCAL, cache, shared_path.path, rules)
+    offering = _offering(shared_path, given, cache, public, None)
+    manifest, earlier = shared_path.manifest, [one.shared_path.manifest for one in offering.earlier]
+    remarks = []
+    if last and (old := last.shared_path.manifest.uri) != manifest.uri:
+        fate = "still" if any(one.uri == old for one in earlier) else "no longer"
+        remarks.append(f"{manifest.name} has changed, so it has a new link. The old one is {fate} served.")
+    remarks += _omissions(shared_path)
+    if not all(_is_part(one, manifest) for one in earlier):
+        remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
+    return replace(offering, notice=" ".join(remarks) or None)
+
+
+def _has_excluded(manifest: Manifest, rules: Rules) -> bool:
+    return manifest.is_folder and any(rules.excludes(file.path) for file in manifest.files)
+
+
+def _omissions(shared_path: SharedPath) -> Iterator[str]:
+    left_out, name = shared_path.left_out, shared_path.manifest.name
+    if left_out.hidden:
+        yield f"Left out of {name} as hidden or system files: {_some(left_out.hidden)}."
+    if left_out.excluded:
+        yield f"Excluded from {name}: {_some(left_out.excluded)}."
+    if left_out.unacceptable:
+        yield f"Skipped in {name}, as they cannot be shared: {_some(list(left_out.unacceptable))}."
 
 
 def last_shared(path: Path, cache: Path) -> Manifest | None:
@@ -115,17 +142,22 @@ def _offering(
     shared_path: SharedPath, given: list[Given], cache: Path, public: bool, notice: str | None
 ) -> Offering:
     others = [one for one in given if one.shared_path.manifest.uri != shared_path.manifest.uri]
-    others.sort(key=lambda one: not _is_part(one.shared_path.manifest, shared_path.manifest))
+    living = [one for one in others if _lives_on(one.shared_path, shared_path.manifest)]
+    others.sort(key=lambda one: one not in living)
     kept = [Given(shared_path, public), *others][:MAX_LINKS]
     _remember(kept, record_of(cache, shared_path.path, ".links"))
     # Those who hold a link that was hidden must not learn the address from a later one that is public.
     # Serving both would let them, so the hidden one lapses.
-    earlier = [
-        Given(one.shared_path, public)
-        for one in kept[1:]
-        if _is_part(one.shared_path.manifest, shared_path.manifest) and one.public >= public
-    ]
+    earlier = [Given(one.shared_path, public) for one in kept[1:] if one in living and one.public >= public]
     return Offering(shared_path, earlier, notice)
+
+
+def _lives_on(old: SharedPath, new: Manifest) -> bool:
+    """Whether its files are all still there, counting hidden ones, which the new link may have left out."""
+    beyond = set(old.manifest.files) - set(new.files)
+    if old.manifest.is_folder != new.is_folder:
+        return False
+    return not beyond or (all(is_hidden(file.path) for file in beyond) and _is_whole(old))
 
 
 def _is_part(old: Manifest, new: Manifest) -> bool:
@@ -139,18 +171,11 @@ def _is_whole(shared_path: SharedPath) -> bool:
         return False
 
 
-def _additions(shared_path: SharedPath) -> str | None:
-    """File managers leave hidden files everywhere, and those are not worth a word."""
+def _additions(shared_path: SharedPath, rules: Rules) -> str | None:
     ours = {tuple(map(likeness, file.path)) for file in shared_path.manifest.files}
-    with contextlib.suppress(OSError):
-        added = [
-            named(parts)
-            for parts, entry in walk(LOCAL, shared_path.path, STAGING)
-            if parts
-            and entry.kind is Kind.FILE
-            and not parts[-1].startswith(".")
-            and tuple(map(likeness, named(parts))) not in ours
-        ]
+    with contextlib.suppress(OSError, StoreError):
+        there = select(LOCAL, shared_path.path, rules).files
+        added = sorted(parts for parts in there if parts and tuple(map(likeness, parts)) not in ours)
         if added:
             return f"Added, and not part of its link: {_some(added)}. For a new link, share it again."
     return None
@@ -188,5 +213,4 @@ def _clauses(manifest: Manifest, changes: Changes) -> Iterator[str]:
 
 
 def _some(paths: Sequence[tuple[str, ...]]) -> str:
-    more = f" and {len(paths) - NAMES_SHOWN:,} more" if paths[NAMES_SHOWN:] else ""
-    return ", ".join("/".join(parts) for parts in paths[:NAMES_SHOWN]) + more
+    return some([shown("/".join(parts)) for parts in paths], NAMES_SHOWN)

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from lanternfish.cli.options import DURATION, SIZE, Common, Parsed, common, limits, link_text
+from lanternfish.cli.options import DURATION, SIZE, Common, Parsed, common, limits, link_text, rules
 from lanternfish.cli.output import Narrator, describe_size, emit, emit_event, printable, remark, result
 from lanternfish.cli.session import perform
 from lanternfish.host import Event
@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from lanternfish.archive.pointer import CatalogueUri
     from lanternfish.archive.subscriptions import Subscription, Subscriptions
     from lanternfish.client.client import Limits
+    from lanternfish.store import Rules
 
 
 def _parse_link(text: str) -> "CatalogueUri":
@@ -42,6 +43,10 @@ def catalogue() -> None:
 @click.option("--title", help="The catalogue's title. Needed the first time only.")
 @click.option("--publisher", help="Who you say you are. Remembered, like the title.")
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
+@click.option(
+    "--describe", type=(click.Path(), str), multiple=True, metavar="PATH TEXT", help="Remembered. Repeatable."
+)
+@rules
 @common
 @limits
 def publish(
@@ -50,6 +55,8 @@ def publish(
     title: str | None,
     publisher: str | None,
     public: bool,
+    describe: tuple[tuple[str, str], ...],
+    rules: "Rules",
     limits: "Limits",
 ) -> None:
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
@@ -66,7 +73,8 @@ def publish(
             narrator(event, now)
 
     listed = [os.path.abspath(path) for path in paths]
-    wanted = ResumeData("publish", listed[0], public=public, paths=listed)
+    wanted = ResumeData("publish", listed[0], public=public, paths=listed, rules=rules)
+    wanted.descriptions = {os.path.abspath(path): printable(text) for path, text in describe}
     wanted.name, wanted.publisher = title and printable(title), publisher and printable(publisher)
     perform(common, "publish", [wanted], limits, emit_event if common.json else narrate)
 

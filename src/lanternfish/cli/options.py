@@ -174,6 +174,32 @@ def limits(function: Function) -> Function:
     return command
 
 
+def rules(function: Function) -> Function:
+    """Adds the choices of what to leave out of a collection, and passes them as `rules`."""
+
+    @click.option("--hidden/--no-hidden", default=None, help="Take in hidden and system files. Remembered.")
+    @click.option(
+        "--exclude",
+        metavar="PATTERN",
+        multiple=True,
+        help="A name, path or wildcard to leave out. Repeatable. Remembered until replaced; '' is none.",
+    )
+    @click.option(
+        "--skip-bad-names/--no-skip-bad-names",
+        default=None,
+        help="Leave out what cannot be shared. Remembered.",
+    )
+    @functools.wraps(function)
+    def command(
+        *first: Any, hidden: bool | None, exclude: tuple[str, ...], skip_bad_names: bool | None, **rest: Any
+    ) -> Any:
+        from lanternfish.store import Rules
+
+        return function(*first, rules=Rules(hidden, exclude or None, skip_bad_names), **rest)
+
+    return command
+
+
 def _enter_home(ctx: click.Context, _: click.Parameter, path: Path | None) -> Home:
     home = Home(path)
     if not ctx.resilient_parsing:

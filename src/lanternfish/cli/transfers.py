@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from lanternfish.cli.options import LINK, SECONDS, Common, common, limits
+from lanternfish.cli.options import LINK, SECONDS, Common, common, limits, rules
 from lanternfish.cli.output import Narrator, emit, emit_event, remark, result
 from lanternfish.cli.session import Show, daemon_of, perform, perform_here
 from lanternfish.host import Event
@@ -19,6 +19,7 @@ from lanternfish.session.remote import Remote
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
     from lanternfish.manifest import ShareUri
+    from lanternfish.store import Rules
 
 
 @click.command()
@@ -69,16 +70,17 @@ def get(
 @click.command()
 @click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(exists=True))
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
+@rules
 @common
 @limits
-def share(common: Common, paths: tuple[str, ...], public: bool, limits: "Limits") -> None:
+def share(common: Common, paths: tuple[str, ...], public: bool, rules: "Rules", limits: "Limits") -> None:
     """Seed files or folders in place, and print their links.
 
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
     """
     from lanternfish.client.transfers import ResumeData
 
-    wanted = [ResumeData("share", os.path.abspath(path), public=public) for path in paths]
+    wanted = [ResumeData("share", os.path.abspath(path), public=public, rules=rules) for path in paths]
     perform(common, "share", wanted, limits, emit_event if common.json else Narrator())
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.archive import bags, sharing
-from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.catalogue import MAX_NAMES, MAX_NAMES_EACH, Catalogue, Item
 from lanternfish.archive.mirror import CatalogueMirror
 from lanternfish.archive.pointer import CatalogueUri, Pointer, date_of, time_of
 from lanternfish.archive.publisher import issue
@@ -100,11 +100,20 @@ class Publication(Transfer):
             raise Refused("A new catalogue needs a title. Give one with --title.")
         if asked.links and last:
             pairs = zip(asked.paths, asked.links, strict=True)
-            offerings = [sharing.resume(Path(path), cache, link, asked.public) for path, link in pairs]
+            offerings = [
+                sharing.resume(Path(path), cache, link, asked.public, asked.rules) for path, link in pairs
+            ]
             catalogue = last
         else:
-            offerings = [sharing.offer(Path(path), cache, asked.public) for path in asked.paths]
-            items = {one.shared_path.manifest.uri: _item(one.shared_path) for one in offerings}
+            offerings = [sharing.offer(Path(path), cache, asked.public, asked.rules) for path in asked.paths]
+            described = {item.name: item.description for item in last.collections} if last else {}
+            room = min(MAX_NAMES_EACH, MAX_NAMES // len(offerings))
+            items = {
+                one.shared_path.manifest.uri: _item(
+                    one.shared_path, asked.descriptions.get(path), described, room
+                )
+                for path, one in zip(asked.paths, offerings, strict=True)
+            }
             publisher = (last.publisher if last else "") if asked.publisher is None else asked.publisher
             listed = tuple(sorted(items.values(), key=lambda item: (item.name, item.link)))
             catalogue = Catalogue(title, publisher, listed)
@@ -121,9 +130,11 @@ class Publication(Transfer):
         for shared_path in edition.document, *(one.shared_path for one in edition.offerings):
             if (link := str(shared_path.manifest.uri)) not in self._seedings:
                 self._seedings[link] = user.share(shared_path, now, public=resume_data.public)
-        for offering, link in zip(edition.offerings, resume_data.links, strict=True):
-            if offering.notice:
-                self.report(Changed(link, offering.notice))
+        # As one event, since a command that begins to listen late hears only the last of each kind.
+        resume_data.notice = " ".join(one.notice for one in edition.offerings if one.notice) or None
+        if resume_data.notice:
+            self.report(Changed(resume_data.link, resume_data.notice))
+        for offering in edition.offerings:
             self._earlier += [
                 user.share_quietly(one.shared_path, now, public=one.public) for one in offering.earlier
             ]
@@ -154,9 +165,19 @@ class Publication(Transfer):
         self._host.run("catalogues", lambda: self._owner.storage.subscriptions().see(newer), refuse, refuse)
 
 
-def _item(shared_path: SharedPath) -> Item:
-    manifest, text = shared_path.manifest, bags.description(shared_path.path)
-    return Item(manifest.name, str(manifest.uri), len(manifest.files), manifest.total_bytes, text)
+def _item(shared_path: SharedPath, text: str | None, earlier: dict[str, str], room: int) -> Item:
+    """`room` is in bytes, for the names of its files. A description lasts until it is replaced."""
+    manifest, names = shared_path.manifest, []
+    if text is None:
+        text = bags.description(shared_path.path) or earlier.get(manifest.name, "")
+    for file in manifest.files:
+        name = "/".join(file.path)
+        if (room := room - len(name.encode()) - 8) < 0:  # with its quotes and indentation
+            break
+        names.append(name)
+    return Item(
+        manifest.name, str(manifest.uri), len(manifest.files), manifest.total_bytes, text, tuple(names)
+    )
 
 
 class Mirror(Transfer):

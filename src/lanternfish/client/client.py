@@ -94,7 +94,7 @@ class Client:
             old.widen(resume_data, now)
             old.insist(now)
         elif isinstance(old, Share):
-            old.read_again(now)
+            old.read_again(resume_data.rules, now)
         self.pause(old, False, now)
         return old
 

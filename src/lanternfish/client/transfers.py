@@ -16,10 +16,12 @@ from lanternfish.client.task import Owner, Task, new_id
 from lanternfish.host import ignore
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.store import (
+    AS_BEFORE,
     STAGING,
     Destination,
     PieceSet,
     PieceStore,
+    Rules,
     SharedPath,
     StoreError,
     below,
@@ -69,6 +71,8 @@ class ResumeData:
     links: list[str] = field(default_factory=list, repr=False)  # theirs, once the edition has been signed
     publisher: str | None = None
     disk: int | None = None  # the bytes that a mirror may fill
+    rules: Rules = AS_BEFORE  # what a share or a catalogue leaves out
+    descriptions: dict[str, str] = field(default_factory=dict)  # of a catalogue's paths
 
     @property
     def visibility(self) -> Role | None:
@@ -133,9 +137,12 @@ class Share(Transfer):
         self._trouble: str | None = None
         self._survey_timer = self._host.timer(self._survey)
 
-    def read_again(self, now: float) -> None:
+    def read_again(self, rules: Rules, now: float) -> None:
         """Only its owner's asking gives a share a new link. A restart keeps to the old one."""
-        if not (self.is_reading and (self._afresh or not self.resume_data.link)):
+        before, self.resume_data.rules = self.resume_data.rules, rules.over(self.resume_data.rules)
+        if self.resume_data.rules != before or not (
+            self.is_reading and (self._afresh or not self.resume_data.link)
+        ):
             self.stop(now)
             self._afresh, self.resume_data.notice = True, None
 
@@ -188,8 +195,10 @@ class Share(Transfer):
 
         resume_data, cache = self.resume_data, self._owner.storage.folder("hashes")
         if resume_data.link and not self._afresh:
-            return sharing.resume(Path(resume_data.path), cache, resume_data.link, resume_data.public)
-        return sharing.offer(Path(resume_data.path), cache, resume_data.public)
+            return sharing.resume(
+                Path(resume_data.path), cache, resume_data.link, resume_data.public, resume_data.rules
+            )
+        return sharing.offer(Path(resume_data.path), cache, resume_data.public, resume_data.rules)
 
     def _on_open(self, offering: "Offering", now: float) -> None:
         resume_data, shared_path, manifest = (
@@ -205,8 +214,9 @@ class Share(Transfer):
             return
         self._shared_path, self.manifest = shared_path, manifest
         self._afresh, self._remark, self._trouble = False, offering.notice, None
-        if resume_data.link not in (None, str(manifest.uri)) and not self._remark:
-            self._remark = f"{manifest.name} has a new link. The old one is no longer served."
+        if resume_data.link not in (None, str(manifest.uri)) and "new link" not in (self._remark or ""):
+            lapse = f"{manifest.name} has a new link. The old one is no longer served."
+            self._remark = f"{lapse} {self._remark or ''}".strip()
         resume_data.link, resume_data.name, resume_data.notice = (
             str(manifest.uri),
             manifest.name,

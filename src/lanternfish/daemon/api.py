@@ -26,9 +26,10 @@ from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.disks import missing_disk
 from lanternfish.runtime.errors import Refused, explain
 from lanternfish.session.local import vet
-from lanternfish.store import Destination, StoreError, mount_point
+from lanternfish.store import Destination, Rules, StoreError, mount_point
 
 MAX_SUGGESTIONS = 50
+MAX_DESCRIPTION = 10_000
 
 T = TypeVar("T")
 Seconds = Annotated[float, msgspec.Meta(ge=0)]
@@ -53,15 +54,26 @@ class GetParams(Params):
     circuits: Annotated[int, msgspec.Meta(ge=1, le=MAX_FIXED_CIRCUITS)] | None = None
 
 
-class ShareParams(Params):
+class RulesParams(Params, kw_only=True):
+    hidden: bool | None = None
+    exclude: tuple[str, ...] | None = None
+    skip_bad_names: bool | None = None
+
+    @property
+    def rules(self) -> Rules:
+        return Rules(self.hidden, self.exclude, self.skip_bad_names)
+
+
+class ShareParams(RulesParams):
     path: str
     public: bool = False
 
 
-class PublishParams(Params):
+class PublishParams(RulesParams):
     paths: Annotated[list[str], msgspec.Meta(min_length=1)]
     title: str | None = None
     publisher: str | None = None
+    descriptions: dict[str, Annotated[str, msgspec.Meta(max_length=MAX_DESCRIPTION)]] = {}
     public: bool = False
 
 
@@ -223,7 +235,7 @@ class Api:
     def _share(self, asked: ShareParams) -> dict[str, Any]:
         path = _readable(asked.path)
         # It is named at once, so that one which cannot be read can still be listed and removed by name.
-        resume_data = ResumeData("share", str(path), public=asked.public, name=path.name)
+        resume_data = ResumeData("share", str(path), public=asked.public, name=path.name, rules=asked.rules)
         return self._add(resume_data)
 
     def _publish(self, asked: PublishParams) -> dict[str, Any]:
@@ -236,6 +248,8 @@ class Api:
                 name=asked.title,
                 paths=paths,
                 publisher=asked.publisher,
+                rules=asked.rules,
+                descriptions={str(_absolute(path)): text for path, text in asked.descriptions.items()},
             )
         )
 

@@ -7,6 +7,7 @@ from lanternfish.client.events import Waiting
 from lanternfish.client.transfers import ResumeData
 from lanternfish.directory import Network
 from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.session.storage import HomeStorage
@@ -16,6 +17,8 @@ def vet(resume_data: ResumeData, home: Home) -> None:
     """Blocks. Raises Refused for a transfer that must not be added."""
     for path in [resume_data.path] if resume_data.kind == "share" else resume_data.paths:
         home.refuse_to_share(Path(path))
+    if strays := sorted(resume_data.descriptions.keys() - resume_data.paths):
+        raise Refused(f"{strays[0]} is described, but is not among the paths to publish.")
 
 
 class LocalSession:

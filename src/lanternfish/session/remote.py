@@ -43,6 +43,7 @@ class Remote:
 
     def add(self, asked: "ResumeData") -> dict[str, Any]:
         """Returns the transfer's summary."""
+        rules = dataclasses.asdict(asked.rules)
         params: dict[str, dict[str, Any]] = {
             "get": {
                 "link": asked.link,
@@ -51,12 +52,14 @@ class Remote:
                 "seed": asked.seed,
                 "circuits": asked.circuits,
             },
-            "share": {"path": asked.path, "public": asked.public},
+            "share": {"path": asked.path, "public": asked.public} | rules,
             "publish": {
                 "paths": asked.paths,
                 "title": asked.name,
                 "publisher": asked.publisher,
                 "public": asked.public,
+                "descriptions": asked.descriptions,
+                **rules,
             },
             "mirror": {"link": asked.link, "to": asked.path, "public": asked.public, "disk": asked.disk},
         }

@@ -10,10 +10,12 @@ from lanternfish.store.mounts import mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.saved import Holding, saved_at, saved_in, staging_name
+from lanternfish.store.selection import AS_BEFORE, Rules
 from lanternfish.store.shared_path import Changes, SharedPath
 from lanternfish.store.source import REPLACED, STAGING, Damaged, Source, StoreError
 
 __all__ = [
+    "AS_BEFORE",
     "LOCAL",
     "REPLACED",
     "STAGING",
@@ -26,6 +28,7 @@ __all__ = [
     "LocalDisk",
     "PieceSet",
     "PieceStore",
+    "Rules",
     "SharedPath",
     "Source",
     "StoreError",

@@ -8,9 +8,10 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.manifest import PIECE, BadManifest, File, Manifest, Tree, shown
-from lanternfish.store.disk import LOCAL, Disk, Kind, Stat, below, named, walk
+from lanternfish.store.disk import LOCAL, Disk, Kind, below
 from lanternfish.store.hashes import Hashed, Hashes, hash_files
-from lanternfish.store.source import DAMAGE, STAGING, Damaged, StoreError, hash_pieces, read_parcel, require
+from lanternfish.store.selection import EVERYTHING, Rules, Selection, recall_rules, select
+from lanternfish.store.source import DAMAGE, Damaged, StoreError, hash_pieces, read_parcel, require
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,6 +31,7 @@ class SharedPath:
     def __init__(self, disk: Disk, root: Path, name: str, hashes: Hashes) -> None:
         """Reads nothing."""
         self.path = root
+        self.left_out = Selection()
         self._disk = disk
         self._trees: dict[bytes, Tree] = {}  # by root, for files of more than one piece
         files = []
@@ -45,18 +47,26 @@ class SharedPath:
         self._failing: dict[int, list[int]] = {}  # the files to blame, by each piece whose last read failed
 
     @classmethod
-    def open(cls, path: Path, cache: Path | None = None, *, disk: Disk = LOCAL) -> "SharedPath":
+    def open(
+        cls, path: Path, cache: Path | None = None, *, disk: Disk = LOCAL, rules: Rules | None = None
+    ) -> "SharedPath":
         """Hashes each file, unless the folder `cache` knows it.
 
         A file that was edited makes a new collection, while one that has rotted is found to be damaged.
+        Without `rules` it follows those by which the path was last shared, or else takes everything.
         """
         root, name = disk.resolve(path), system.from_disk(os.path.basename(os.path.abspath(path)))
-        entries = _list_files(disk, root)
+        rules = rules or (cache and recall_rules(disk, cache, root)) or EVERYTHING
+        selection = select(disk, root, rules)
+        selection.require_usable(root, rules)
+        entries, selection.files = selection.files, {}
         # Bad names are refused now, and not after hours of hashing.
         _describe(root, name, [File(parts or (name,), 0, b"") for parts in entries], () not in entries)
         hashes = hash_files(disk, root, entries, cache)
         del entries  # with 100,000 files, it would otherwise set the peak of memory
-        return cls(disk, root, name, hashes)
+        shared_path = cls(disk, root, name, hashes)
+        shared_path.left_out = selection
+        return shared_path
 
     def hashes(self) -> Hashes:
         """All that it takes to make this shared path again."""
@@ -127,22 +137,6 @@ class SharedPath:
 
     def _path_of(self, file: int) -> Path:
         return below(self.path, *self.manifest.files[file].path) if self.manifest.is_folder else self.path
-
-
-def _list_files(disk: Disk, root: Path) -> dict[tuple[str, ...], Stat]:
-    if not disk.stat(root):
-        raise StoreError(f"{shown(root)} does not exist; give the path of a file or folder")
-    files = {}
-    for parts, entry in walk(disk, root, skip=STAGING):
-        if entry.kind is Kind.OTHER:
-            # Following a link could publish something private, and skipping it would lose part of an archive.
-            where = shown(root.joinpath(*parts))
-            raise StoreError(f"{where} is a link or a device; remove it, or put a copy in its place")
-        if entry.kind is Kind.FILE:
-            files[named(parts)] = entry
-    if not files:
-        raise StoreError(f"{shown(root)} holds no files; put some in it first")
-    return files
 
 
 def _describe(root: Path, name: str, files: list[File], is_folder: bool) -> Manifest:

@@ -1,0 +1,126 @@
+"""Which of a folder's files go into its collection. Every call blocks."""
+
+from collections.abc import Sequence
+from dataclasses import astuple, dataclass, field
+from fnmatch import fnmatchcase
+from pathlib import Path
+
+from lanternfish.manifest import shown
+from lanternfish.manifest.names import likeness, objection
+from lanternfish.store.disk import Disk, Kind, Stat, named
+from lanternfish.store.hashes import load, record_of, save
+from lanternfish.store.source import STAGING, StoreError
+
+Parts = tuple[str, ...]
+
+# What systems and office programs leave behind without a leading dot. They often hold a user's name.
+SYSTEM_NAMES = frozenset(
+    {"thumbs.db", "ehthumbs.db", "desktop.ini", "$recycle.bin", "system volume information"}
+    | {"__macosx", "icon\r", "lost+found"}
+)
+MAX_NAMED = 1000  # in a refusal; the rest are counted
+
+
+@dataclass(frozen=True, slots=True)
+class Rules:
+    """An owner's choices for one path. None keeps to the last choice, so a forgotten flag leaks nothing."""
+
+    hidden: bool | None = None
+    exclude: tuple[str, ...] | None = None
+    skip_bad_names: bool | None = None
+
+    def over(self, earlier: "Rules") -> "Rules":
+        pairs = zip(astuple(self), astuple(earlier), strict=True)
+        return Rules(*(old if new is None else new for new, old in pairs))
+
+    def excludes(self, parts: Parts) -> bool:
+        """A pattern is tried, in any case, on each name in the path and on the path to each of them."""
+        patterns = [likeness(one.removeprefix("./").strip("/")) for one in self.exclude or () if one]
+        return any(
+            fnmatchcase(text, pattern) or text == pattern
+            for depth in range(len(parts) if patterns else 0)
+            for text in (likeness(parts[depth]), likeness("/".join(parts[: depth + 1])))
+            for pattern in patterns
+        )
+
+    def leaves_out(self, parts: Parts) -> bool:
+        bad = self.skip_bad_names and any(map(objection, parts))
+        return bool(bad or self.excludes(parts) or (is_hidden(parts) and not self.hidden))
+
+
+AS_BEFORE = Rules()
+EVERYTHING = Rules(hidden=True)
+
+
+def is_hidden(parts: Parts) -> bool:
+    return any(name.startswith((".", "~$")) or name.lower() in SYSTEM_NAMES for name in parts)
+
+
+def recall_rules(disk: Disk, cache: Path, root: Path) -> Rules | None:
+    rules: Rules | None = load(disk, record_of(cache, root, ".rules"), Rules)
+    return rules
+
+
+def remember_rules(disk: Disk, cache: Path, root: Path, rules: Rules) -> None:
+    if rules != recall_rules(disk, cache, root):
+        save(disk, record_of(cache, root, ".rules"), rules)
+
+
+@dataclass(slots=True)
+class Selection:
+    """A folder that is left out is named once, and not looked into."""
+
+    files: dict[Parts, Stat] = field(default_factory=dict)
+    hidden: list[Parts] = field(default_factory=list)
+    excluded: list[Parts] = field(default_factory=list)
+    unacceptable: dict[Parts, str] = field(default_factory=dict)  # each with the reason
+
+    def require_usable(self, root: Path, rules: Rules) -> None:
+        if self.unacceptable and not rules.skip_bad_names:
+            faults = [
+                f"{shown('/'.join(parts) or root.name)} {why}" for parts, why in self.unacceptable.items()
+            ]
+            raise StoreError(
+                f"{shown(root)} cannot be shared as it is: {some(faults, MAX_NAMED, '; ')}."
+                " Change those first, or leave them out with --skip-bad-names"
+            )
+        if not self.files:
+            advice = "but hidden or excluded ones; see --hidden" if self.hidden or self.excluded else ""
+            raise StoreError(
+                f"{shown(root)} holds no files{' ' + advice if advice else '; put some in it first'}"
+            )
+
+
+def select(disk: Disk, root: Path, rules: Rules) -> Selection:
+    if not (top := disk.stat(root)):
+        raise StoreError(f"{shown(root)} does not exist; give the path of a file or folder")
+    selection = Selection()
+    waiting: list[tuple[Parts, Path, Stat]] = [((), root, top)]
+    while waiting:
+        parts, path, entry = waiting.pop()
+        if entry.kind is Kind.FILE:
+            selection.files[parts] = entry
+        elif entry.kind is Kind.OTHER:
+            # Following a link could publish something private, and skipping it unasked would lose something.
+            selection.unacceptable[parts] = "is a link or a device"
+        else:
+            taken: dict[str, str] = {}
+            for listed in disk.names(path):
+                inner = parts + named([listed])
+                if listed == STAGING:
+                    continue
+                if rules.excludes(inner):
+                    selection.excluded.append(inner)
+                elif is_hidden(inner[-1:]) and not rules.hidden:
+                    selection.hidden.append(inner)
+                elif why := objection(inner[-1]):
+                    selection.unacceptable[inner] = why
+                elif (twin := taken.setdefault(likeness(inner[-1]), inner[-1])) != inner[-1]:
+                    selection.unacceptable[inner] = f"is the same as {twin} on disks that ignore case"
+                elif found := disk.stat(path / listed):
+                    waiting.append((inner, path / listed, found))
+    return selection
+
+
+def some(texts: Sequence[str], most: int, separator: str = ", ") -> str:
+    return separator.join(texts[:most]) + (f" and {len(texts) - most:,} more" if texts[most:] else "")
