@@ -55,7 +55,7 @@ readers and 300 collections one gets 55%.
 
 Eight relays of 20 Mbit/s on loopback, and a collection of 12 MB with two hidden seeders. The mirror took it up after some twenty downloads. It was
 killed with its disk full, again while fetching, and again while serving, and lost no verified byte. What the relays sent for each verified byte fell
-from 6.30 to 4.21. Before downloads preferred public seeders, it fell only from 6.23 to 5.60, and in another run from 5.85 to 5.57.
+from 6.30 to 4.21, and to 4.38 in a second run. Before downloads preferred public seeders, it fell only from 6.23 to 5.60, and from 5.85 to 5.57.
 
 ## What went wrong
 
