@@ -74,9 +74,12 @@ def test_an_older_list_builds_circuits_through_the_overlap_and_through_restarts(
         before.onion_key != after.onion_key != after.key for before, after in zip(old, new, strict=True)
     )
     scene.wait(OVERLAP - 100)
-    # No real link keeps its keys for days, and one that did would hold a lapsed token for resets.
-    for machine in *scene.relays, scene.user:
-        machine.restart()
+    # The jump left the user's links with lapsed tokens for resets, so it opens new ones beforehand.
+    scene.user.restart()
+    scene.sim.run(5)
+    assert scene.builds(old)
+    for relay in scene.relays:
+        relay.restart()
     scene.sim.run(10)
     assert scene.builds(old) and scene.builds(new)
     scene.wait(100)
@@ -105,6 +108,21 @@ def test_a_relay_that_lost_its_onion_key_is_not_ready_until_the_list_has_one_tha
     relay.restart()
     scene.federation.settled()
     assert scene.builds([directory_client(scene.federation.a).current.get(hop.id) for hop in scene.path])
+
+
+@pytest.mark.parametrize("claimed", [bytes(32), b"short"], ids=["small order", "short"])
+def test_an_unusable_onion_key_is_never_listed(claimed):
+    """No CREATE can be made under it, so it would stop everybody who drew that relay."""
+    world, talk = World(1, ROUGH, relays=8), Original.make("talk", [500_000])
+    world.seeder(talk)
+    world.settle()
+    keys = world.relays[0].node.publisher.onion_keys
+    keys._keys[-1].public = claimed
+    keys.on_change()
+    world.sim.run(20)
+    readers = [world.downloader(talk) for _ in range(3)]
+    world.sim.run_until(lambda: all(reader.saved_at for reader in readers))
+    assert claimed not in [relay.onion_key for relay in directory_client(world.relays[1]).current.relays]
 
 
 def test_a_secret_that_was_replaced_is_not_left_in_the_file(tmp_path):

@@ -4,7 +4,7 @@ import hashlib
 from dataclasses import replace
 from enum import Enum
 
-from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, verify
+from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, PrivateKey, SigningKey, verify
 from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
 from lanternfish.directory.records import FAMILY_SIZE, MAX_CLAIMS_SIZE, claims, decode_relay, encode_relay
 from lanternfish.directory.relays import Relay
@@ -65,6 +65,8 @@ def read_description(reader: Reader) -> Relay:
     relay = claims(decode_relay(reader.sized()))
     if relay.extensions.size > MAX_CLAIMS_SIZE:
         raise Malformed("claims too much room in the list")
+    # No probe tries this key, and no CREATE can be made under an unusable one. Any secret of ours shows that.
+    PrivateKey(bytes(KEY_SIZE)).exchange(relay.onion_key)
     if relay.family:
         public, signature = reader.take(KEY_SIZE), reader.take(SIGNATURE_SIZE)
         if family_name(public) != relay.family or not verify(public, _membership(relay), signature):

@@ -12,6 +12,7 @@ from lanternfish.directory.authority.gossip import FRAGMENT_SIZE, MAX_FRAGMENTS
 from lanternfish.directory.authority.votes import MAX_CHANGES, Vote, commit, limit_changes, merge
 from lanternfish.directory.consensus import Signed
 from lanternfish.directory.records import MAX_EXTENSIONS_SIZE, decode_relay
+from lanternfish.directory.relays import ONION_KEY
 from lanternfish.wire import Extensions
 
 REVEALS = [secret(f"reveal {seat}")[:16] for seat in range(3)]
@@ -77,6 +78,14 @@ def test_not_even_a_majority_moves_a_relay_to_the_other_side():
 def test_a_cheat_cannot_join_two_half_vouched_relays_to_put_one_subnet_on_both_sides():
     one, other = (made_up(n, address=(f"40.0.{n}.1", 7000)) for n in range(2))
     assert len(merged([], [one], [other], [one, other])) == 1
+
+
+def test_a_cheat_cannot_have_a_newcomer_listed_without_its_onion_key():
+    """Users would make their CREATEs under its lasting key, which is never erased."""
+    newcomer, stripped = made_up(0, extensions=Extensions({ONION_KEY: secret(1)})), made_up(0)
+    assert not merged([], [newcomer], None, [stripped])
+    assert not merged([], [newcomer], [], [stripped])
+    assert merged([], [newcomer], [newcomer], [stripped]) == {newcomer.key: newcomer}
 
 
 def drawn(reveals):

@@ -34,6 +34,7 @@ from lanternfish.directory.records import (
     Records,
     apply_difference,
     by_key,
+    claims,
     decode_relay,
     difference,
     digest_records,
@@ -180,6 +181,9 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
     protocols = _agreed((relay.protocols for relay in vouched), network)
     protocols = protocols or (incumbent.protocols if incumbent else None)
     if description is None or protocols is None:
+        return None
+    # A newcomer has no old claims to fall back on, so a cheat could have it listed without its onion key.
+    if not incumbent and _agreed((claims(relay).extensions for relay in vouched), network) is None:
         return None
     address, family = description
     silent = [0] * (len(network.authorities) - len(vouched))
