@@ -210,7 +210,7 @@ class Stage:
         return [puppet for puppet in self.puppets if puppet.request[0] == kind and not puppet.closed]
 
     def open(self, kind: Request, reply: bytes = b"") -> None:
-        self.script.take(4)  # unused, but the corpus counts on it
+        self.script.number(4)  # unused, but the corpus counts on it
         rtt = self.script.pick((0.1, 0.3, 0.0, 8.0))
         for puppet in self.built(kind):
             if not puppet.is_open and not puppet.closed:
