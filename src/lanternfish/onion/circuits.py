@@ -101,7 +101,10 @@ class Circuits:
         if why is Closed.GUARD_LOST:
             self.budget.unanswered(first_hop.id)
         elif why is not Closed.REFUSED and circuit.failed_at != LAST_HOP:
-            self.budget.refused(first_hop.id, now)
+            charge = (
+                self.budget.refused if why in (Closed.BUSY, Closed.TIMED_OUT) else self.budget.fell_silent
+            )
+            charge(first_hop.id, now)
             self.paths.failed_through(first_hop, now)
         self._pace(circuit, now)
 

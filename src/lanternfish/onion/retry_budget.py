@@ -20,9 +20,10 @@ BURST_TIME = 1.0
 
 # A refusal is two strikes. An open circuit takes back half of one, so the budget shrinks once a fifth fail.
 STRIKES_PER_REFUSAL = 2.0
+STRIKES_PER_SILENT_HOP = 0.5  # a later hop that does not answer is more often dead than busy
 MAX_REFUSALS = 10.0  # a circuit in eight seconds
 FORGIVEN_BY_SUCCESS = 0.5
-FORGIVEN_PER_SECOND = 1 / 15
+FORGIVEN_PER_SECOND = 1 / 6  # so the budget is whole again within a minute
 
 # Silence is a strike too. As with TCP's retransmission timer, the first answer takes them all back, because
 # it may have been our own line that was down.
@@ -75,6 +76,9 @@ class RetryBudget:
 
     def refused(self, first_hop: bytes, now: float) -> None:
         self._record(first_hop).add_refusals(STRIKES_PER_REFUSAL, now)
+
+    def fell_silent(self, first_hop: bytes, now: float) -> None:
+        self._record(first_hop).add_refusals(STRIKES_PER_SILENT_HOP, now)
 
     def unanswered(self, first_hop: bytes) -> None:
         strikes = self._record(first_hop)

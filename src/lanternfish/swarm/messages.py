@@ -19,7 +19,7 @@ WORDS_IN_MESSAGE = 110
 WORDS_IN_GREETING = 50
 GREETING_SIZE = 2 + 10 * WORDS_IN_GREETING
 TOKEN = 8
-FAIR_RATE_STEPS = (2, 6, 20, 60, 200, 600, 2000)
+FAIR_RATE_STEPS = (2, 4, 8, 16, 32, 64, 128, 256, 512)
 
 
 class Up(IntEnum):
@@ -97,7 +97,7 @@ def read_set(reader: Reader) -> int:
 
 
 def coarse(fair_rate: float) -> int:
-    """Rounded up to one of seven values, so that it tells the seeder little about our other connections."""
+    """Rounded up to a power of two, so that it tells the seeder little about our other connections."""
     return min((step for step in FAIR_RATE_STEPS if step >= fair_rate), default=FAIR_RATE_STEPS[-1])
 
 

@@ -135,7 +135,7 @@ class BacklogController:
             self._queued_run += 1
             return
         self._queued_run = 0
-        cells = min(SPURT_SPAN_CELLS[1], SPURT_SPAN_CELLS[0] + self.rate / 4)
+        cells = min(SPURT_SPAN_CELLS[1], SPURT_SPAN_CELLS[0] + self.rate / 8)
         start = self._span(SPURT_SPAN, cells, len(self._history))
         if start is not None:
             # Arrivals bunch up after a stall, so only a rate that we also sent at is believed.

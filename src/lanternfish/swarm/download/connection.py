@@ -217,8 +217,10 @@ class DownloadConnection:
             self.rate_when_heard = self.rate
 
     def ask(self, number: int, chunks: int, now: float) -> None:
-        if not self.outstanding:
+        first_flight_done = self._slow_start and self.is_proven
+        if not self.outstanding or first_flight_done:
             self._expected_since = now + min(self.receiver.rtt, MAX_GRACE)
+            self._slow_start &= not first_flight_done
         before = self.asked.get(number, 0)
         self.asked[number] = before | chunks
         self.asked_at[number] = now

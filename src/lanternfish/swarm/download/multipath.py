@@ -28,13 +28,13 @@ from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 FIRST_SIZE = 6  # until something has been measured
 MAX_SIZE = 32
 RATE_OF_ONE = 5.0  # one connection at this rate, ten at a hundred times as much
-USUAL_LEFT = 20_000  # chunks. With sixteen times as many to go, a download keeps half the connections
+USUAL_LEFT = 20_000  # chunks. With ten times as many to go, a download keeps half the connections
 MIN_LEFT = 10_000
-NEARNESS_POWER = 0.25
+NEARNESS_POWER = 0.3
 SIZE_MEMORY = 2.0  # seconds over which the size follows the rate
 HYSTERESIS = 0.75  # connections
 CROWDED_BELOW = 30.0
-TYPICAL_RATE_LIFE = 10.0  # a past rate fades by a factor of e in this time
+TYPICAL_RATE_LIFE = 6.0  # a past rate fades by a factor of e in this time
 
 # A peer whose uplink is full gives no more for more connections. It gets enough to outlive a relay's death,
 # or as many as keep each under this rate.
@@ -43,9 +43,9 @@ THICK_CONNECTION = 250.0
 # Where a swarm waits for a first copy, more would ask too far ahead, for pieces that others ask for too.
 ENOUGH_FOR_AN_ORIGIN = 2
 
-# Rule 2. A new connection costs the relays as much as some 25 chunks, so trials take under 3%.
-RESAMPLE_INTERVAL = 6.0
-RESAMPLE_CHUNKS = 900
+# Rule 2. A new connection costs the relays as much as some 25 chunks, so trials take about 2%.
+RESAMPLE_INTERVAL = 8.0
+RESAMPLE_CHUNKS = 1200
 MAX_RESAMPLE_INTERVAL = 120.0
 TRIAL_TIME = 2.5  # of measuring, before a connection is judged
 
@@ -54,7 +54,7 @@ ENDING = 8.0
 WORTHWHILE_CHUNKS = 400
 
 # Rule 3.
-PUBLIC_DISCOUNT = 5 / 3
+PUBLIC_DISCOUNT = 2.0  # relays send 6.4 bytes for a hidden seeder's one, and 3.8 for a public seeder's
 
 # Choosing a peer.
 COMPLETE_BONUS = 1.5  # for an untried peer that is sure to have what we need
@@ -95,9 +95,11 @@ class Multipath:
         if not measured:
             return
         typical = fmean(connection.rate_when_heard for connection in measured)
-        # A fall is more often a fault on our paths than a crowd, so new connections do not expect it.
+        # A fall is more often a fault on our paths than a crowd, so new connections do not expect it. But a
+        # first flight flatters a path, since relays let it jump the queue.
         faded = self.typical_rate * math.exp(-elapsed / TYPICAL_RATE_LIFE) if self.has_measured else 0
-        self.typical_rate, self.has_measured = max(typical, faded), True
+        self.typical_rate = max(typical, faded)
+        self.has_measured |= 2 * sum(each.measured_for > TRIAL_TIME for each in measured) >= len(working)
         rate = self.typical_rate * self.size
         self._ending = chunks_left < max(
             ENDING * typical * len(working), WORTHWHILE_CHUNKS * (1 + len(working))
@@ -110,7 +112,7 @@ class Multipath:
         self.crowded = rate < CROWDED_BELOW and not full_peers
         wanted = min(max(size_for(rate, chunks_left), 1 + full_peers), MAX_SIZE)
         wanted = min(wanted, 1 + sum(_enough(peer, now) for peer in peers))
-        if self._ending or strained:
+        if self._ending or strained or not self.has_measured:
             wanted = min(wanted, self.size)
         self._smooth_size += (wanted - self._smooth_size) * (1 - math.exp(-elapsed / SIZE_MEMORY))
         if abs(self._smooth_size - self.size) > HYSTERESIS:
@@ -167,7 +169,8 @@ class Multipath:
 
 def size_for(rate: float, chunks_left: int) -> float:
     nearness = math.pow(USUAL_LEFT / max(MIN_LEFT, chunks_left), NEARNESS_POWER)
-    return math.sqrt(rate / RATE_OF_ONE) * nearness
+    # Connections thicker than that show that relays have room, and then nobody need give way.
+    return max(math.sqrt(rate / RATE_OF_ONE) * nearness, rate / THICK_CONNECTION)
 
 
 def _enough(peer: PeerState, now: float) -> float:

@@ -43,6 +43,8 @@ MIN_MERIT = 0.02
 ACKS_EXCUSED = 1.2
 MISSED_ACK = 0.01  # what each further one leaves of its weight
 
+FULL_ABOVE = 0.9  # of the uplink. Below it, connections wait for the uplink only by chance
+
 REVIEW_INTERVAL = 0.25
 CENSUS_INTERVAL = 0.7
 DAMAGE_REPORT_INTERVAL = 2.0
@@ -91,6 +93,7 @@ class Seeder:
             self._census_at = now + CENSUS_INTERVAL
             while sum(connection.in_flight for connection in self._connections) > MAX_IN_FLIGHT:
                 max(self._connections, key=lambda connection: connection.in_flight).close(now)
+            full = self._uplink.utilisation > FULL_ABOVE
             waited = Counter(
                 connection.token for connection in self._connections if connection.waited_for_uplink()
             )
