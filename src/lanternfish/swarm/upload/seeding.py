@@ -98,7 +98,7 @@ class Seeder:
                 connection.token for connection in self._connections if connection.waited_for_uplink()
             )
             for connection in self._connections:
-                if 2 * waited[connection.token] > established[connection.token]:
+                if full and 2 * waited[connection.token] > established[connection.token]:
                     connection.say_full(now)
         if self._connections:
             self._timer.set(now + REVIEW_INTERVAL)

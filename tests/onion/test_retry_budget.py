@@ -1,0 +1,56 @@
+from lanternfish.onion.retry_budget import FULL_RATE, RetryBudget
+
+GUARDS = b"a", b"b", b"c"
+
+
+def begun(budget: RetryBudget, start: float, seconds: float) -> int:
+    """How many circuits somebody who always wants another may begin."""
+    count = 0
+    for tick in range(int(seconds * 1000)):
+        if not budget.wait(now := start + tick / 1000):
+            budget.spend(now)
+            count += 1
+    return count
+
+
+def refused_at(*guards: bytes, times: int) -> RetryBudget:
+    budget = RetryBudget()
+    for guard in guards * times:
+        budget.refused(guard, 0)
+    budget.follow(GUARDS, 0)
+    return budget
+
+
+def test_each_refusal_makes_a_user_ask_less():
+    counts = [begun(refused_at(*GUARDS, times=times), 0, 2) for times in range(5)]
+    assert counts == sorted(set(counts), reverse=True)
+    assert counts[0] > 2 * FULL_RATE and counts[-1] <= 3
+
+
+def test_flooded_guards_do_not_slow_the_circuits_through_a_sound_one():
+    budget = refused_at(*GUARDS[:2], times=100)
+    assert not budget.strained(0)
+    assert begun(budget, 0, 2) == begun(RetryBudget(), 0, 2)
+
+
+def test_the_budget_is_whole_again_within_a_minute_even_if_nothing_is_tried():
+    budget = refused_at(*GUARDS, times=100)
+    assert budget.strained(0) and not budget.strained(55)
+    assert begun(budget, 60, 1) > FULL_RATE
+
+
+def test_silence_slows_a_user_until_the_first_answer():
+    budget = RetryBudget()
+    for guard in GUARDS * 10:
+        budget.unanswered(guard)
+    budget.follow(GUARDS, 0)
+    assert begun(budget, 0, 2) < 15
+    budget.opened(GUARDS[0], 2)
+    assert begun(budget, 2, 2) > FULL_RATE
+
+
+def test_what_finishes_something_may_run_into_debt_which_new_things_wait_out():
+    budget = refused_at(*GUARDS, times=3)
+    for _ in range(10):
+        budget.spend(0)
+    assert begun(budget, 0, 2) == 0
