@@ -154,6 +154,14 @@ class MemoryDisk:
             raise _error(errno.EEXIST, new)
         self._move(self._get(old), (self._get(new.parent), new.name))
 
+    def link_over(self, original: Path, copy: Path, scratch: Path) -> None:
+        self._change("link_over", copy)
+        self._get(copy).content = self._get(original).content
+
+    def is_same_file(self, one: Path, other: Path) -> bool:
+        first, second = self._find(one), self._find(other)
+        return bool(first and second and first.content is second.content)
+
     def remove(self, path: Path) -> None:
         self._change("remove", path)
         if self._get(path).children:

@@ -10,7 +10,7 @@ there first never gets one.
 
 import contextlib
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -47,7 +47,7 @@ class Copies:
     def place(self, uri: ShareUri) -> Path:
         return place_for(uri, self._folder)
 
-    def claim(self, uri: ShareUri) -> Destination:
+    def claim(self, uri: ShareUri, earlier: Callable[[str], Holding | None] | None = None) -> Destination:
         disk, place = self._disk, self.place(uri)
         if disk.stat(self._leaving(place)):
             self._finish(place)
@@ -58,7 +58,7 @@ class Copies:
             disk.write(self._mark(place), 0, b"", 0)
             for path in self._mark(place), self._marks, disk.resolve(self._folder):
                 disk.sync(path)
-        return Destination(uri, place, disk=disk)
+        return Destination(uri, place, disk=disk, earlier=earlier)
 
     def scan(self, offered: Mapping[ShareUri, int]) -> dict[ShareUri, Copy]:
         """Ours, and anybody's of what is offered, unless they are empty. It also ends any deletion."""

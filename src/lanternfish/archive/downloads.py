@@ -8,9 +8,11 @@ import contextlib
 import unicodedata
 from pathlib import Path
 
-from lanternfish.manifest import Manifest, shown
+from lanternfish.manifest import MAX_MANIFEST, Manifest, shown
+from lanternfish.manifest.encoding import name_in
 from lanternfish.store import LOCAL, STAGING, Holding, Kind, StoreError, below, saved_at, saved_in, walk
 from lanternfish.store.saved import Record, check_format, records_in
+from lanternfish.store.source import read_or_nothing
 
 
 def spelled(path: Path) -> Path:
@@ -31,14 +33,32 @@ def _folded(name: str) -> str:
 
 def download_at(path: Path, *, since: int = 0) -> Holding | None:
     """The one that was last saved under this path, unless that was before `since` (in ns)."""
+    damaged = []
     for record in records_in(path.parent):
         manifest = record.manifest() if (record.saved or 1) > since else None
+        if not manifest and (record.saved or 0) > since:
+            damaged.append(record)
         if not (manifest and _is_same(below(path.parent, manifest.name), path)):
             continue
         # With no note that it was saved, a crash may have come just before that, or the note is lost.
         if record.saved or _was_shown(record, path):
+            for later in damaged:
+                _refuse_unless_elsewhere(later)
             return _holding(path, record, manifest)
     return None
+
+
+def _refuse_unless_elsewhere(damaged: Record) -> None:
+    """It may be of a newer edition, unless it still names something that no other record accounts for."""
+    check_format(LOCAL, damaged.path)
+    folder = damaged.path.parent.parent
+    name = name_in(read_or_nothing(LOCAL, damaged.path / "manifest", 0, MAX_MANIFEST))
+    others = (manifest.name for record in records_in(folder) if (manifest := record.manifest()))
+    if not (name and LOCAL.stat(below(folder, name)) and _folded(name) not in map(_folded, others)):
+        raise StoreError(
+            f"the record of a later download, {shown(damaged.path)}, is damaged, and that may be a newer"
+            " edition of this one, so it cannot be checked; run `lanternfish get` with its link again"
+        )
 
 
 def _is_same(saved: Path, path: Path) -> bool:

@@ -12,6 +12,7 @@ from pathlib import Path
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.copies import Copies
 from lanternfish.archive.curator import Curator
+from lanternfish.archive.editions import Editions
 from lanternfish.archive.order import Order
 from lanternfish.archive.pointer import CatalogueUri, Pointer, time_of
 from lanternfish.archive.publisher import CataloguePublisher
@@ -47,6 +48,7 @@ class CatalogueMirror:
         self._folder = folder
         self._items: dict[ShareUri, Item] = {}
         self._copies = Copies(self._disk, folder, uri)
+        self._editions = Editions(self._disk, folder, uri)
         self._curator = None if disk is None else Curator(user, uri, self, self._copies, disk)
         self._publisher: CataloguePublisher | None = None
         self._version: int | None = None
@@ -132,10 +134,11 @@ class CatalogueMirror:
             self._report("mirrored", f"{what} is saved, and is being seeded.")
 
     def _order(self, uri: ShareUri, now: float) -> Order:
-        claim = partial(Destination, uri, place_for(uri, self._folder), disk=self._disk)
+        earlier = self._editions.latest
+        claim = partial(Destination, uri, place_for(uri, self._folder), disk=self._disk, earlier=earlier)
         largest = None
         if self._curator:  # it has set aside only the room that the catalogue says is needed
-            claim, largest = partial(self._copies.claim, uri), self._items[uri].bytes
+            claim, largest = partial(self._copies.claim, uri, earlier), self._items[uri].bytes
         on_end = partial(self._on_end, uri)
         return Order(self._user, uri, claim, now, on_end, seed=True, public=self.public, largest=largest)
 
@@ -143,6 +146,8 @@ class CatalogueMirror:
         order = self._fetching.pop(uri)
         if path:
             self._seeding[uri] = order
+            # If this fails it costs only room, and the next start tries again.
+            self._user.host.run("editions", partial(self._editions.add, path), ignore, ignore)
         else:
             self._waiting.append((uri, now + STALL_TIMEOUT))
         self._review(now)

@@ -3,6 +3,7 @@
 import contextlib
 import os
 from collections.abc import Iterator
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
@@ -33,6 +34,8 @@ if TYPE_CHECKING:
 @click.option(
     "--only", metavar="PATTERN", multiple=True, help="A file, folder or wildcard to fetch. Repeatable."
 )
+@click.option("--update", is_flag=True, help="Replace the earlier edition there, and fetch only what changed.")
+@click.option("--replace", metavar="NAME", help="Like --update, in a folder that holds several downloads.")
 @click.option("--seed", is_flag=True, help="Serve it to others too, during and after, until stopped.")
 @click.option(
     "--circuits", type=click.IntRange(1, MAX_FIXED_CIRCUITS), help="Fix how many circuits carry data."
@@ -45,6 +48,8 @@ def get(
     link: "ShareUri",
     to: str,
     only: tuple[str, ...],
+    update: bool,
+    replace: str | None,
     seed: bool,
     circuits: int | None,
     detach: bool,
@@ -58,6 +63,7 @@ def get(
 
     resume_data = ResumeData("get", os.path.abspath(to), str(link), seed=seed, circuits=circuits)
     resume_data.files, resume_data.only = [] if only else None, [*only]
+    resume_data.replace = Path(replace).name if replace else _only_download_in(Path(to)) if update else None
     if detach:
         added = (daemon_of(common) or Remote(common.home)).add(resume_data)
         emit({"event": "added"} | added) if common.json else result(added["id"])
@@ -123,6 +129,16 @@ def ping(common: Common, link: "ShareUri", interval: float) -> None:
     perform_here(
         common, "ping", [Ping(str(link), interval)], Limits(), emit_event if common.json else Narrator()
     )
+
+
+def _only_download_in(folder: Path) -> str | None:
+    from lanternfish.store import LOCAL, StoreError
+    from lanternfish.store.update import only_download_in
+
+    try:
+        return only_download_in(LOCAL.resolve(folder), LOCAL)
+    except StoreError as error:
+        raise Refused(str(error)) from None
 
 
 @contextlib.contextmanager

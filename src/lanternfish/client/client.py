@@ -10,7 +10,7 @@ from typing import Any
 
 from lanternfish.client.download_queue import MAX_AT_ONCE, MAX_CHECKS_AT_ONCE, DownloadQueue
 from lanternfish.client.errands import Errand, Request
-from lanternfish.client.events import Event, Waiting, from_json
+from lanternfish.client.events import Event, Saved, Waiting, from_json
 from lanternfish.client.storage import MIXED_SHARES, Storage
 from lanternfish.client.task import Task, new_id
 from lanternfish.client.transfers import Get, ResumeData, Share, Transfer
@@ -162,6 +162,8 @@ class Client:
         for task in tasks:
             with task.contained(now):
                 task.hear(event, now)
+        if isinstance(event, Saved) and any(isinstance(task, Get) for task in tasks):
+            self._retire_editions_before(event, now)
         for listener in self.listeners:
             listener(event, tasks, now)
 
@@ -201,6 +203,11 @@ class Client:
         self.user.stand_by(False, now)
         for task in *self.transfers.values(), *self.errands.values():
             task.stop(now)
+
+    def _retire_editions_before(self, saved: Saved, now: float) -> None:
+        for other in list(self.transfers.values()):
+            if other.resume_data.saved == saved.path and other.link != saved.link:
+                self.remove(other, now)
 
     def _admit(self, resume_data: ResumeData) -> Transfer:
         kind: Callable[[Client, ResumeData], Transfer] = Get if resume_data.kind == "get" else Share

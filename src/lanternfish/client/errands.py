@@ -1,6 +1,7 @@
 """Work that lasts only as long as somebody waits for it, and so is never written down."""
 
 import shutil
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -10,9 +11,10 @@ from lanternfish import system
 from lanternfish.client.events import Event, Failed, Listed, ManifestArrived, Outdated, Waiting
 from lanternfish.client.task import Owner, Task
 from lanternfish.host import ignore
-from lanternfish.manifest import ShareUri
+from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.runtime.errors import Refused
 from lanternfish.store import Destination
-from lanternfish.swarm.download import Download, store_queue
+from lanternfish.swarm.download import Download, OnDemand, store_queue
 
 if TYPE_CHECKING:
     from lanternfish.archive.order import Order
@@ -50,7 +52,12 @@ class Ping:
     interval: float
 
 
-Request = ListFiles | FetchCopies | UpdateCatalogues | Ping
+@dataclass(frozen=True, slots=True)
+class ReadPieces:
+    link: str = field(repr=False)
+
+
+Request = ReadPieces | ListFiles | FetchCopies | UpdateCatalogues | Ping
 
 
 class Errand(Task):
@@ -65,6 +72,8 @@ class Errand(Task):
                 return _Copying(owner, id, request)
             case UpdateCatalogues():
                 return _Updating(owner, id, request)
+            case ReadPieces():
+                return Reading(owner, id, request)
             case Ping():
                 return _Pinging(owner, id, request)
 
@@ -222,6 +231,41 @@ class _Updating(Errand):
 
     def _clear_scratch(self) -> None:
         shutil.rmtree(system.native(self._scratch()), ignore_errors=True)
+
+
+class Reading(Errand):
+    """For a program in the same process, which asks for pieces until it removes the errand."""
+
+    def __init__(self, owner: Owner, id: str, request: ReadPieces) -> None:
+        super().__init__(owner, id)
+        self.on_news: Callable[[float], object] = ignore
+        self._uri = ShareUri.parse(request.link)
+        self._pieces: OnDemand | None = None
+
+    def manifest(self, now: float) -> Manifest | None:
+        return self._source().manifest
+
+    def parcel(self, pieces: Sequence[int], now: float) -> bytes | None:
+        """Of the first of these, if it has arrived. The others are fetched after it."""
+        self._source().want(pieces, now)
+        return self._source().parcel(pieces[0])
+
+    def waiting(self, now: float) -> str | None:
+        return self._source().waiting(now)
+
+    def stop(self, now: float) -> None:
+        super().stop(now)
+        if self._pieces:
+            self._pieces.close(now)
+        self._pieces = None
+
+    def _begin(self, now: float) -> None:
+        self._pieces = self._owner.user.on_demand(self._uri, now, lambda now: self.on_news(now))
+
+    def _source(self) -> OnDemand:
+        if not self._pieces or self._pieces.refusal:
+            raise Refused((self._pieces and self._pieces.refusal) or self.error or "The reading has stopped.")
+        return self._pieces
 
 
 class _Pinging(Errand):

@@ -70,6 +70,7 @@ class ResumeData:
     paths: list[str] = field(default_factory=list)  # all that a catalogue is to list; its title is `name`
     links: list[str] = field(default_factory=list, repr=False)  # theirs, once the edition has been signed
     publisher: str | None = None
+    replace: str | None = None  # the name of the download in `path` of which this is a new edition
     disk: int | None = None  # the bytes that a mirror may fill
     rules: Rules = AS_BEFORE  # what a share or a catalogue leaves out
     descriptions: dict[str, str] = field(default_factory=dict)  # of a catalogue's paths
@@ -334,10 +335,11 @@ class Get(Transfer):
         """Takes on a second request for the same download."""
         resume_data = self.resume_data
         same_way = (asked.seed, asked.circuits) == (resume_data.seed, resume_data.circuits)
-        if resume_data.saved or asked.only or not same_way:
+        if resume_data.saved or asked.only or asked.replace != resume_data.replace or not same_way:
             self.stop(now)  # to be started afresh, which also checks again whatever was saved
         resume_data.seed, resume_data.circuits = resume_data.seed or asked.seed, asked.circuits
         resume_data.only, resume_data.saved, resume_data.notice = resume_data.only + asked.only, None, None
+        resume_data.replace = asked.replace
         self.choose(asked.files, now)
 
     def choose(self, files: Iterable[int] | None, now: float) -> None:
@@ -395,7 +397,7 @@ class Get(Transfer):
                 resume_data.notice = event.message
                 self._owner.changed(now)
             case events.Saved() if not resume_data.only:
-                resume_data.saved = event.path
+                resume_data.saved, resume_data.replace = event.path, None
                 self._owner.advanced(now)
             case events.Failed():
                 self.stop(now)
@@ -513,7 +515,7 @@ class Get(Transfer):
 
     def _take_claim(self, begin: bool = False) -> Destination:
         self._drop_claim()
-        self._claim = Destination(self._uri, Path(self.resume_data.path), begin=begin)
+        self._claim = Destination(self._uri, Path(self.resume_data.path), begin=begin, replace=self.resume_data.replace)
         return self._claim
 
     def _hand_over(self) -> None:

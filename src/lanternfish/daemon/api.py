@@ -52,6 +52,7 @@ class GetParams(Params):
     only: list[str] = []
     seed: bool = False
     circuits: Annotated[int, msgspec.Meta(ge=1, le=MAX_FIXED_CIRCUITS)] | None = None
+    replace: str | None = None
 
 
 class RulesParams(Params, kw_only=True):
@@ -228,7 +229,7 @@ class Api:
             except OSError as error:
                 raise Refused(f"Cannot save there: {explain(error)}. Choose another folder.") from None
         resume_data = ResumeData("get", str(folder), str(link), seed=asked.seed, circuits=asked.circuits)
-        resume_data.mount = mount_point(folder)
+        resume_data.mount, resume_data.replace = mount_point(folder), asked.replace
         resume_data.files, resume_data.only = [] if asked.only else asked.files, asked.only
         return self._add(resume_data)
 

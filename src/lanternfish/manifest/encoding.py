@@ -75,6 +75,17 @@ def decode(encoded: bytes) -> tuple[str, list[File], bool]:
     return name, parser.files, marked or not looks_lone
 
 
+def name_in(remains: bytes) -> str | None:
+    """The name that a damaged manifest still seems to have."""
+    parser = _Parser(remains.rpartition(_BEFORE_NAME)[2])
+    try:
+        name = parser.name(())
+        parser.expect(_TAIL)
+    except BadManifest:
+        return None
+    return name
+
+
 class _Parser:
     def __init__(self, encoded: bytes) -> None:
         self._encoded = encoded

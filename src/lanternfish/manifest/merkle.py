@@ -64,6 +64,10 @@ class Tree:
     def tops(self) -> bytes:
         return self._rows[0]
 
+    def node(self, level: int, position: int) -> bytes:
+        """Empty if there is none. Level 0 is the pieces."""
+        return self._rows[level][position * HASH : (position + 1) * HASH] if level < len(self._rows) else b""
+
     def proof(self, position: int) -> bytes:
         siblings = []
         for level, row in enumerate(self._rows[:-1]):

@@ -81,11 +81,13 @@ class Driver:
         """On the loop: makes `run` return at that time, unless it is already due to return sooner."""
         self._stop_timer.set_by(when)
 
-    def run(self, node: Node) -> None:
-        sys.setswitchinterval(SWITCH_INTERVAL)
-        gc.freeze()  # what was imported lives for ever, and need not be searched again
-        gc.set_threshold(*GC_THRESHOLDS)
-        gc.enable()
+    def run(self, node: Node, *, as_guest: bool = False) -> None:
+        """As a guest in somebody else's program, it leaves the interpreter's settings alone."""
+        if not as_guest:
+            sys.setswitchinterval(SWITCH_INTERVAL)
+            gc.freeze()  # what was imported lives for ever, and need not be searched again
+            gc.set_threshold(*GC_THRESHOLDS)
+            gc.enable()
         try:
             self._loop(node)
         finally:

@@ -51,6 +51,7 @@ class Remote:
                 "only": asked.only,
                 "seed": asked.seed,
                 "circuits": asked.circuits,
+                "replace": asked.replace,
             },
             "share": {"path": asked.path, "public": asked.public} | rules,
             "publish": {

@@ -8,6 +8,7 @@
     DIR/.lanternfish/ID/draft          becomes DIR/NAME
     DIR/.lanternfish/ID/saved          which files have been published
     DIR/.lanternfish/ID/leaving-N      while file N is being taken out of view
+    DIR/.lanternfish/ID/updating-N     while it is replacing an earlier edition
     DIR/.lanternfish/replaced/         saved files that had changed, as they were before being mended
 
 The staging folder is beside the result because a rename is atomic only within one file system. It stays after
@@ -16,7 +17,7 @@ saving, so that the collection can be verified and served without asking anyone 
 
 import contextlib
 import errno
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, ShareUri, shown
@@ -25,8 +26,10 @@ from lanternfish.store.ledger import Ledger
 from lanternfish.store.patience import Patience
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.places import Places
-from lanternfish.store.saved import FORMAT, check_format, staging_name, stored_format
+from lanternfish.store.reuse import Reuse
+from lanternfish.store.saved import FORMAT, Holding, check_format, staging_name, stored_format
 from lanternfish.store.source import STAGING, StoreError, read_or_nothing, require
+from lanternfish.store.update import Update
 from lanternfish.wire.stamps import STAMP_FILE, write_stamp
 
 # Far above a destination there may be folders that cannot be read, or that are not on a disk at all.
@@ -42,11 +45,19 @@ class Destination:
         disk: Disk = LOCAL,
         repair: bool = False,
         begin: bool = True,
+        replace: str | None = None,
+        earlier: Callable[[str], Holding | None] | None = None,
     ) -> None:
         """With `repair`, a saved file whose size has changed is mended, and not taken for someone's edit.
 
         Without `begin`, the download must be there already, and nothing is made in its absence.
+
+        `replace` names the download in this directory of which this is a new edition. `earlier` finds an
+        edition elsewhere, which is only read. Pieces are taken from no other collection.
         """
+        self.reuse: Reuse | None = None  # of an earlier edition, by the store that was last opened
+        self._replace = replace
+        self._earlier = earlier
         self.uri = uri
         self.directory = disk.resolve(directory)
         self._disk = disk
@@ -88,6 +99,11 @@ class Destination:
         require(disk, self._staging)
         if files is not None and not all(0 <= file < len(manifest.files) for file in files):
             raise StoreError(f"{manifest.name} has no such file; choose from its list")
+        if self._replace not in (None, manifest.name):
+            raise StoreError(
+                f"this link is to {manifest.name}, and not to an edition of {shown(self._replace or '')};"
+                " nothing was changed"
+            )
         # Even folders that were there already: the run that made them may have been killed just afterwards.
         for folder in self._staging.parents:
             try:
@@ -96,7 +112,10 @@ class Destination:
                 if error.errno not in _NOT_OURS_TO_SYNC:
                     raise
         places = Places(disk, manifest, self._staging / "draft", below(self.directory, manifest.name))
-        store = PieceStore(disk, manifest, self._ledger, places, files, self._repair)
+        update = Update.under_way(disk, manifest, self._staging)
+        if self._replace and not update:
+            update = Update.begin(disk, manifest, self._staging)
+        store = PieceStore(disk, manifest, self._ledger, places, files, self._repair, update)
         if self._stored() != manifest.encoded:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
         if stored_format(disk, self._staging) < FORMAT:
@@ -104,6 +123,10 @@ class Destination:
             disk.write(self._staging / STAMP_FILE, 0, stamp, len(stamp))
             disk.sync(self._staging / STAMP_FILE)
         places.sync([path, self._staging])
+        self.reuse = None
+        if store.wanted() - store.pieces():
+            earlier = update.earlier() if update else self._earlier and self._earlier(manifest.name)
+            self.reuse = Reuse(disk, store, earlier) if earlier else None
         return store
 
     def rest(self) -> None:

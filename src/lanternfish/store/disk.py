@@ -54,6 +54,11 @@ class Disk(Protocol):
     def rename(self, old: Path, new: Path) -> None:
         """Atomic, and raises FileExistsError rather than replace anything."""
 
+    def link_over(self, original: Path, copy: Path, scratch: Path) -> None:
+        """Atomically makes `copy` another name of the original, which becomes read-only."""
+
+    def is_same_file(self, one: Path, other: Path) -> bool: ...
+
     def remove(self, path: Path) -> None:
         """A file or an empty folder."""
 
@@ -132,6 +137,18 @@ class LocalDisk:
 
     def rename(self, old: Path, new: Path) -> None:
         system.rename(old, new)
+
+    def link_over(self, original: Path, copy: Path, scratch: Path) -> None:
+        if self.stat(scratch):
+            system.remove(scratch)
+        os.link(system.native(original), system.native(scratch))
+        os.chmod(system.native(scratch), os.lstat(system.native(scratch)).st_mode & 0o555)
+        system.sync(scratch.parent)
+        system.replace(scratch, copy)
+
+    def is_same_file(self, one: Path, other: Path) -> bool:
+        there = self.stat(one) and self.stat(other)
+        return bool(there and os.path.samestat(os.lstat(system.native(one)), os.lstat(system.native(other))))
 
     def remove(self, path: Path) -> None:
         system.remove(path)

@@ -19,6 +19,7 @@ from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.places import Places
 from lanternfish.store.saved import note_saved, saved_at
 from lanternfish.store.source import Damaged, hash_pieces, read_or_nothing, read_parcel, require
+from lanternfish.store.update import Update
 
 
 class PieceStore:
@@ -32,10 +33,13 @@ class PieceStore:
         places: Places,
         files: Collection[int] | None,
         repair: bool,
+        update: Update | None = None,
     ) -> None:
         self.manifest = manifest
         self.path = places.final
         self.set_aside = places.set_aside  # where saved files are that had changed; it only grows
+        self.replaced: Path | None = None  # what is left of an earlier edition, once this one is saved
+        self._update = update
         self._disk = disk
         self._ledger = ledger
         self._places = places
@@ -46,7 +50,7 @@ class PieceStore:
         self._named: set[int] = set()  # large drafts whose names are known to be synced
         self._held = PieceSet(piece for piece in ledger.load() if 0 <= piece < manifest.piece_count)
         places.settle()
-        if self._held and not disk.stat(places.draft) and not disk.stat(places.final):
+        if self._held and not disk.stat(places.draft) and (not disk.stat(places.final) or self._is_waiting()):
             ledger.remove(self._held)
             self._held = PieceSet()
         self._unaudited = self._held.copy()
@@ -151,10 +155,14 @@ class PieceStore:
         self._unaudited.difference_update(pieces)
         return pieces
 
+    def _is_waiting(self) -> bool:
+        """For its name, which an earlier edition has until this one is whole."""
+        return bool(self._update and self._update.earlier())
+
     def _refuse_if_superseded(self) -> None:
         """What looks like damage to our files may be another edition, saved under the same name since."""
         latest = saved_at(self.path, self._disk) if self._disk.stat(self.path) else None
-        if latest and latest.manifest.uri != self.manifest.uri:
+        if latest and latest.manifest.uri != self.manifest.uri and not self._update:
             raise self._places.occupied(self.path)
 
     def _small_and_sound(self, index: int) -> bool:
@@ -200,8 +208,12 @@ class PieceStore:
                 for file in empty:
                     self._disk.write(places.path_of(file), 0, b"", 0)
                 places.sync([*map(places.path_of, empty), *folders])
+            if self._update:
+                self._update.make_way()
             places.show(self._files)
         note_saved(self._disk, self._staging, self.manifest, self._files)
+        if self._update:
+            self.replaced, self._update = self._update.finish(places.in_view), None
         return self.path
 
     def _take_stock(self) -> dict[int, int]:
@@ -210,7 +222,7 @@ class PieceStore:
         Returns the sizes of the drafts.
         """
         places, files = self._places, self.manifest.files
-        found, stranger = places.survey(places.final)
+        found, stranger = ({}, None) if self._is_waiting() else places.survey(places.final)
         drafts, _ = places.survey(places.draft)
         # A recorded file that has left the staging folder is one that we published.
         ours = {

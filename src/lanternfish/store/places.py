@@ -14,6 +14,7 @@ from lanternfish import system
 from lanternfish.manifest import PIECE, Manifest, shown
 from lanternfish.store.disk import Disk, Kind, Stat, remove_tree, walk
 from lanternfish.store.patience import Patience
+from lanternfish.store.saved import saved_at
 from lanternfish.store.source import REPLACED, StoreError, read_or_nothing
 
 # With a file's number, this names a marker: while that file is still in view, its draft is only a copy.
@@ -66,7 +67,8 @@ class Places:
         return found
 
     def occupied(self, path: Path) -> StoreError:
-        return StoreError(f"{shown(path)} holds other data; move it away, or choose another folder")
+        advice = "; if it is an earlier edition, use --update" if saved_at(self.final, self._disk) else ""
+        return StoreError(f"{shown(path)} holds other data; move it away, or choose another folder{advice}")
 
     def prepare(self, root: Path, files: Iterable[int]) -> list[Path]:
         """Makes the folders that these files need, and returns all those whose sync secures their names."""

@@ -5,8 +5,8 @@ from collections.abc import Callable, Iterable, Set
 from pathlib import Path
 from typing import Protocol
 
-from lanternfish.manifest import PIECE, Manifest, merkle
-from lanternfish.store.disk import Disk
+from lanternfish.manifest import PIECE, Manifest, Tree, merkle
+from lanternfish.store.disk import Disk, Kind
 from lanternfish.store.patience import Patience
 
 # Unfinished downloads and their records live in a folder of this name, beside the finished ones.
@@ -66,6 +66,18 @@ def hash_pieces(disk: Disk, path: Path, size: int) -> bytes:
         merkle.leaves(read_exactly(disk, path, at, min(PIECE, size - at))) for at in range(0, size, PIECE)
     )
     return b"".join([merkle.top(row, size) for row in rows])
+
+
+def has_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:
+    """Whether it is a plain file with just those bytes, and nobody wrote to it while it was read."""
+    if not (before := disk.stat(path)) or before[:2] != (Kind.FILE, size):
+        return False
+    try:
+        return Tree(hash_pieces(disk, path, size)).root == root and disk.stat(path) == before
+    except OSError as error:
+        if error.errno not in DAMAGE | {errno.EACCES}:
+            raise
+        return False
 
 
 def read_exactly(disk: Disk, path: Path, offset: int, size: int) -> bytes:

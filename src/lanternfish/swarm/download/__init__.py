@@ -6,8 +6,9 @@
 
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.download import Download, store_queue
+from lanternfish.swarm.download.on_demand import OnDemand
 from lanternfish.swarm.download.ping import Pinger
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.download.witness import Witness
 
-__all__ = ["ConnectionPool", "Download", "Pinger", "PoolOwner", "Throttle", "Witness", "store_queue"]
+__all__ = ["ConnectionPool", "Download", "OnDemand", "Pinger", "PoolOwner", "Throttle", "Witness", "store_queue"]

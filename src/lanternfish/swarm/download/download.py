@@ -158,7 +158,8 @@ class Download:
         self.store, self.held, self._wanted = opened
         self.total_bytes = self._size(self._wanted)
         self._progress(self._size(self.held))
-        self._want(self._wanted - self.held, now)
+        if not self._destination.reuse:
+            self._want(self._wanted - self.held, now)
         self._piece_writer = PieceWriter(
             self._host, self._disk_queue, self._destination, self.store, self.held, self._wanted, self
         )
@@ -179,10 +180,20 @@ class Download:
         self._piece_writer.keep(piece, parcel, now)
 
     def on_durable(self, pieces: list[int], now: float) -> None:
-        self.held.update(pieces)
-        self._progress(self._size(pieces))
         if self.fetch:
             self.fetch.table.finish(len(pieces))
+        self._gain(pieces, now)
+
+    def on_reused(self, stored: list[int], absent: list[int], now: float) -> None:
+        """An earlier edition had some pieces, and lacks others."""
+        self._moved_at = self.active_at = now
+        self._want(absent, now)
+        if stored:
+            self._gain(stored, now)
+
+    def _gain(self, pieces: list[int], now: float) -> None:
+        self.held.update(pieces)
+        self._progress(self._size(pieces))
         if self.seeding:
             self.seeding.gain(bits.of(pieces), now)
 
@@ -205,6 +216,9 @@ class Download:
     def on_saved(self, path: Path, now: float) -> None:
         self.saved = path
         self._stop_fetching(now)
+        if self.store and (kept := self.store.replaced):
+            message = f"What the new edition changed or left out, and any edits of yours, are kept in {kept}"
+            self._report("set_aside", path=str(kept), message=message)
         self._report("saved", path=str(path))
 
     def _report_set_aside(self) -> None:

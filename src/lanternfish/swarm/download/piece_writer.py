@@ -31,6 +31,8 @@ FRESH_FOR = 5.0
 class Owner(Protocol):
     def on_durable(self, pieces: list[int], now: float) -> None: ...
 
+    def on_reused(self, stored: list[int], absent: list[int], now: float) -> None: ...
+
     def on_damaged(self, pieces: list[int], now: float) -> None: ...
 
     def on_sound(self, pieces: list[int], now: float) -> None: ...
@@ -52,6 +54,7 @@ class PieceWriter:
         self._disk_queue = disk_queue
         self._destination = destination
         self._store = store
+        self._reuse = destination.reuse
         self._wanted = wanted
         self._lacking = wanted - held
         self._owner = owner
@@ -89,6 +92,8 @@ class PieceWriter:
         elif self._suspected:
             pieces, self._suspected = self._suspected, []
             self._disk_queue.run(partial(self._forget, pieces), self._on_forgotten)
+        elif self._reuse and self._reuse.has_work:
+            self._disk_queue.run(self._reuse.step, self._on_reused)
         elif now > self._fresh_until and self._is_ending(now):
             # A download can take days, and its disk can rot meanwhile.
             self._audited, self._fresh_until = False, math.inf
@@ -116,7 +121,14 @@ class PieceWriter:
         self._fetched += len(pieces)
         self._audited &= now > self._fresh_until  # once reading back has begun, it keeps up
         self._lacking.difference_update(pieces)
+        if self._reuse:
+            self._reuse.hear_of(pieces)
         self._owner.on_durable(pieces, now)
+        self.proceed(now)
+
+    def _on_reused(self, result: tuple[list[int], list[int]], now: float) -> None:
+        self._lacking.difference_update(result[0])
+        self._owner.on_reused(*result, now)
         self.proceed(now)
 
     def _forget(self, suspects: list[int]) -> tuple[list[int], list[int]]:

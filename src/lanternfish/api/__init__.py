@@ -1,0 +1,12 @@
+"""Lanternfish for Python programs. docs/python.md shows how to use it.
+
+These names are kept stable. The rest of the package is not.
+"""
+
+from lanternfish.api.lanternfish import Lanternfish
+from lanternfish.api.remote_file import RemoteFile
+from lanternfish.client.client import Limits
+from lanternfish.client.events import Progress
+from lanternfish.runtime.errors import Refused
+
+__all__ = ["Lanternfish", "Limits", "Progress", "Refused", "RemoteFile"]

@@ -1,0 +1,63 @@
+"""Ties a mirror's copy of a collection to the edition before it. Every call blocks.
+
+    DIR/.editions/HASH    for one name in one catalogue, the folder of the copy that was saved last
+
+So a new edition draws only on what the same catalogue listed under the same name, which is no secret.
+
+Files that two editions have in common become hard links, and read-only. Damage to one then reaches both, but
+neither takes that on trust: each checks what it reads against its own manifest, and mends a file by replacing
+it, never by writing to it.
+"""
+
+import contextlib
+import hashlib
+from pathlib import Path
+
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.store import STAGING, Disk, Holding, below, saved_at
+from lanternfish.store.source import has_root, read_or_nothing
+
+_MAX_NOTE = 64
+
+
+class Editions:
+    def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri) -> None:
+        self._disk = disk
+        self._folder = folder
+        self._key = catalogue.key
+
+    def latest(self, name: str) -> Holding | None:
+        place = read_or_nothing(self._disk, self._note(name), 0, _MAX_NOTE)
+        if not place.isalnum():
+            return None
+        return saved_at(below(self._disk.resolve(self._folder / place.decode()), name), self._disk)
+
+    def add(self, path: Path) -> None:
+        """Once a copy is saved there. On a disk without hard links, each edition keeps its own files."""
+        disk = self._disk
+        if not (new := saved_at(path, disk)):
+            return
+        earlier, note = self.latest(new.manifest.name), self._note(new.manifest.name)
+        if earlier and earlier.path == path:
+            return
+        if earlier:
+            with contextlib.suppress(OSError):
+                self._store_once(earlier, new)
+        place = path.parent.name.encode()
+        disk.make_folder(note.parent)
+        disk.write(note, 0, place, len(place))
+        for synced in note, note.parent, disk.resolve(self._folder):
+            disk.sync(synced)
+
+    def _store_once(self, earlier: Holding, new: Holding) -> None:
+        disk, scratch = self._disk, new.path.parent / STAGING / "link"
+        by_root = {earlier.manifest.files[file].root: earlier.path_of(file) for file in earlier.files}
+        for file in new.files:
+            (_, size, root), copy = new.manifest.files[file], new.path_of(file)
+            if not (size and (original := by_root.get(root))) or disk.is_same_file(original, copy):
+                continue
+            if has_root(disk, original, size, root) and has_root(disk, copy, size, root):
+                disk.link_over(original, copy, scratch)
+
+    def _note(self, name: str) -> Path:
+        return self._folder / ".editions" / hashlib.sha256(self._key + name.encode()).hexdigest()[:32]

@@ -1,0 +1,135 @@
+"""Puts a new edition in the place of an earlier one, so that no moment shows a mixture of the two.
+
+    DIR/.lanternfish/ID/updating-N              this download may replace what is under its name
+    DIR/.lanternfish/replaced/ID-earlier-N/     the earlier edition and its record, once they have made way
+
+The earlier edition is not touched until the new one is whole in its draft. Then it leaves by one rename, and
+the draft takes its name by another. Only after that are the files that people added brought back, and those
+deleted of which the new edition has an exact copy. Each step can be repeated, so a restart runs them all.
+"""
+
+import contextlib
+import errno
+import itertools
+import re
+from collections.abc import Collection
+from pathlib import Path
+
+from lanternfish.manifest import Manifest, shown
+from lanternfish.store.disk import Disk, Kind, below, remove_tree, walk
+from lanternfish.store.saved import Holding, check_format, records_in, saved_at, saved_in
+from lanternfish.store.source import REPLACED, STAGING, StoreError, has_root
+
+_MARKER = "updating-"
+
+
+def only_download_in(folder: Path, disk: Disk) -> str | None:
+    """Its name. With several the user must choose, or else whoever made the link would."""
+    names = sorted({one.manifest.name for one in saved_in(folder, disk) if disk.stat(one.path)})
+    if len(names) > 1:
+        raise StoreError(
+            f"{shown(folder)} holds several downloads; say which one this is a new edition of,"
+            f" as in --replace {shown(names[0])}"
+        )
+    return names[0] if names else None
+
+
+class Update:
+    def __init__(self, disk: Disk, manifest: Manifest, staging: Path, number: int) -> None:
+        self._disk = disk
+        self._manifest = manifest
+        self._marker = staging / f"{_MARKER}{number}"
+        self._final = below(staging.parent.parent, manifest.name)
+        self._aside = staging.with_name(REPLACED) / f"{staging.name[:8]}-earlier-{number}" / self._final.name
+
+    @classmethod
+    def under_way(cls, disk: Disk, manifest: Manifest, staging: Path) -> "Update | None":
+        markers = (re.fullmatch(f"{_MARKER}([0-9]+)", name) for name in disk.names(staging))
+        return next((cls(disk, manifest, staging, int(marker[1])) for marker in markers if marker), None)
+
+    @classmethod
+    def begin(cls, disk: Disk, manifest: Manifest, staging: Path) -> "Update | None":
+        """None if there is no earlier edition to replace."""
+        updates = (cls(disk, manifest, staging, number) for number in itertools.count(1))
+        update = next(update for update in updates if not disk.stat(update._aside.parent))
+        if not update.earlier():
+            return None
+        disk.write(update._marker, 0, b"", 0)
+        return update
+
+    def earlier(self) -> Holding | None:
+        """For as long as it has the name."""
+        latest = saved_at(self._final, self._disk) if self._disk.stat(self._final) else None
+        return latest if latest and latest.manifest.uri != self._manifest.uri else None
+
+    def make_way(self) -> None:
+        disk, staging, root = self._disk, self._marker.parent, self._aside.parent
+        # Their records go too, or a check would hold the new files to an old manifest.
+        records = [
+            record.path
+            for record in records_in(self._final.parent, disk)
+            if record.saved and record.path != staging
+            if (manifest := record.manifest()) and manifest.name == self._manifest.name
+        ]
+        for folder in root.parent, root, root / STAGING:
+            disk.make_folder(folder)
+            disk.sync(folder.parent)
+        with contextlib.ExitStack() as locks:
+            for record in records:
+                check_format(disk, record)
+                try:
+                    locks.callback(disk.lock(record / "lock"))
+                except BlockingIOError:
+                    raise OSError(errno.EBUSY, "another command is using the earlier edition") from None
+            if self.earlier():
+                if disk.stat(self._aside):
+                    raise StoreError(f"{shown(self._aside)} is in the way of the earlier edition; move it")
+                disk.rename(self._final, self._aside)
+        for folder in root, self._final.parent:
+            disk.sync(folder)
+        for record in records:
+            disk.rename(record, root / STAGING / record.name)
+        for folder in root / STAGING, staging.parent:
+            disk.sync(folder)
+
+    def finish(self, in_view: Collection[int]) -> Path | None:
+        """Once the new edition is saved. Returns where all that it replaced is kept, if there is any."""
+        disk, root = self._disk, self._aside.parent
+        if earlier := saved_at(self._aside, disk):
+            self._sort_out(earlier, {self._manifest.files[file].root for file in in_view})
+        if not (kept := disk.stat(self._aside)):
+            remove_tree(disk, root)
+        if disk.stat(self._marker):
+            disk.remove(self._marker)
+        disk.sync(self._marker.parent)
+        return self._aside if kept else None
+
+    def _sort_out(self, earlier: Holding, roots: Collection[bytes]) -> None:
+        disk = self._disk
+        listed = {earlier.path_of(index): file for index, file in enumerate(earlier.manifest.files)}
+        new = Holding(self._final, self._manifest, range(len(self._manifest.files)))
+        files = {new.path_of(file) for file in new.files}
+        folders = {folder for parent in {path.parent for path in files} for folder in (parent, *parent.parents)}
+        for parts, entry in reversed(list(walk(disk, self._aside))):
+            path, home = self._aside.joinpath(*parts), self._final.joinpath(*parts)
+            if entry.kind is Kind.FOLDER:
+                if not disk.names(path):
+                    if (twin := disk.stat(home)) and twin.kind is Kind.FOLDER:
+                        disk.sync(home)  # what has moved out must not go with the folder, in a power cut
+                    disk.remove(path)
+            elif file := listed.get(path):
+                if file.root in roots and has_root(disk, path, file.size, file.root):
+                    disk.remove(path)
+            elif home not in folders and files.isdisjoint([home, *home.parents]):
+                self._bring_back(path, parts)
+
+    def _bring_back(self, path: Path, parts: tuple[str, ...]) -> None:
+        disk, home = self._disk, self._final.joinpath(*parts)
+        for folder in [self._final.joinpath(*parts[:depth]) for depth in range(len(parts))]:
+            if (entry := disk.stat(folder)) and entry.kind is not Kind.FOLDER:
+                return
+            disk.make_folder(folder)
+            disk.sync(folder.parent)
+        if not disk.stat(home):
+            disk.rename(path, home)
+            disk.sync(home.parent)

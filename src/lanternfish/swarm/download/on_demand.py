@@ -1,0 +1,86 @@
+"""Fetches a collection's pieces as a reader comes to them, and keeps only the latest, in memory."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from lanternfish.host import Host
+from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.swarm import bits
+from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
+from lanternfish.swarm.download.fetch import Fetch
+from lanternfish.swarm.download.throttle import Throttle
+
+MAX_CACHED = 128  # pieces, or 32 MiB; the one that was used longest ago makes way
+
+
+class OnDemand:
+    """Calls `on_news` when the manifest or a piece has arrived, and when the collection is refused."""
+
+    def __init__(
+        self,
+        host: Host,
+        uri: ShareUri,
+        new_pool: Callable[[PoolOwner, float], ConnectionPool],
+        throttle: Throttle,
+        now: float,
+        on_news: Callable[[float], object],
+    ) -> None:
+        self.manifest: Manifest | None = None
+        self.refusal: str | None = None
+        self._host = host
+        self._uri = uri
+        self._on_news = on_news
+        self._cache: dict[int, bytes] = {}
+        self._asked: set[int] = set()
+        self._fetch = Fetch(
+            host,
+            uri,
+            new_pool,
+            throttle,
+            now,
+            seeding=False,
+            on_manifest=self._on_encoded_manifest,
+            on_piece=self._on_piece,
+        )
+        self._fetch.want_manifest()
+
+    def want(self, pieces: Sequence[int], now: float) -> None:
+        """These come next, in order."""
+        assert self.manifest
+        missing = [piece for piece in pieces if piece not in self._cache]
+        if new := [piece for piece in missing if piece not in self._asked]:
+            self._asked.update(new)
+            self._fetch.want(self.manifest, bits.of(new), now)
+        self._fetch.prefer(missing)
+
+    def parcel(self, piece: int) -> bytes | None:
+        """It has been checked against the link."""
+        if piece in self._cache:
+            self._cache[piece] = self._cache.pop(piece)
+        return self._cache.get(piece)
+
+    def waiting(self, now: float) -> str | None:
+        wait = self._fetch.pool.waiting(now)
+        return wait.cause if wait else None
+
+    def close(self, now: float) -> None:
+        self._fetch.close(now)
+
+    def _on_encoded_manifest(self, encoded: bytes, now: float) -> None:
+        self._host.run("check", partial(Manifest.parse, encoded, self._uri), self._on_manifest, self._refuse)
+
+    def _on_manifest(self, manifest: Manifest, now: float) -> None:
+        self.manifest = manifest
+        self._on_news(now)
+
+    def _refuse(self, error: Exception, now: float) -> None:
+        self.refusal = f"This collection is refused: {error}"
+        self._on_news(now)
+
+    def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
+        self._fetch.table.finish()
+        self._asked.discard(piece)
+        self._cache[piece] = parcel
+        if len(self._cache) > MAX_CACHED:
+            del self._cache[next(iter(self._cache))]
+        self._on_news(now)
