@@ -21,6 +21,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.store import SharedPath, StoreError
 from lanternfish.wire import Malformed
+from lanternfish.wire.sizes import CHUNK
 
 SECRET = bytes(range(32))
 URI = CatalogueUri.of(SECRET)
@@ -179,6 +180,23 @@ def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
     mirror.mirror()
     reader = world.downloader(REVISED_MAPS)
     world.sim.run_until(lambda: reader.saved_at, 90)
+
+
+def test_a_mirror_fetches_and_stores_only_what_a_new_edition_has_changed(world):
+    old, new = Original.make("tapes", [3_000_000, 5]), Original.make("tapes", [3_000_000, 6])
+    world.seeder(old), world.seeder(new)
+    publisher = Person(world).announce(*signed(100, listing(old)))
+    mirror, received = Person(world).mirror(), []
+    world.sim.run_until(lambda: mirror.machine.reported("mirrored"), 150)
+    world.sim.run(1)
+    mirror.mirror()
+    world.sim.taps.append(lambda _, to, *rest: received.append(to == mirror.machine.address))
+    publisher.announce(*signed(200, listing(new)))
+    world.sim.run_until(lambda: mirror.has(new), 150)
+    world.sim.run(1)
+    assert mirror.has(old) and 0 < sum(received) * CHUNK < 1_500_000
+    large = (place_for(one.uri, HOME) / "tapes" / next(iter(one.files)) for one in (old, new))
+    assert mirror.disk.is_same_file(*large)
 
 
 @pytest.mark.parametrize("thin", ["line", "limit"])

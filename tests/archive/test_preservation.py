@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import os
 import shutil
+import time
 from pathlib import Path
 from random import Random
 
@@ -10,10 +12,12 @@ import bagit
 import pytest
 
 from lanternfish.archive import bags
+from lanternfish.archive.editions import Editions
 from lanternfish.archive.fixity import Findings, Log, check, expected_at
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.repair import Repair
 from lanternfish.manifest import PIECE, Manifest
-from lanternfish.store import LOCAL, STAGING, Destination, SharedPath, StoreError
+from lanternfish.store import LOCAL, STAGING, Destination, SharedPath, StoreError, staging_name
 from tests.store.rig import contents, put, rot
 
 FILES = {"a 100%": b"0123456789", "data/empty": b"", "data/é.tif": Random(0).randbytes(4 * PIECE), "z": b"z"}
@@ -230,6 +234,47 @@ def test_harm_to_its_records_does_not_make_a_damaged_download_intact(archive, re
     else:
         with pytest.raises(StoreError, match="cannot be checked"):
             archive.expected(path)
+
+
+@pytest.mark.parametrize("at", [20, -24, None])
+def test_a_damaged_record_does_not_hand_the_check_to_an_older_edition(archive, at):
+    path = archive.download()
+    shutil.rmtree(path)
+    archive.shared_path = SharedPath.open(put(archive.original, {"z": b"revised"}))
+    archive.download()
+    record = path.parent / STAGING / staging_name(archive.shared_path.manifest.uri)
+    os.utime(record / "saved", (time.time() + 5,) * 2)
+    (record / "manifest").unlink() if at is None else rot(record / "manifest", at)
+    with pytest.raises(StoreError, match="newer edition"):
+        archive.expected(path)
+
+
+def test_a_damaged_record_of_another_collection_does_not_stop_the_check(archive):
+    path = archive.download()
+    archive.shared_path = SharedPath.open(put(archive.root / "origin/talk", {"a": b"a"}))
+    archive.download()
+    record = path.parent / STAGING / staging_name(archive.shared_path.manifest.uri)
+    os.utime(record / "saved", (time.time() + 5,) * 2)
+    rot(record / "manifest", 20)
+    assert not check(archive.expected(path)).unsound
+
+
+def test_editions_that_share_a_file_each_notice_its_damage_and_are_mended_apart(archive):
+    editions, paths = Editions(LOCAL, archive.root, CatalogueUri.of(bytes(32))), []
+    for number in "123":
+        archive.shared_path = SharedPath.open(put(archive.original, {"z": number.encode()}))
+        uri = archive.shared_path.manifest.uri
+        archive.fetch(Destination(uri, archive.root / number))
+        paths.append(archive.root / number / "maps")
+        editions.add(paths[-1])
+    shared = paths[0] / "data/é.tif"
+    assert shared.stat().st_nlink == 3 and not shared.stat().st_mode & 0o222
+    shared.chmod(0o644)
+    rot(shared)
+    assert [check(archive.expected(path)).damaged for path in paths] == [[2]] * 3
+    assert archive.mend(paths[2])[0] == {1}
+    assert [check(archive.expected(path)).damaged for path in paths] == [[2], [2], []]
+    assert Editions(LOCAL, archive.root, CatalogueUri.of(bytes(range(32)))).latest("maps") is None
 
 
 def test_without_its_marks_a_lost_file_is_not_taken_for_one_never_chosen(archive):

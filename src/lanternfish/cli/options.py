@@ -20,7 +20,8 @@ from click.core import ParameterSource
 from lanternfish.cli.output import remark
 from lanternfish.directory import Network, parse_address
 from lanternfish.directory.versions import Release
-from lanternfish.runtime import Home, Refused, explain, units
+from lanternfish.runtime import Home, Refused, units
+from lanternfish.session.network_file import NETWORK_FILE, read_network
 
 if TYPE_CHECKING:
     from lanternfish.manifest import ShareUri
@@ -28,9 +29,6 @@ if TYPE_CHECKING:
 Function = Callable[..., Any]
 
 SETTINGS_FILE = "settings.toml"
-NETWORK_FILE = "network.toml"
-BUNDLED_NETWORK = Path(sys.prefix, NETWORK_FILE)  # for a home that knows no network yet
-MAX_NETWORK_FILE = 1 << 16
 MAX_LINK = 1024
 
 TESTING_WARNING = "Warning: this is a --testing network. Do not rely on it to hide anybody."
@@ -111,16 +109,7 @@ class Common:
     @functools.cached_property
     def _network(self) -> Network:
         """Read only once, since the file may be a pipe."""
-        path = self.network_file or self.home.path / NETWORK_FILE
-        if self.network_file is None and not path.exists() and not (path := BUNDLED_NETWORK).exists():
-            raise Refused("No network is known yet. Name its file once, with --network FILE.")
-        try:
-            with open(path, "rb") as file:
-                return Network.parse(file.read(MAX_NETWORK_FILE).decode(errors="replace"))
-        except OSError as error:
-            raise Refused(f"Cannot read the network file {explain(error)}. Name it with --network.") from None
-        except ValueError as error:
-            raise Refused(f"{path}: {error}") from None
+        return read_network(self.home, self.network_file)
 
     def remember(self, network: Network) -> None:
         """Saves naming the network file next time. Blocks."""

@@ -13,7 +13,7 @@ from lanternfish.cli.output import Narrator, emit_event
 from lanternfish.host import Event, Node, ignore
 from lanternfish.runtime import ControlServer, Driver, Refused, Udp
 from lanternfish.runtime.control_socket import Answerer
-from lanternfish.runtime.udp import has_route
+from lanternfish.session.network_file import reaches_by_ipv4
 from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
@@ -46,11 +46,7 @@ class Process(contextlib.ExitStack):
             undo.callback(self.driver.close)
             self.enter_context(undo.pop_all())
         self.host = self.driver.host
-        # With no route of either kind we are merely offline, and IPv4 is the likelier to come back.
-        self.host.has_ipv4 = not any(
-            member.address6 and has_route(member.address6) and not has_route(member.address)
-            for member in self.network.authorities
-        )
+        self.host.has_ipv4 = reaches_by_ipv4(self.network)
         self.show: Callable[[Event, float], object] = emit_event if common.json else Narrator()
         self.driver.listeners.append(lambda event, now: self.show(event, now))
         self.signalled = False

@@ -34,7 +34,9 @@ if TYPE_CHECKING:
 @click.option(
     "--only", metavar="PATTERN", multiple=True, help="A file, folder or wildcard to fetch. Repeatable."
 )
-@click.option("--update", is_flag=True, help="Replace the earlier edition there, and fetch only what changed.")
+@click.option(
+    "--update", is_flag=True, help="Replace the earlier edition there, and fetch only what changed."
+)
 @click.option("--replace", metavar="NAME", help="Like --update, in a folder that holds several downloads.")
 @click.option("--seed", is_flag=True, help="Serve it to others too, during and after, until stopped.")
 @click.option(

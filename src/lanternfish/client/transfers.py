@@ -515,7 +515,9 @@ class Get(Transfer):
 
     def _take_claim(self, begin: bool = False) -> Destination:
         self._drop_claim()
-        self._claim = Destination(self._uri, Path(self.resume_data.path), begin=begin, replace=self.resume_data.replace)
+        self._claim = Destination(
+            self._uri, Path(self.resume_data.path), begin=begin, replace=self.resume_data.replace
+        )
         return self._claim
 
     def _hand_over(self) -> None:

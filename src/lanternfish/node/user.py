@@ -15,7 +15,15 @@ from lanternfish.rendezvous.client import PreemptiveCircuits
 from lanternfish.rendezvous.service import Listener
 from lanternfish.store import Destination, Source
 from lanternfish.swarm import bits
-from lanternfish.swarm.download import ConnectionPool, Download, OnDemand, Pinger, PoolOwner, Throttle, Witness
+from lanternfish.swarm.download import (
+    ConnectionPool,
+    Download,
+    OnDemand,
+    Pinger,
+    PoolOwner,
+    Throttle,
+    Witness,
+)
 from lanternfish.swarm.upload import Seeder, Seeding
 from lanternfish.transport import Downlink
 
@@ -129,7 +137,9 @@ class UserNode:
         return Witness(self.host, manifest, new_pool, self._throttle, now, on_verdict)
 
     def on_demand(self, uri: ShareUri, now: float, on_news: Callable[[float], object]) -> OnDemand:
-        new_pool = partial(ConnectionPool, self.host, self.circuits(Side.DOWNLOAD), self.directory_client, uri)
+        new_pool = partial(
+            ConnectionPool, self.host, self.circuits(Side.DOWNLOAD), self.directory_client, uri
+        )
         return OnDemand(self.host, uri, new_pool, self._throttle, now, on_news)
 
     def stand_by(self, wanted: bool, now: float) -> None:

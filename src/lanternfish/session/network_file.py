@@ -1,15 +1,19 @@
 """Which network a node is to join."""
 
+import sys
 from pathlib import Path
 
 from lanternfish.directory import Network
 from lanternfish.runtime import Home, Refused, explain
 from lanternfish.runtime.udp import has_route
 
-@@CONSTS@@
+NETWORK_FILE = "network.toml"
+BUNDLED_NETWORK = Path(sys.prefix, NETWORK_FILE)  # for a home that knows no network yet
+MAX_NETWORK_FILE = 1 << 16
+
 
 def read_network(home: Home, named: Path | None) -> Network:
-    """From the file that is named, or else the one that the home remembers, or else the one that came with us."""
+    """From the named file, or else the one that the home remembers, or else the bundled one."""
     path = named or home.path / NETWORK_FILE
     if named is None and not path.exists() and not (path := BUNDLED_NETWORK).exists():
         raise Refused("No network is known yet. Name its file once, with --network FILE.")

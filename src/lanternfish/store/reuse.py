@@ -1,8 +1,8 @@
 """Takes from an earlier edition the pieces that a new one has in common with it.
 
-A file is matched by its root, so it may have moved. A large file that has changed is compared with its namesake
-tree against tree: the proof in one fetched piece gives the hashes of all the subtrees beside it, and only those
-that differ are looked into further. So a seeder needs to know nothing of editions.
+A file is matched by its root, so it may have moved. A large file that has changed is compared with its
+namesake, tree against tree: the proof in one fetched piece gives the hashes of all the subtrees beside it,
+and only those that differ are looked into further. So a seeder needs to know nothing of editions.
 
 A seeder sees which pieces are not asked for. So only files that the earlier manifest lists are looked at, and
 only while they still match it. Every piece is checked against the new manifest before it is stored.

@@ -97,8 +97,10 @@ class Update:
         disk, root = self._disk, self._aside.parent
         if earlier := saved_at(self._aside, disk):
             self._sort_out(earlier, {self._manifest.files[file].root for file in in_view})
+        disk.sync(root)
         if not (kept := disk.stat(self._aside)):
             remove_tree(disk, root)
+            disk.sync(root.parent)
         if disk.stat(self._marker):
             disk.remove(self._marker)
         disk.sync(self._marker.parent)
@@ -109,10 +111,13 @@ class Update:
         listed = {earlier.path_of(index): file for index, file in enumerate(earlier.manifest.files)}
         new = Holding(self._final, self._manifest, range(len(self._manifest.files)))
         files = {new.path_of(file) for file in new.files}
-        folders = {folder for parent in {path.parent for path in files} for folder in (parent, *parent.parents)}
+        folders = {
+            folder for parent in {path.parent for path in files} for folder in (parent, *parent.parents)
+        }
         for parts, entry in reversed(list(walk(disk, self._aside))):
             path, home = self._aside.joinpath(*parts), self._final.joinpath(*parts)
             if entry.kind is Kind.FOLDER:
+                disk.sync(path)
                 if not disk.names(path):
                     if (twin := disk.stat(home)) and twin.kind is Kind.FOLDER:
                         disk.sync(home)  # what has moved out must not go with the folder, in a power cut

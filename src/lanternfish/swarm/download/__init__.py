@@ -11,4 +11,13 @@ from lanternfish.swarm.download.ping import Pinger
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.download.witness import Witness
 
-__all__ = ["ConnectionPool", "Download", "OnDemand", "Pinger", "PoolOwner", "Throttle", "Witness", "store_queue"]
+__all__ = [
+    "ConnectionPool",
+    "Download",
+    "OnDemand",
+    "Pinger",
+    "PoolOwner",
+    "Throttle",
+    "Witness",
+    "store_queue",
+]

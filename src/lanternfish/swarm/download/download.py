@@ -188,6 +188,8 @@ class Download:
         """An earlier edition had some pieces, and lacks others."""
         self._moved_at = self.active_at = now
         self._want(absent, now)
+        if self.fetch:
+            self.fetch.be_thrifty()
         if stored:
             self._gain(stored, now)
 

@@ -69,6 +69,10 @@ class Fetch:
         self.table.picker.unstarted |= pieces << self._parts
         self._timer.set_by(now)
 
+    def be_thrifty(self) -> None:
+        """For an owner that wants a few pieces at a time: an endgame for each lot would double the cost."""
+        self._scheduler.thrifty = True
+
     def prefer(self, pieces: Iterable[int]) -> None:
         self._scheduler.awaited = [piece + self._parts for piece in pieces]
         self.table.picker.preferred = bits.of(self._scheduler.awaited)

@@ -42,6 +42,7 @@ class OnDemand:
             on_manifest=self._on_encoded_manifest,
             on_piece=self._on_piece,
         )
+        self._fetch.be_thrifty()
         self._fetch.want_manifest()
 
     def want(self, pieces: Sequence[int], now: float) -> None:

@@ -32,6 +32,7 @@ STRAGGLERS = 6
 class Scheduler:
     def __init__(self, table: RequestTable) -> None:
         self.endgame_allowed = True
+        self.thrifty = False  # nothing is asked for twice merely to save time
         self.awaited: list[int] = []  # by a player, in the order of its need
         self._table = table
 
@@ -57,14 +58,14 @@ class Scheduler:
         usual = connections[len(connections) // 4].horizon
         for connection in connections:
             self._relieve(connection, OVERDUE * min(connection.horizon, 2 * usual), now)
-        if self.awaited:
+        if self.awaited and not self.thrifty:
             endgame.rush(table, connections, self.awaited, now)
             self.awaited = []
         for connection in connections:
             self._top_up(connection, now)
             self._try_out(connection, now)
             self._chase_stragglers(connection, now)
-        if table.open and not table.picker.unstarted:
+        if table.open and not table.picker.unstarted and not self.thrifty:
             endgame.end_game(table, connections, self.endgame_allowed, now)
 
     def _relieve(self, connection: DownloadConnection, timeout: float, now: float) -> None:

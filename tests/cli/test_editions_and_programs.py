@@ -1,0 +1,94 @@
+"""`get --update` and the Python interface, on a network of real processes."""
+
+import io
+import re
+import subprocess
+import sys
+import zipfile
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from lanternfish.api import Lanternfish, Refused
+from lanternfish.manifest import PIECE, ShareUri
+from tests.store.rig import contents, put
+
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
+
+TAPE = Random(0).randbytes(12 * PIECE + 5)
+OLD = {"tapes/interview.wav": TAPE, "index": b"first", "letter": b"Dear Sir"}
+NEW = OLD | {"index": b"second", "tapes/interview.wav": TAPE[:-1] + b"!"}
+
+
+@pytest.mark.parametrize("daemon", [False, True])
+def test_an_update_keeps_what_it_replaces_and_what_the_reader_wrote(archivist, reader, daemon):
+    name = f"harbour {daemon}"
+    old, new = archivist.offer(f"1/{name}", OLD), archivist.offer(f"2/{name}", NEW)
+    if daemon:
+        reader.daemon()
+    reader.ask("get", old, "--to", "out", *["--seed"] * daemon)
+    put(reader.folder / "out" / name, {"letter": b"Dear Madam", "notes": b"mine"})
+    assert "--update" in reader.refusal("get", new, "--to", "out")
+    update = reader.start("get", new, "--to", reader.folder / "out", "--update")
+    update.wait_for("saved")
+    assert reader.has(f"out/{name}") == NEW | {"notes": b"mine"}
+    assert reader.has(update.wait_for("set_aside")["path"]) == OLD | {"letter": b"Dear Madam"}
+    assert reader.ask("verify", "--no-repair", f"out/{name}")["intact"]
+    if daemon:
+        assert [transfer["link"] for transfer in reader.ask("list")["transfers"]] == [new]
+
+
+def test_the_example_runs_as_written(reader):
+    [example] = re.findall(
+        r"```python\n(.*?)```", (Path(__file__).parents[2] / "docs/python.md").read_text("utf-8"), re.S
+    )
+    assert len(example.splitlines()) <= 10
+    put(reader.folder / "harbour", OLD)
+    lines = subprocess.check_output(
+        [sys.executable, "-c", example], cwd=reader.folder, env=reader.environment, text=True
+    ).splitlines()
+    size = sum(map(len, OLD.values()))
+    assert lines[0] == TAPE[1_000_000:][:16].hex()
+    assert lines[-2:] == [f"{size} of {size}", str(reader.folder / "Archive/harbour")]
+    assert reader.has("Archive/harbour") == OLD
+
+
+def test_a_remote_file_reads_like_a_local_one(archivist, reader, network_file, monkeypatch):
+    monkeypatch.setattr("lanternfish.swarm.download.on_demand.MAX_CACHED", 8)
+    monkeypatch.setattr("lanternfish.api.remote_file.MAX_READ_AHEAD", 3)
+    with zipfile.ZipFile(box := io.BytesIO(), "w") as writer:
+        writer.writestr("tape", TAPE)
+        writer.writestr("label", b"label")
+    files = {"box.zip": box.getvalue(), "a": b"one\ntwo\n", "b": b"bee", "empty": b""}
+    link, random = archivist.offer("boxes", files), Random(1)
+    with Lanternfish(reader.home, network_file) as node:
+        with node.open(link, "box.zip") as remote:
+            assert zipfile.ZipFile(remote).read("label") == b"label"
+            for _ in range(20):
+                at, size = random.randrange(remote.size + 9), random.choice([0, 1, PIECE, 3 * PIECE])
+                assert (remote.seek(at), remote.read(size)) == (box.seek(at), box.read(size))
+                assert remote.tell() == box.tell()
+            assert (remote.seek(0), remote.read()) == (0, files["box.zip"])
+        with pytest.raises(ValueError, match="closed"):
+            remote.read(1)
+        assert [node.open(link, name).read() for name in ("b", "empty")] == [b"bee", b""]
+        with pytest.raises(FileNotFoundError):
+            node.open(link, "c")
+        for folder in "here", "there":
+            assert contents(node.get(link, reader.folder / folder)) == files
+        left_open = node.open(link, "a")
+    with pytest.raises(Refused, match="closed"):
+        left_open.read()
+
+
+def test_a_program_is_told_why_it_gets_nothing(reader, network_file):
+    nowhere = str(ShareUri.of(b"x" * 100))
+    with Lanternfish(reader.home, network_file, patience=1) as node:
+        for call in node.open, lambda link: node.get(link, reader.folder):
+            with pytest.raises(Refused):
+                call("nonsense")
+            with pytest.raises(TimeoutError):
+                call(nowhere)
+        with pytest.raises(Refused, match="keys"):
+            node.share(reader.folder)

@@ -1,0 +1,260 @@
+"""Updating a download: what is fetched, what is kept, and a crash at every step."""
+
+import contextlib
+import errno
+import itertools
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from lab.memory_disk import MemoryDisk
+from lanternfish.manifest import PIECE
+from lanternfish.store import REPLACED, STAGING, Destination, SharedPath, StoreError, saved_in
+from lanternfish.store.update import only_download_in
+
+OUT = Path("/home/out")
+FINAL, KEPT = OUT / "maps", OUT / STAGING / REPLACED
+
+
+def noise(seed, size):
+    return Random(seed).randbytes(size)
+
+
+def changed(content, at, size=1):
+    return content[:at] + noise(at, size) + content[at + size :]
+
+
+class Stopped(BaseException):
+    pass
+
+
+class Edition:
+    def __init__(self, files, name="maps"):
+        self.files, origin = files, MemoryDisk()
+        origin.put(OUT / name, files)
+        self.source = SharedPath.open(OUT / name, disk=origin)
+        self.manifest = self.source.manifest
+
+    def get(self, disk, replace=None, files=None, attempt=lambda call: call()):
+        """As a download does it. Returns the pieces that were fetched."""
+        destination = attempt(lambda: Destination(self.manifest.uri, OUT, disk=disk, replace=replace))
+        try:
+            self.store = store = attempt(lambda: destination.open(self.manifest, files))
+        except StoreError:
+            destination.close()
+            raise
+        reuse, fetched = destination.reuse, []
+        asked = [] if reuse else list(store.wanted() - store.pieces())
+        while asked or (reuse and reuse.has_work):
+            if reuse and reuse.has_work:
+                asked += attempt(reuse.step)[1]
+                continue
+            attempt(lambda asked=asked: store.commit({piece: self.source.read(piece) for piece in asked}))
+            if reuse:
+                reuse.hear_of(asked)
+            fetched, asked = fetched + asked, []
+        attempt(store.publish)
+        assert all(store.read(piece) == self.source.read(piece) for piece in store.wanted())
+        destination.close()
+        return sorted(fetched)
+
+
+SAME = {"a/same": noise(1, 2 * PIECE + 5), "a/small": b"small", "edited": b"theirs", "empty": b""}
+FIRST = Edition(SAME | {"gone": b"gone", "tape": noise(2, 3 * PIECE), "z/was": noise(3, PIECE + 1)})
+SECOND = Edition(
+    SAME | {"new": b"new", "tape": changed(noise(2, 3 * PIECE), PIECE), "z/is": noise(3, PIECE + 1)}
+)
+ADDED = {"notes/mine": b"notes", "a/too": b"too"}
+MINE = ADDED | {"edited": b"my own", "new": b"in the way"}
+LONE = Edition({"": noise(4, PIECE + 9)}), Edition({"": changed(noise(4, PIECE + 9), PIECE)})
+
+# The two editions, what the reader has written meanwhile, what of that stays, and what is set aside.
+STORIES = {
+    "folder": (FIRST, SECOND, MINE, ADDED, {b"gone", FIRST.files["tape"], b"my own", b"in the way"}),
+    "lone file": (*LONE, {}, {}, {LONE[0].files[""]}),
+    "folder to file": (Edition({"a": b"a"}), LONE[0], {"a": b"edit", "b": b"b"}, {}, {b"edit", b"b"}),
+    "only additions": (Edition(SAME), Edition(SAME | {"new": b"new"}), {}, {}, set()),
+}
+
+
+class Story:
+    def __init__(self, name):
+        self.old, self.new, mine, self.stays, self.kept = STORIES[name]
+        self.disk = MemoryDisk()
+        self.old.get(self.disk)
+        self.disk.put(FINAL, mine)
+        self.before = self.disk.contents(FINAL)
+
+    def run_until(self, step, stop, **options):
+        steps = itertools.count()
+
+        def before(operation, path):
+            if next(steps) == step:
+                raise stop
+
+        self.disk.before = before
+        with contextlib.suppress(Stopped):
+            self.new.get(self.disk, "maps", **options)
+        self.disk.before = None
+        return next(steps) > step
+
+    def assert_no_mixture_and_no_loss(self):
+        view = self.disk.contents(FINAL)
+        is_new = self.new.files.items() <= view.items() <= (self.new.files | self.stays).items()
+        assert is_new or not view or view == self.before
+        assert set(self.before.values()) <= {*view.values(), *self.disk.contents(KEPT).values()}
+        # Or else `verify` would undo the update.
+        assert not is_new or all(
+            one.manifest.uri == self.new.manifest.uri for one in saved_in(OUT, self.disk)
+        )
+
+    def assert_is_done(self):
+        is_right = self.disk.contents(FINAL) == self.new.files | self.stays
+        kept = {content for name, content in self.disk.contents(KEPT).items() if STAGING not in name}
+        assert is_right and not kept ^ self.kept
+
+    def assert_finishes(self, random):
+        self.new.get(self.disk, only_download_in(OUT, self.disk))
+        self.disk.cut_power(random)
+        self.assert_is_done()
+
+
+@pytest.mark.parametrize("seed", [0, *(pytest.param(n, marks=pytest.mark.slow) for n in range(1, 10))])
+@pytest.mark.parametrize("name", STORIES)
+def test_a_power_cut_at_every_step_of_an_update(name, seed):
+    for step in itertools.count():
+        story, random = Story(name), Random(f"{seed} {step}")
+        reached = story.run_until(step, Stopped())
+        story.disk.cut_power(random)
+        story.assert_no_mixture_and_no_loss()
+        story.assert_finishes(random)
+        if not reached:
+            break
+    assert step > 30
+
+
+@pytest.mark.parametrize("seed", [0, *(pytest.param(n, marks=pytest.mark.slow) for n in range(1, 10))])
+@pytest.mark.parametrize("name", STORIES)
+def test_a_kill_at_every_step_of_an_update_and_a_power_cut_in_the_next_run(name, seed):
+    for step in itertools.count():
+        story, random = Story(name), Random(f"{seed} {step}")
+        if not story.run_until(step, Stopped()):
+            break
+        story.disk.kill()
+        story.assert_no_mixture_and_no_loss()
+        story.run_until(random.randrange(70), Stopped())
+        story.disk.cut_power(random)
+        story.assert_no_mixture_and_no_loss()
+        story.assert_finishes(random)
+
+
+@pytest.mark.parametrize("name", STORIES)
+def test_a_step_of_an_update_that_fails_can_be_tried_again(name):
+    def twice(call):
+        try:
+            return call()
+        except OSError:
+            return call()
+
+    for step in itertools.count():
+        story = Story(name)
+        reached = story.run_until(step, OSError(errno.ENOSPC, "full"), attempt=twice)
+        story.disk.cut_power(Random(step))
+        story.assert_is_done()
+        if not reached:
+            break
+
+
+def fetched_by_update(old, new, spoil=lambda disk: None):
+    disk, second = MemoryDisk(), Edition(new)
+    Edition(old).get(disk)
+    spoil(disk)
+    fetched = second.get(disk, "maps")
+    is_right = new.items() <= disk.contents(FINAL).items()
+    assert is_right
+    return fetched
+
+
+def test_a_small_file_costs_its_own_piece_though_it_shifts_all_the_others():
+    old = {f"{n:03}": noise(n, 50_000) for n in range(1, 60)}
+    assert fetched_by_update(old, old | {"000": b"x" * 30_000}) == [0]
+
+
+TAPE = noise(5, 37 * PIECE + 7)
+
+
+@pytest.mark.parametrize("piece", [0, 1, 21, 31, 36, 37])
+def test_a_change_in_a_large_file_costs_one_more_piece_for_each_turn_on_the_way_to_it(piece):
+    fetched = fetched_by_update({"tape": TAPE}, {"tape": changed(TAPE, piece * PIECE + 3)})
+    assert piece in fetched and len(fetched) == 1 + piece.bit_count()
+
+
+@pytest.mark.parametrize("sizes", [(16, 37), (37, 20), (2, 33), (1, 3), (3, 1)])
+def test_a_file_that_has_grown_or_shrunk_keeps_most_of_its_start(sizes):
+    old, new = ({"tape": TAPE[: size * PIECE]} for size in sizes)
+    assert len(fetched_by_update(old, new)) <= max(0, sizes[1] - sizes[0]) + 3
+
+
+def test_a_rotten_file_is_fetched_and_not_copied():
+    old = {"tape": TAPE[: 3 * PIECE], "z": b"z"}
+
+    def spoil(disk):
+        disk.rot(FINAL / "tape", 9)
+        disk.rot(FINAL / "z", 0)
+
+    assert fetched_by_update(old, old | {"a": b""}, spoil) == [0, 1, 2, 3]
+
+
+def test_a_seeder_cannot_probe_for_other_collections_or_for_the_readers_own_files():
+    secrets = {name: noise(name, 2 * PIECE) for name in ("leak", "diary", "edit")}
+    old = {"edit": noise(0, 2 * PIECE)}
+
+    def has_them(disk):
+        Edition({"leak": secrets["leak"]}, "leaks").get(disk)
+        disk.put(FINAL, {"diary": secrets["diary"], "edit": secrets["edit"]})
+
+    assert fetched_by_update(old, secrets, has_them) == fetched_by_update(old, secrets) == list(range(6))
+
+
+def test_a_link_cannot_choose_which_collection_it_replaces():
+    disk, leaks = MemoryDisk(), Edition({"leak": b"leak"}, "leaks")
+    FIRST.get(disk)
+    assert only_download_in(OUT, disk) == "maps"
+    leaks.get(disk)
+    with pytest.raises(StoreError, match="--replace"):
+        only_download_in(OUT, disk)
+    with pytest.raises(StoreError, match="not to an edition of maps"):
+        Edition({"leak": b"leak", "bait": b"bait"}, "leaks").get(disk, "maps")
+    assert disk.contents(OUT / "leaks") == leaks.files
+
+
+def test_nothing_is_replaced_unasked_or_if_it_is_not_a_download():
+    disk = MemoryDisk()
+    FIRST.get(disk)
+    with pytest.raises(StoreError, match="--update"):
+        SECOND.get(disk)
+    disk = MemoryDisk()
+    disk.put(FINAL, FIRST.files)
+    with pytest.raises(StoreError, match="holds other data"):
+        SECOND.get(disk, "maps")
+
+
+def test_an_update_waits_for_whoever_is_using_the_earlier_edition():
+    story = Story("folder")
+    Destination(FIRST.manifest.uri, OUT, disk=story.disk)
+    with pytest.raises(OSError, match="another command"):
+        SECOND.get(story.disk, "maps")
+    story.disk.kill()
+    story.assert_no_mixture_and_no_loss()
+    story.assert_finishes(Random(0))
+
+
+def test_going_back_and_forth_and_choosing_some_files_loses_nothing():
+    disk = MemoryDisk()
+    for edition in FIRST, SECOND, FIRST, SECOND:
+        edition.get(disk, "maps")
+        assert disk.contents(FINAL).keys() == edition.files.keys()
+    assert FIRST.get(disk, "maps", files=[0]) == []
+    assert list(disk.contents(FINAL)) == ["a/same"]
+    assert disk.contents(FIRST.store.replaced).keys() == SECOND.files.keys() - {"a/same"}
