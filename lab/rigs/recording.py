@@ -150,14 +150,18 @@ class Auditor:
     def at_a_guard_of_the_downloader(self) -> int:
         """Connections whose public end was at a relay while that was a first hop of the downloader.
 
-        A connection ends when either half does. After a lost DESTROY the other lingers, carrying nothing.
+        After a lost DESTROY the seeder's half lingers. That is excused only if the downloader had closed its
+        own half before the relay became its first hop.
         """
         spans: defaultdict[tuple[Machine, Machine], list[Trail]] = defaultdict(list)
         for trail in self.trails():
             if len(trail.relays) > 1:
                 spans[trail.user, trail.relays[0]].append(trail)
         return sum(
-            any(self._overlap(near, far, own) for own in spans[near.user, far.relays[0]])
+            any(
+                self._overlap(far, own) and own.held[0] < near.held[1]
+                for own in spans[near.user, far.relays[0]]
+            )
             for near, far in self.connections()
             if len(far.relays) == 1
         )
@@ -170,8 +174,8 @@ class Auditor:
         return sum(bool(neighbours[near.user] & neighbours[far.user]) for near, far in self.connections())
 
     @staticmethod
-    def _overlap(*trails: Trail) -> bool:
-        return max(trail.held[0] for trail in trails) + CLOSING_TIME < min(trail.held[1] for trail in trails)
+    def _overlap(one: Trail, other: Trail) -> bool:
+        return max(one.held[0], other.held[0]) + CLOSING_TIME < min(one.held[1], other.held[1])
 
     def addresses_were_read(self) -> bool:
         by_chance = self.decrypted_bytes * len(self.users) / 2**32

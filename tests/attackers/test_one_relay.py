@@ -77,5 +77,10 @@ def test_no_guard_of_a_downloader_carries_a_public_seeders_end(seeds_from):
         assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() > 0
 
 
+def test_the_check_fails_if_a_connection_outlives_its_last_hop_becoming_a_guard():
+    with patch.object(SeedGuards, "watch"):
+        assert fetch_and_seed(10, 8).at_a_guard_of_the_downloader() > 0
+
+
 def test_three_relays_suffice_for_a_public_seeder_and_a_downloader_who_seeds():
     assert fetch_and_seed(3, 0).connections()

@@ -19,7 +19,7 @@ def scan(federation: Federation, relay) -> int:
     """The limit that the first authority gives it."""
     standing = federation.a.node.authority.reachability.history[key_of(relay)]
     federation.a.node.scanner._scans[key_of(relay)].due = 0
-    federation.sim.run_until(lambda: standing.sustained, 2 * HOUR, step=5)
+    federation.sim.run_until(lambda: standing.sustained, HOUR, step=5)
     return standing.sustained
 
 
