@@ -48,3 +48,35 @@ Findings 7 and 10 [have since been fixed](keys.md), and [the daily ring](ring.md
 
 The document's vectors for sealing, links, directories, circuits, topics, work and catalogues were worked out again from its text alone,
 with another Noise library and none of our code, and all agree (`tests/test_protocol_document.py`).
+
+## A second review
+
+Another reviewer, who had written none of it, read what came later: [the hybrid handshake](hybrid-handshake.md), `doctor`'s probe,
+[onion keys, the ends' psk and closing on a forgery](keys.md), and [the shared random value](ring.md). Again it is a reading, not a proof.
+
+| | found and fixed | now |
+|---|---|---|
+| 18 | **One relay could stop every user who drew it.** A probe proves a relay's lasting key, but nothing tried its onion key. It could list one of small order, or of the wrong length, and making a CREATE then raised an error in the user's event loop | authorities ignore such a description (`directory/test_onion_keys.py`) |
+| 19 | **One authority could have a newcomer listed without its onion key,** if only one honest authority vouched for it yet. The two made a majority for the relay and none for the key. Users then made CREATEs under its lasting key, which is never erased | a newcomer waits for a majority on its claims (`directory/authority/test_votes.py`) |
+
+| | found and left | why |
+|---|---|---|
+| 20 | One authority can bias the shared random value. It sees the others' reveals before it gives or withholds its own, so it chooses between two values. While an honest one is down it can spoil each draw, and so choose among a day's 144, or leave the old value in use | Tor's commit and reveal has the same first bias. Ending it takes threshold signatures. Two choices at most double the chance of holding a replica |
+| 21 | An authority's reveals derive from its lasting secret, so a thief knows them all in advance | That is what lets it vote after losing its disk. One other honest reveal suffices |
+| 22 | Erasing waits on the list. A relay that is unlisted keeps its key, as does one whose next key a hostile authority holds back while an honest one is down. A database that is set aside as damaged keeps those that it held | Erasing by the clock would stop the network in an outage |
+| 23 | A probe costs the ration for RESETs as much as a cell does, at a twentieth of the bytes. So RESETs are that much cheaper to crowd out | Silence also shows a restart. Separate rations would make a busy relay's path look narrow |
+| 24 | The psk is only as hard to guess as the collection, where Noise asks for 256 bits | It is an addition: without it the pattern is still NK |
+
+**Used as analysed?**
+
+- `NK` and `NKpsk0` are the specification's, and agree with another library. The psk comes before the first payload, and `e` is mixed into the key as section 9.2 asks.
+- `NK1hfs` follows the extension's two rules for placing tokens. NK1 and KEMs in Noise's key chain have each been analysed, but not together,
+  and the extension calls itself unofficial and unstable. Nothing secret is sent before `es`, and a responder makes no link until a cell under the final keys comes.
+  An initiator may try several replies with one ML-KEM key, which ML-KEM is built to withstand.
+- The eight-byte mac is keyed with a public key, and authenticates nothing. To displace another's HELLO by it takes a second preimage, 2^64 hashes, within one
+  round trip. The eight-byte cookie can only be guessed online, and a right guess buys one address's ration for four minutes at most.
+- A probe of 32 bytes gets 24, and those get nothing. So it amplifies nothing, and cannot start a loop.
+- Only a circuit's own hops can close it by a forgery, and they could send DESTROY. The closing is itself one signal, as a DESTROY would be.
+
+**Citations.** The extension's text, NK1's place in section 7.6 and its model in Noise Explorer, I2P's use of `hfs` with ML-KEM, the two papers' authors and
+venues, and Tor's 28 days were looked up, and are right. The papers' proofs were not read, nor the sections of FIPS 203 and RFC 9001 that the code cites.

@@ -18,7 +18,7 @@ nothing by that: the initiator is anonymous, so the tag proved only that it knew
 The index is now the first four bytes of `e`. The mac, which is no secret, and the cookie, which can only be guessed online,
 have eight bytes each.
 
-`e1` and `ekem1` are from Noise's draft extension [KEM-based Hybrid Forward Secrecy](https://github.com/noiseprotocol/noise_hfs_spec),
+`e1` and `ekem1` are from Noise's unofficial extension [KEM-based Hybrid Forward Secrecy](https://github.com/noiseprotocol/noise_hfs_spec),
 placed as it says. I2P's hybrid handshakes use the same tokens. Noise Explorer (Kobeissi, Nicolas and Bhargavan, EuroS&P 2019) has
 models of the deferred patterns, and *Post Quantum Noise* (Angel and others, CCS 2022) analyses KEM secrets in Noise's key chain.
 We know of no proof of this exact combination. `noiseprotocol` lacks the tokens, so `tests/crypto/test_hybrid.py` plays the other

@@ -22,6 +22,7 @@ key, and change it every five to nine days. Tor changes its own every 28.
 A list of 3,000 relays now has 241 KB, and a new user receives 275 KB in fetching it, against a budget of 400. If every relay also had a family and
 a second address, it would be 360 KB (`pytest -s tests/directory/test_rush.py -k 400_kb`; means of 20 users).
 
+Authorities list no key under which a CREATE cannot be made ([the second review](cryptography-review.md#a-second-review)).
 Unlike Tor's ntor, the handshake does not name the relay's id. A relay that lists another's onion key can have that other one do its work,
 which it could also do by colluding.
 
