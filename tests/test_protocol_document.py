@@ -60,7 +60,7 @@ def test_a_circuits_handshakes():
         noise.set_keypair_from_private_bytes(Keypair.EPHEMERAL, bytes([ephemeral]) * 32)
         return noise
 
-    out, back = b"\0\4ping".ljust(1023, b"\0"), b"\0\4pong".ljust(1034, b"\0")
+    out, back = b"\0\4ping".ljust(1023, b"\0"), b"\0\4pong".ljust(1046, b"\0")
     for depth, round_trip in enumerate((0, 100, 100)):
         secret = bytes([3 - depth]) * 32
         originator, hop = party(depth, 0x10 + depth), party(depth, 0x13 + depth)
@@ -72,7 +72,7 @@ def test_a_circuits_handshakes():
         hop.start_handshake()
         hop.read_message(first := bytes(originator.write_message(out)))
         out = relay_id(x25519(secret)) + first
-        back = bytes(hop.write_message(b"\0" + (640).to_bytes(4) + round_trip.to_bytes(2) + back))
+        back = bytes(hop.write_message(b"\0" + round_trip.to_bytes(2) + back))
     assert sha256(b"\2" + first).hex()[:32] in DOCUMENT
     assert sha256(b"\0" + back).hex()[:32] in DOCUMENT
 
