@@ -1,7 +1,7 @@
 """Two Noise handshakes, one way to seal a cell, and one way to sign.
 
-Links shake hands by `hybrid`. Hops and connections have no room for its keys, and use `noise`.
-No primitive is our own.
+Links use the `hybrid` handshake. Hops and connections have no room for its large keys, and use `noise`. No
+primitive is our own.
 """
 
 from lanternfish.crypto.keys import KEY_SIZE, Keys, PrivateKey, derive

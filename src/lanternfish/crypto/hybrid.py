@@ -6,10 +6,10 @@
     <- e, ee, ekem1, es
 
 NK1 is a deferred pattern of the Noise specification (revision 34, section 7.6). `e1` and `ekem1` are from
-Noise's extension "KEM-based Hybrid Forward Secrecy". A recording stays closed unless both X25519 and
+Noise's extension "KEM-based Hybrid Forward Secrecy". Recorded traffic stays secret unless both X25519 and
 ML-KEM are broken. The responder proves itself by X25519 alone.
 
-Deferring `es` leaves the first message without a tag, and only so does it fit a 1,280-byte packet. That
+Deferring `es` leaves the first message without a tag, which is what lets it fit a 1,280-byte packet. That
 message is two public keys, which anybody can make or replay, so it carries no payload.
 """
 
@@ -38,7 +38,7 @@ class Initiator:
     def __init__(self, responder_public: bytes, prologue: bytes, random: Random) -> None:
         self._rs = responder_public
         self._e = PrivateKey.generate(random)
-        # The expanded key weighs 8 KB, and a relay may have thousands of links opening.
+        # Only the seed is kept: the expanded key takes 8 KB, and a relay may have thousands of links opening.
         self._seed = random.randbytes(_KEM_SEED)
         e1 = MLKEM768PrivateKey.from_seed_bytes(self._seed).public_key().public_bytes_raw()
         self.message = self._e.public + e1
@@ -70,7 +70,7 @@ def respond(
 
 
 def encapsulate(public: bytes) -> tuple[bytes, bytes]:
-    """A secret and its ciphertext. The library draws them itself, so no seed repeats them."""
+    """Returns a secret and its ciphertext. The library draws them, so a seeded run does not repeat them."""
     try:
         return MLKEM768PublicKey.from_public_bytes(public).encapsulate()
     except ValueError:  # the wrong size, or a coefficient out of range (FIPS 203, section 7.2)

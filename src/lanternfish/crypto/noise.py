@@ -25,7 +25,7 @@ _PSK_NAME = b"Noise_NKpsk0_25519_AESGCM_SHA256"
 
 
 class Initiator:
-    """Raises `Malformed` if the responder's key is unusable."""
+    """The side that writes the first message. Raises `Malformed` if the responder's key is unusable."""
 
     __slots__ = ("_e", "_state", "message")
 
@@ -45,7 +45,10 @@ class Initiator:
 
 
 class Responder:
-    """Raises `Malformed` unless the message was made for this key, prologue and psk."""
+    """The side that replies.
+
+    Raises `Malformed` unless the message was made for this key, prologue and psk.
+    """
 
     __slots__ = ("_re", "_state", "payload")
 

@@ -1,10 +1,10 @@
 """Authenticated encryption for cells that may be lost, repeated or reordered.
 
 A cell's number is its Noise nonce. Only the low 32 bits travel, shifted by a secret offset so that the
-counters of different layers and links have nothing in common. The opener restores the rest, as in QUIC,
-so a nonce cannot repeat however long a key lives.
+counters of different layers and links have nothing in common. The opener restores the rest, as in QUIC, so a
+nonce cannot repeat however long a key lives.
 
-A cipher weighs 1.4 KB, so it is made when a cell needs it, and `rest` lets go of it.
+A cipher object takes 1.4 KB, so it is made when a cell needs it, and `rest` frees it.
 """
 
 from collections.abc import Callable
@@ -72,8 +72,9 @@ class Opener:
         self._key = key
         self._decrypt: _Cipher | None = None
         self._next = 0  # one above the highest number opened
-        self._counter = _offset(key)  # that cell's, but for wrapping
-        # Bit i: cell `_missing_from - i` has yet to come. Cells that come in order leave both alone.
+        self._counter = _offset(key)  # the counter that cell `_next` will carry, before wrapping
+        # The replay window. Bit i is set if cell `_missing_from - i` has yet to come. Cells that arrive in
+        # order change neither field.
         self._missing = self._missing_from = 0
         self.number = -1  # of the cell last opened
 
@@ -96,7 +97,7 @@ class Opener:
     def _wake(self, nonce: bytes, ciphertext: bytes, associated: None) -> bytes:
         decrypt = AESGCM(self._key).decrypt
         plaintext = decrypt(nonce, ciphertext, associated)
-        self._decrypt = decrypt  # only now, so that a forgery leaves nothing behind
+        self._decrypt = decrypt  # cached only after success, so that a forgery costs no memory
         return plaintext
 
     def _open_out_of_order(self, sealed: bytes) -> bytes | None:

@@ -1,6 +1,7 @@
-"""Ed25519 signatures, for relay lists, families, seeders' records and catalogues' pointers.
+"""Ed25519 signatures, for relay lists, families, descriptors and catalogues' pointers.
 
-Callers begin each statement with words of their own, so that a signature for one use is void in every other.
+Callers begin each statement with a label of their own, so that a signature for one use is void in every
+other.
 """
 
 from cryptography.exceptions import InvalidSignature
