@@ -40,7 +40,7 @@ def pack_address(address: Address) -> bytes:
 def read_address(reader: Reader, ipv6: bool) -> Address:
     ip = IPv6Address(reader.take(16)) if ipv6 else IPv4Address(reader.take(4))
     port = reader.uint(2)
-    # An IPv4 address in IPv6 dress would escape the limits on its machine and subnet.
+    # An IPv4-mapped address would escape the limits on its machine and subnet.
     if not port or ip.is_unspecified or (isinstance(ip, IPv6Address) and ip.ipv4_mapped):
         raise Malformed("nobody can listen there")
     return str(ip), port

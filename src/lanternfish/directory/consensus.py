@@ -1,7 +1,8 @@
-"""The signed relay list of one period, the document it travels in, and the rule for believing it.
+"""The signed relay list of one period, the document it travels in, and the rule for accepting it.
 
 A node trusts the authorities of its network file until a majority of them sign a list that names their
-successors. Such a list's header is a handover, and is passed on for good, so old files keep working.
+successors. Such a list's header is a handover, and is sent with later lists, so old network files keep
+working.
 """
 
 import hashlib
@@ -51,8 +52,8 @@ def read_successor(reader: Reader) -> Network | None:
 @dataclass(frozen=True)
 class Header:
     serial: int  # the Unix time at which its period began
-    network: Network  # who signs it
-    successor: Network | None  # who signs from the next list on, if others
+    network: Network  # the authorities that sign it
+    successor: Network | None  # the authorities that sign from the next list on, if they differ
     commitments: tuple[bytes, ...]  # by seat, to the randomness that it will reveal in its next vote
     records_digest: bytes
     advice: Advice = NO_ADVICE
@@ -139,12 +140,12 @@ class Consensus:
 
     @property
     def rank(self) -> tuple[int, bytes]:
-        """Nodes only move up. The digest reunites them if a cheat gets two lists signed in one period."""
+        """The order of lists. The digest breaks the tie if a cheat gets two signed in one period."""
         return self.header.serial, self.header.digest
 
     @property
     def trusted(self) -> Network:
-        """Who must sign the next one."""
+        """The authorities that must sign the next consensus."""
         return self.header.successor or self.header.network
 
     def followed_by(
@@ -154,7 +155,7 @@ class Consensus:
         return Consensus(signed, records, (self.handovers + handovers + own)[-MAX_HANDOVERS:])
 
     def document(self, since: int = 0, base: Records | None = None) -> bytes:
-        """This consensus, for a node whose own has the serial `since` and, if we still know them, `base`."""
+        """Encodes this consensus for a node that holds serial `since`, as a difference from any `base`."""
         handovers = [signed for signed in self.handovers if since < signed.header.serial < self.serial]
         headers = bytes([len(handovers)]) + b"".join(signed.encode() for signed in [*handovers, self.signed])
         return headers + bytes([base is not None]) + difference(base or (), self.records)
@@ -181,5 +182,5 @@ class Consensus:
 
 
 def decode_records(records: Records, known: dict[bytes, Relay]) -> dict[bytes, Relay]:
-    """Relays by record. Only those that are not already `known` cost any parsing."""
+    """The relays by record, parsing only those that are not already `known`."""
     return {record: known.get(record) or decode_relay(record) for record in records}

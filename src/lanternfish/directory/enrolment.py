@@ -38,7 +38,7 @@ def read_any_address(reader: Reader) -> Address:
 
 
 def credential(relay_key: bytes) -> bytes:
-    """Links do not name their initiator, so an authority shows its signature of this to each relay."""
+    """What an authority signs to identify itself to a relay, since links do not name their initiator."""
     return b"lanternfish probe" + relay_key
 
 
@@ -51,7 +51,10 @@ def _membership(relay: Relay) -> bytes:
 
 
 def describe(relay: Relay, family_phrase: str | None) -> bytes:
-    """A relay's account of itself. The phrase is a key, so that nobody can join a family uninvited."""
+    """Encodes a relay's description of itself.
+
+    The family's phrase gives a key, so nobody can join uninvited.
+    """
     if not family_phrase:
         return sized(encode_relay(relay))
     # Family names are public, so guessing the phrase from one should be slow.

@@ -7,7 +7,7 @@ from lanternfish.directory.keys import AuthorityKey
 from lanternfish.host import TokenBucket, trim
 from lanternfish.wire import Address
 
-# Beyond these, whatever an address sends is taken for a forgery unread. A check takes about 0.1 ms.
+# After this many failures, whatever an address sends is rejected unchecked. A check takes about 0.1 ms.
 FORGERIES_PER_S = 4
 FORGERY_BURST = 8
 MAX_FORGERS = 4096  # then the oldest is forgotten

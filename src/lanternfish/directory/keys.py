@@ -7,12 +7,12 @@ from dataclasses import dataclass, field
 
 from lanternfish.crypto import KEY_SIZE, PrivateKey, SigningKey, verify
 
-CHECKSUM_SIZE = 1  # catches a mistyped word, and makes it a whole number of base 32 groups
+CHECKSUM_SIZE = 1  # catches a mistyped key, and makes it a whole number of base 32 groups
 
 
 @dataclass(frozen=True, slots=True)
 class AuthorityKey:
-    """The public half."""
+    """An authority's two public keys."""
 
     signing: bytes = field(repr=False)  # Ed25519
     link: bytes = field(repr=False)  # X25519

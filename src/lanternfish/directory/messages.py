@@ -1,4 +1,4 @@
-"""The link messages of the directory protocol. Any of them may be lost, so whoever wants one asks again."""
+"""The link messages of the directory protocol. Any of them may be lost, so whoever asks must retry."""
 
 import hashlib
 from collections.abc import Callable
@@ -19,14 +19,14 @@ NO_NAME = bytes(NAME_SIZE)
 
 class Heading(IntEnum):
     ASK = 1  # anybody to a cache: what is newer than my list?
-    PART = 2  # and the answer
+    PART = 2  # the answer to ASK
     KNOCK = 3  # a relay to an authority: please check me
-    RULING = 4  # and the answer
+    RULING = 4  # the answer to KNOCK
     PROBE = 5  # an authority to a relay: are you there?
-    DESCRIPTION = 6  # and the answer
-    GAUGE = 7  # an authority to a relay: show me your speed
+    DESCRIPTION = 6  # the answer to PROBE
+    GAUGE = 7  # an authority to a relay: send me a train, to show your speed
     GOSSIP = 8  # between authorities: votes and signatures
-    BUSY = 9  # an authority to a stranger who asked for a whole list: come back in so many seconds
+    BUSY = 9  # an authority's answer to ASK for a whole list: come back in so many seconds
 
 
 def listen(

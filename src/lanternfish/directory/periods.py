@@ -1,4 +1,4 @@
-"""How fast the directory protocol runs, in seconds. `--testing` changes these and nothing else about it."""
+"""The directory protocol's periods, in seconds, and the limits that `--testing` changes with them."""
 
 import math
 from dataclasses import dataclass
@@ -11,22 +11,22 @@ MINUTE, HOUR, DAY = 60, 3600, 86400
 @dataclass(frozen=True, slots=True)
 class Periods:
     consensus: int  # between lists
-    step: float  # each of the three steps in which the authorities agree on one
-    follow: float  # between the times that a node asks for a newer one unprompted
-    probe: float  # between an authority's questions to a relay that answers
-    retry: float  # and to one that does not
-    misses: int  # unanswered questions in a row that make a relay dead; one in ten is lost on a bad link
+    step: float  # each of the three steps in which the authorities agree on a list
+    follow: float  # between a node's polls for a newer list
+    probe: float  # between an authority's probes of a relay that answers
+    retry: float  # between its probes of a relay that does not
+    misses: int  # unanswered probes in a row that make a relay dead; a bad link loses one in ten
     probation: float  # before a new relay is vouched for
-    stable_after: float  # of service, before it may be a guard or on the ring. Longer than a ring is known
-    measure: float  # between measurements of a relay's capacity
+    stable_after: float  # of service, to be a guard or on the ring; longer than a ring is known in advance
+    measure: float  # between trains from one relay
     remeasure: float  # the same, after it fell short of its claim
     measure_wait: float  # how long a new relay is kept off the list for want of a measurement
-    unproven: float  # the most capacity that it is then listed with
-    unscanned: float  # the same, until an ordinary circuit through it has been timed
-    scan: float  # between such trials of a relay
+    unproven: float  # the highest capacity that is listed before a relay's first train
+    unscanned: float  # the same, before the scanner's first trial of it
+    scan: float  # between the scanner's trials of one relay
     measure_budget: float  # bytes a second that an authority spends on trains
-    new_guard: float  # a user may replace one delisted guard this often
-    demand: float  # a ring relay counts downloads for this long before it tells how many there were
+    new_guard: float  # between a user's draws of new guards
+    demand: float  # the period over which a ring relay counts downloads
     large_network: int  # with more relays than this, lists and routine messages slow down in proportion
 
     def stretch(self, relays: int) -> float:

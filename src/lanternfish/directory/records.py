@@ -70,10 +70,10 @@ def decode_relay(record: bytes) -> Relay:
 
 
 def claims(relay: Relay) -> Relay:
-    """Without the flags and extensions that only authorities may give.
+    """The relay without the flags and extensions that only authorities may give.
 
-    An authority repeats a relay's claims whether it understands them or not. It must not repeat the rest,
-    or a relay could award itself whatever a later version makes of them.
+    An authority repeats a relay's claims whether it understands them or not. It must not repeat the rest, or
+    a relay could award itself whatever a later version makes of them.
     """
     claimed = {kind: value for kind, value in relay.extensions.items() if kind < FIRST_VERDICT}
     return replace(relay, unknown_flags=0, extensions=Extensions(claimed))

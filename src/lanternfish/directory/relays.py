@@ -36,7 +36,7 @@ class Relay:
     stable: bool = True  # has served for long enough to be a guard, and to be on the ring
     address6: Address | None = field(default=None, repr=False)  # a second one, for users without IPv4
     protocols: Protocols = PROTOCOLS
-    unknown_flags: int = 0  # those of later versions, at their places in the record's byte
+    unknown_flags: int = 0  # flags of later versions, at their places in the record's byte
     extensions: Extensions = field(default=NO_EXTENSIONS, repr=False)
     id: bytes = field(init=False, repr=False, compare=False)
 
@@ -85,7 +85,10 @@ class RelayList:
         return frozenset(address for relay in self.relays for address in relay.addresses)
 
     def _arrange(self, value: bytes) -> list[tuple[bytes, Relay]]:
-        """A value is out of use before a key that was made to suit it can have become stable."""
+        """Orders the stable relays by a shared random value.
+
+        A value is out of use before a key that was made to suit it can have become stable.
+        """
         places = [(hashlib.sha256(b"lanternfish ring" + value + r.id).digest(), r) for r in self.relays]
         places.sort(key=itemgetter(0))
         stable = [(place, relay) for place, relay in places if relay.stable]

@@ -10,8 +10,8 @@ from lanternfish.directory.periods import DAY, HOUR
 from lanternfish.wire import Malformed, Reader
 
 VALUE_SIZE = 16
-NOTICE = 6 * HOUR  # at the least, from a value's drawing until the first collection's midnight that needs it
-KEPT = 5  # from yesterday's, for slow clocks, to the newest, which can be three days ahead
+NOTICE = 6 * HOUR  # the least time between drawing a value and its first use
+KEPT = 5  # values in a header: from yesterday's, for slow clocks, to three days ahead
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,11 +29,11 @@ class SharedRandom:
         return bytes([len(self.values)]) + b"".join(day.to_bytes(4) + value for day, value in self.values)
 
     def of(self, day: int) -> bytes:
-        """Empty in a network's first two days."""
+        """The value for that day. It is empty in a network's first two days."""
         return next((value for first_day, value in reversed(self.values) if first_day <= day), b"")
 
     def drawn(self, value: bytes, unix_time: int) -> "SharedRandom":
-        """With this value, if another is due. A collection's day begins up to a day before the calendar's."""
+        """Adds this value if another is due. A collection's day begins up to a day before the calendar's."""
         day = (unix_time + NOTICE) // DAY + 2
         if self.values and self.values[-1][0] >= day:
             return self

@@ -18,7 +18,7 @@ def train_length(rate: float) -> int:
 
 
 def send_train(link: Link, circuit_id: int, cells: int, now: float) -> None:
-    """The relay's part."""
+    """Sends a train, at the relay that is being measured."""
     left = iter([bytes(sizes.BODY)] * cells)
     flow_queue = link.flow_queue(circuit_id)
     flow_queue.weight = cells  # the whole train costs one turn, so only quiet circuits go ahead of it

@@ -1,7 +1,7 @@
-"""All that an authority does, put together, and how it comes to vote for its own successors.
+"""An authority's parts, put together, and how it votes for a change in the set of authorities.
 
-Operators replace an authority by restarting the others with the new network file. Each remembers the file
-that it began with, so it can still check its old lists, and votes for the new one until a majority does.
+Operators replace an authority by restarting the others with the new network file. Each remembers the network
+file that it began with, so it can still check its old lists, and votes for the new one until a majority does.
 """
 
 from typing import Any
@@ -61,7 +61,7 @@ class Authority:
         except Malformed:
             first = latest = self._wanted
         if not _can_succeed(self._wanted, latest):
-            first = self._wanted  # another network altogether
+            first = self._wanted  # this is a different network, not a successor
         host.remember(MEMORY, first.encode() + self._wanted.encode())
         return first
 
@@ -78,12 +78,12 @@ class Authority:
         return [(self._locate(member), member.key.link) for member in members if member.key != self._key]
 
     def _locate(self, member: AuthorityInfo) -> Address:
-        """An authority that has moved is sought at its new address, even to agree on that address."""
+        """An authority's address. If it has moved, the new one is used even before the vote on that."""
         seat = self._wanted.seat(member.key) if self._successor() else None
         return member.address if seat is None else self._wanted.authorities[seat].address
 
 
 def _can_succeed(new: Network, old: Network) -> bool:
-    """Newcomers know nothing of the old lists, so those who stay must be able to sign on both sides."""
+    """Whether enough authorities stay to be a majority of both networks: newcomers lack the old lists."""
     staying = sum(old.seat(member.key) is not None for member in new.authorities)
     return new.testing == old.testing and staying >= max(new.majority, old.majority)

@@ -1,8 +1,8 @@
 """Measures relays' uplinks, so that claiming bandwidth does not attract traffic.
 
-The authority asks for a train: a tenth of a second of cells at the claimed rate. No relay can make them
-arrive faster than its link carries them. The train goes ahead of the relay's bulk circuits, so a busy relay
-shows its whole uplink. Bad luck only ever slows a train, so the best of a few counts, with some slack.
+The authority asks for a packet train: a tenth of a second of cells at the claimed rate. No relay can make
+them arrive faster than its link carries them. The train goes ahead of the relay's bulk circuits, so a busy
+relay shows its whole uplink. Bad luck only ever slows a train, so the best of a few counts, with some slack.
 
 A relay knows that a train is a test, so this is only an upper limit. The `scanner` package sets another.
 """
@@ -29,11 +29,11 @@ SLACK_BEYOND_OUR_LIMIT = 4
 
 LONG_QUEUE = 64  # of relays that have had no turn yet. Beyond it they are listed without waiting for one
 LOWEST = 8_000
-STEADY = 1.25  # a rating moves only by more than this, to keep the lists' differences small
+STEADY = 1.25  # a rating changes only by more than this factor, which keeps differences small
 
 
 class Train:
-    """Times the cells as they arrive."""
+    """Times the cells of one train as they arrive."""
 
     def __init__(self) -> None:
         self._cells = 0
@@ -46,7 +46,7 @@ class Train:
         self._last = now
 
     def on_link_lost(self, now: float) -> None:
-        """What came until then still counts."""
+        """Does nothing: the cells that arrived before the loss still count."""
 
     def has_passed(self, now: float) -> bool:
         return self._cells > 0 and now > self._last + TRAIN_TIME
@@ -65,7 +65,7 @@ class Rating:
     def __init__(self, address: Address, key: bytes, standing: Standing) -> None:
         self.address, self.key, self.standing = address, key, standing
         self.claim = standing.burst
-        self.best = 0.0  # in this round of attempts
+        self.best = 0.0  # the best rate in this round of attempts
         self.attempts = 0
 
 
@@ -73,11 +73,11 @@ class BandwidthScanner:
     def __init__(
         self, host: Host, links: Links, periods: Periods, bandwidth: float, badge: Callable[[bytes], bytes]
     ) -> None:
-        """`bandwidth` is that of our own downlink, and `badge` shows the relay with a key who we are."""
+        """`bandwidth` is that of our downlink. `badge` makes our proof of identity for a relay's key."""
         self._links, self._badge = links, badge
         self._host, self._periods, self._bandwidth = host, periods, bandwidth
         self._budget = min(periods.measure_budget, bandwidth / 3)
-        self._newcomers: deque[Rating] = deque()  # both hold each rating once at most
+        self._newcomers: deque[Rating] = deque()  # each rating is in at most one of these, once
         self._others: deque[Rating] = deque()
         self._rated: dict[Rating, None] = {}
         self._free_at = -math.inf
@@ -93,7 +93,8 @@ class BandwidthScanner:
     def add(self, rating: Rating, now: float) -> None:
         self._rated[rating] = None
         rating.timer = self._host.timer(lambda now: self._enqueue(rating, now))
-        # The other authorities have just met the same relay, and three trains at once would all be slow.
+        # The other authorities have just met the same relay. Trains sent at once would slow each other, so we
+        # wait a random time.
         wait = self._periods.remeasure if rating.standing.burst else self._periods.retry
         rating.timer.set(now + self._host.random.uniform(0, wait))
 

@@ -22,16 +22,16 @@ from lanternfish.wire import Address, Malformed, Reader
 
 COPIES = 4
 COPIES_WITHIN = 0.65  # of a step
-WEIGHT = 1000  # in the uplink, against each node that is being served: a late vote is of no use to anybody
+WEIGHT = 1000  # the flow queue's weight against each node being served, since a late vote is useless
 FRAGMENT_SIZE = 1000
 MAX_FRAGMENTS = 97  # room for a vote with the most changes
-MAX_UNFINISHED = 32  # testimonies from one sender; then its oldest is forgotten
+MAX_UNFINISHED = 32  # partly received messages from one sender; then its oldest is forgotten
 CLOCK_REPORT_EVERY = 600.0
 
 
 @dataclass(frozen=True, slots=True)
 class SignedMessage:
-    """An authority's vote, or its signature of a list, whose body each authority works out for itself."""
+    """An authority's vote, or its signature of a list. The latter has no body: each computes the list."""
 
     subject: Subject
     serial: int
@@ -64,7 +64,7 @@ class Gossip:
         listen(host, links, Heading.GOSSIP, self._on_message)
 
     def spread(self, signed_message: SignedMessage, now: float) -> None:
-        """Sends it to every authority but its author."""
+        """Sends a signed message to every authority but its author."""
         network = self._directory_client.network
         sender = network.seat(self._secret.public)
         if sender is None:
@@ -121,7 +121,7 @@ class Gossip:
             raise Malformed("no such seat, subject or fragment")
         unfinished = self._fragments.setdefault(sender, {})
         if our_seat is None or number in unfinished.get(label, ()):
-            return  # one of the copies
+            return  # a duplicate
         key, addressed = network.authorities[sender].key, _addressed(network.authorities[our_seat], content)
         if not self._forgeries.is_genuine(key, addressed, signature, link.address, now):
             raise Malformed("not from that directory")

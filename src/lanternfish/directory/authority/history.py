@@ -1,7 +1,8 @@
 """What an authority has seen of each relay. It outlasts the relay's outages, and the authority's restarts.
 
-Service adds up while we vouch for a relay and runs down, faster, while we do not. So a night's outage does
-not undo a guard, but an operator cannot age many keys in turn, and bring back the one that suits the ring.
+A relay's service is like Tor's weighted uptime: it grows while we vouch for the relay, and shrinks faster
+while we do not. So a night's outage does not stop a relay from becoming a guard, but an operator cannot age
+many keys in turn, and bring back the one that suits the ring.
 """
 
 import struct
@@ -15,8 +16,8 @@ from lanternfish.host import Host
 MEMORY = "relay-history"
 SAVE_EVERY = HOUR
 MAX_SERVICE = 8 * DAY
-ABSENCE_COSTS = 4  # times its length
-FORGOTTEN_AT = -HOUR  # of service
+ABSENCE_COSTS = 4  # an absence costs this many times its length in service
+FORGOTTEN_AT = -HOUR  # a relay is forgotten when its service falls to this
 MAX_ABSENT = MAX_RELAYS  # beyond it, those with the least service are forgotten
 
 _ENTRY = struct.Struct(">32siII")
@@ -25,8 +26,8 @@ _ENTRY = struct.Struct(">32siII")
 @dataclass(slots=True)
 class Standing:
     service: float = 0  # in seconds
-    burst: int = 0  # the most that its trains let us believe, or 0 before the first
-    sustained: int = 0  # the same, for ordinary circuits
+    burst: int = 0  # the highest capacity that its trains support, or 0 before the first
+    sustained: int = 0  # the same, by the scanner's trials
 
 
 class History:

@@ -1,4 +1,4 @@
-"""The relays that one authority vouches for, and its rules for letting another one on."""
+"""The relays that one authority vouches for, and its rules for admitting another."""
 
 from collections import deque
 
@@ -11,9 +11,9 @@ from lanternfish.directory.relays import Relay, Side
 from lanternfish.host import trim
 
 MAX_PER_MACHINE = 2
-# Each new key costs the authorities a measurement, and sheds whatever they held against the old one.
+# Each new key costs the authorities a measurement, and escapes the old key's history.
 MAX_ADMISSIONS_PER_DAY = 8
-MAX_REMEMBERED = 100_000  # sides of keys, and admissions of machines; then the oldest is forgotten
+MAX_REMEMBERED = 100_000  # entries in the tables of sides and admissions; then the oldest is forgotten
 
 
 class KnownRelays:
@@ -21,11 +21,11 @@ class KnownRelays:
         self.relays: dict[bytes, Relay] = {}  # by key
         self._testing = testing
         self._by_owner: dict[bytes, dict[bytes, Relay]] = {}
-        self._sides: dict[bytes, Side] = {}  # by key; outlasts the relay's time on the roll
+        self._sides: dict[bytes, Side] = {}  # by key; kept after the relay has been removed
         self._admissions: dict[bytes, deque[float]] = {}  # by machine
 
     def admit(self, relay: Relay, now: float) -> Ruling | None:
-        """Takes a relay, or a new description of one, that has just answered; or says why not."""
+        """Admits a relay that has just answered a probe, or updates it. Returns any refusal."""
         before = self.relays.get(relay.key)
         if not before or (before.addresses, before.family, before.side) != (
             relay.addresses,
@@ -42,7 +42,7 @@ class KnownRelays:
         return None
 
     def enter(self, relay: Relay) -> None:
-        """Without any check: for a relay that a majority has listed."""
+        """Adds a relay without any check, as when a majority has listed it."""
         self.remove(relay.key)
         self.relays[relay.key] = relay
         for owner in owners(relay, self._testing):
@@ -59,12 +59,12 @@ class KnownRelays:
                 del self._by_owner[owner]
 
     def displaced_by(self, relay: Relay) -> list[Relay]:
-        """Those with another key at the very address where this one has just answered."""
+        """The relays that had this one's address and port, under another key."""
         neighbours = self._by_owner.get(owners(relay, self._testing)[0], {}).values()
         return [other for other in neighbours if other.address == relay.address and other.key != relay.key]
 
     def _arrives(self, relay: Relay) -> bool:
-        """A move counts, or a relay could keep moving to put off being measured."""
+        """Whether it is new or has moved. Moves count, or a relay could move to avoid being measured."""
         return relay.key not in self.relays or self.relays[relay.key].address != relay.address
 
     def _objection(self, relay: Relay, now: float) -> Ruling | None:
@@ -90,7 +90,7 @@ class KnownRelays:
 
     def _count_admission(self, relay: Relay, now: float) -> None:
         if self._testing:
-            return  # this is a minimum uptime in disguise
+            return  # a limit for each day would stop tests from restarting relays
         where = machine(relay.address, self._testing)
         self._admissions.setdefault(where, deque(maxlen=MAX_ADMISSIONS_PER_DAY)).append(now)
         trim(self._admissions, MAX_REMEMBERED)

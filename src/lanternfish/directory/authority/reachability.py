@@ -1,6 +1,6 @@
-"""An authority's watch on the relays: which of them answer at their address, and so get its vote.
+"""Tests which relays are reachable at their addresses, and so get this authority's vote.
 
-A knock proves nothing. The authority opens a link of its own to the address and key that it names, and
+A KNOCK proves nothing. The authority opens a link of its own to the address and key that it names, and
 believes only what comes back over that. Silence is counted in unanswered probes, not in seconds, and only
 while somebody else is heard, so an authority that was paused or cut off does not blame the relays.
 """
@@ -33,32 +33,32 @@ from lanternfish.wire import Address, Malformed, Reader
 
 MAX_WEIGHT = 250_000_000 // 8  # however fast a relay is, it should not see more of the network than this
 
-# Addresses that knocked and are not on the roll. Beyond either limit, knocks are turned away.
+# Candidates are relays that have knocked and are not yet admitted. Beyond either limit, knocks are refused.
 MAX_CANDIDATES = 4096
 MAX_CANDIDATES_PER_MACHINE = 4
 CANDIDATE_MISSES = 6
 MAX_RULINGS = 4096  # then the oldest is forgotten
 RECENT_PROBES = 32
 BUSY_LOAD = 0.9
-SLOWER_WHEN_BEHIND = 2.5  # not so much that relays take themselves for forgotten, and knock
+SLOWER_WHEN_BEHIND = 2.5  # any slower, and relays would think that we had forgotten them, and knock
 IPV6_MISSES = 5  # the second address gets one try with each routine probe
-IPV6_SELDOM = 16  # after this many, one with as many probes: the address may be a stranger's
+IPV6_SELDOM = 16  # after this many misses, only one probe in this many: it may be a stranger's address
 
 
 class Watch:
-    """One key at one address."""
+    """The probing of one key at one address."""
 
     timer: Timer
 
     def __init__(self, key: bytes, address: Address, credential: bytes, now: float) -> None:
         self.key, self.address, self.credential = key, address, credential
-        self.rating: Rating | None = None  # while it is on the roll
+        self.rating: Rating | None = None  # only while it is admitted
         self.link: Link | None = None
         self.link6: Link | None = None
         self.address6: Address | None = None  # as claimed
         self.misses = 0
         self.misses6 = IPV6_MISSES
-        self.since = now  # when it came onto the roll
+        self.since = now  # when it was admitted
         self.candidate = False
 
 
@@ -101,7 +101,10 @@ class ReachabilityTester:
         return tuple(sorted(records))
 
     def _judged(self, relay: Relay, rating: Rating, listed: Relay | None) -> Relay:
-        """A new network cannot wait for days, so it trusts those who have served for half of its life."""
+        """The relay with our verdicts on its capacity and stability.
+
+        A new network cannot wait for days, so it trusts the relays that have served for half of its life.
+        """
         standing, header = rating.standing, self._directory_client.consensus.header
         service = max(0, standing.service)
         founder = not header.founded or service >= (header.serial - header.founded) / 2
@@ -111,7 +114,7 @@ class ReachabilityTester:
         return replace(relay, capacity=capacity, stable=stable)
 
     def hear(self, now: float) -> None:
-        """Somebody reached us, so our own network works."""
+        """Notes that somebody reached us, which shows that our own network works."""
         self._heard_at = now
 
     def status(self, now: float) -> dict[str, Any]:
@@ -121,7 +124,10 @@ class ReachabilityTester:
         return self._directory_client.current.get(relay_id(key)) if self._directory_client.current else None
 
     def _adopt(self, now: float) -> None:
-        """Listed relays that we do not know, as after a restart, count as alive until our probes say no."""
+        """Starts probing listed relays that we do not know, as after a restart.
+
+        Meanwhile they count as alive.
+        """
         for relay in self._directory_client.current.relays if self._directory_client.current else ():
             if (relay.key, relay.address) not in self._watches and relay.key not in self._known_relays.relays:
                 watch = self._watch(relay.key, relay.address, now)
@@ -158,7 +164,8 @@ class ReachabilityTester:
             watch.candidate = True
             self._candidates[where] += 1
             watch.timer.set(now)
-        # Whoever shares the relay's address can knock in its name, so this must not speed up its misses.
+        # Whoever shares the relay's address can knock in its name, so while we are overloaded a knock must
+        # not hasten probes that the relay might miss.
         if watch.candidate or not self._strained():
             watch.timer.set_by(now + self._periods.retry)
         return self._rulings.get((key, address), Ruling.CHECKING)
@@ -188,18 +195,24 @@ class ReachabilityTester:
         watch.timer.set(now + (self._interval() if dead or self._strained() else self._periods.retry))
 
     def _note_outcome(self, watch: Watch, answered: bool) -> None:
-        if watch.misses == 1 and not watch.candidate:  # so it was well until this probe
+        if watch.misses == 1 and not watch.candidate:  # only a relay that answered its last probe counts
             self._answer_rate += (answered - self._answer_rate) / RECENT_PROBES
 
     def _strained(self) -> bool:
-        """When most relays seem to fail at once the trouble is likely ours, and asking faster adds to it."""
+        """Whether we are overloaded or most probes fail.
+
+        The trouble is then ours, and retries would add to it.
+        """
         return self._behind() or self._answer_rate < 0.5 or self._host.load > BUSY_LOAD
 
     def _behind(self) -> bool:
         return self._links.uplink.backlog_s > self._periods.retry / 4
 
     def _interval(self) -> float:
-        """Each probe brings a request for the list, so those who are listed could take the whole uplink."""
+        """The time between routine probes.
+
+        Each probe brings a request for the list, so it is longer while our uplink is behind.
+        """
         slower = SLOWER_WHEN_BEHIND if self._behind() else 1
         return self._periods.probe * self._periods.stretch(len(self._watches)) * slower
 
@@ -266,7 +279,10 @@ class ReachabilityTester:
         return bytes([seat or 0]) + self._secret.sign(credential(key))
 
     def _strike_off(self, watch: Watch, ruling: Ruling) -> None:
-        """We go on watching a relay for as long as it is listed, or we would only adopt it again."""
+        """Stops vouching for a relay.
+
+        We go on probing it while it is listed, or `_adopt` would add it again.
+        """
         name = watch.key, watch.address
         enrolled, listed = self._known_relays.relays.get(watch.key), self._listed(watch.key)
         if enrolled and enrolled.address == watch.address:

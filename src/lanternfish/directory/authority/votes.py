@@ -78,9 +78,10 @@ class Vote:
 
 
 def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
-    """Comings and goings go first, and the order is new for each `serial`, but the same for every voter.
+    """Cuts a vote down to `MAX_CHANGES`, with arrivals and departures first.
 
-    An authority that is outvoted repeats its opinion for ever. Such changes must not keep the others waiting.
+    The order is new for each `serial`, but the same for every voter. An authority that is outvoted repeats
+    its opinion for ever, and such changes must not keep the others waiting.
     """
     listed, wanted = by_key(base), by_key(opinion)
     changed = [key for key in listed | wanted if listed.get(key) != wanted.get(key)]
@@ -97,7 +98,7 @@ def commit(reveal: bytes) -> bytes:
 
 
 def owners(relay: Relay, testing: bool) -> list[bytes]:
-    """What suggests that two relays have one operator, so that they must be on one side."""
+    """A relay's subnets and family. Relays that share any may have one operator, so must be on one side."""
     subnets = [b"subnet" + subnet(address, testing) for address in relay.addresses]
     return [*subnets, b"family" + relay.family] if relay.family else subnets
 
@@ -154,7 +155,7 @@ def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Head
 
 
 def _draw(base: Consensus, votes: Mapping[int, Vote], serial: int) -> SharedRandom:
-    """A value that no minority knew beforehand. Without a majority of reveals, it waits for the next list."""
+    """Adds a shared random value, if one is due and a majority of the seats have revealed their parts."""
     reveals = [
         vote.reveal
         for seat, vote in sorted(votes.items())
@@ -211,7 +212,7 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
 
 
 def _merge_extensions(old: Extensions, said: list[Extensions], network: Network, max_size: int) -> Extensions:
-    """Each is as a majority has it, even if that is not at all. Without a majority it stays as it was."""
+    """Gives each extension the value, or the absence, that a majority vote for. Others stay as they were."""
     merged = NO_EXTENSIONS
     for kind in sorted(set(old).union(*said)):
         value, count = Counter(extensions.get(kind) for extensions in said).most_common(1)[0]
@@ -223,7 +224,10 @@ def _merge_extensions(old: Extensions, said: list[Extensions], network: Network,
 
 
 def _admit(arrivals: list[Relay], settled: list[bytes], testing: bool) -> list[bytes]:
-    """No honest authority vouches for an operator on both sides, but two might each vouch for one side."""
+    """Leaves out arrivals that would put an operator on both sides.
+
+    No honest authority vouches for such a pair, but two might each vouch for one of them.
+    """
     if not arrivals:
         return []
     sides: dict[bytes, Side] = {}

@@ -35,8 +35,8 @@ from lanternfish.wire import Malformed, Reader
 MEMORY = "last-vote"
 FAILED_PERIODS_BEFORE_COMPLAINT = 3
 SIGNATURES_WITHIN = 0.5  # of a step
-FOUNDING_TIMEOUT = 12  # periods
-URGENT_CHANGE = 0.01  # of the relays have come or gone: then the next list does not wait until it is due
+FOUNDING_TIMEOUT = 12  # periods to wait for every authority, before founding a network without some
+URGENT_CHANGE = 0.01  # if this fraction of the relays has come or gone, the next list is made early
 
 
 def _urgent(listed: Records, opinion: Records) -> bool:
@@ -50,7 +50,7 @@ class VotingRound:
         self.serial = serial
         self.step = 0
         self.base: Consensus | None = None
-        self.heard: dict[tuple[Subject, int], list[SignedMessage]] = {}  # by author; a second one is proof
+        self.heard: dict[tuple[Subject, int], list[SignedMessage]] = {}  # by author; two prove equivocation
         self.outcome: tuple[Header, Records] | None = None
 
     def undisputed(self, subject: Subject) -> dict[int, SignedMessage]:
@@ -82,7 +82,7 @@ class Voting:
         self._periods = directory_client.periods
         # We may have voted in this period before a crash that took our disk with it.
         self._last_vote = max(int.from_bytes(host.recall(MEMORY) or b""), self._serial(now))
-        # This period's, and the next one's for faster clocks.
+        # The rounds of this period, and of the next, which authorities with fast clocks may have begun.
         self._voting_rounds: dict[int, VotingRound] = {}
         self._found_without_all_at = now + FOUNDING_TIMEOUT * self._periods.consensus
         self._failed_periods = 0
@@ -115,7 +115,7 @@ class Voting:
             self._sign(voting_round, now)
             self._host.timer(lambda now: self._keep_up(serial, now), now + step * SIGNATURES_WITHIN)
         until = self._periods.consensus if voting_round.step == 3 else voting_round.step * step
-        # A hair late, or rounding could wake us just before the step, again and again.
+        # We wake a millisecond late, or rounding could wake us just before the step, again and again.
         self._timer.set(now + until - elapsed + 0.001)
 
     def _vote(self, voting_round: VotingRound, now: float) -> None:
@@ -136,7 +136,11 @@ class Voting:
         self._testify(voting_round, Subject.VOTE, hashlib.sha256(body).digest(), body, now)
 
     def _next_due(self) -> int:
-        """Caches must see every list, or they cannot serve differences from it. So many relays get few."""
+        """The serial of the next list.
+
+        A cache can serve differences only from lists that it has seen, so a large network makes fewer of
+        them.
+        """
         consensus = self._directory_client.consensus
         return consensus.serial + self._periods.consensus * int(self._periods.stretch(len(consensus.records)))
 
@@ -158,7 +162,7 @@ class Voting:
             self._testify(voting_round, Subject.LIST, voting_round.outcome[0].digest, b"", now)
 
     def _keep_up(self, serial: int, now: float) -> None:
-        """If the others signed without us, we need their list before the next vote, or we stay one behind."""
+        """Fetches the list if the others signed without us, or our next vote would build on an old one."""
         if self._directory_client.consensus.serial < serial:
             self._directory_client.hurry(now)
 

@@ -1,9 +1,9 @@
 """Keeps the newest relay list that a majority of the authorities signed, and never goes back.
 
-It looks for a newer one in rounds. The first round asks every source at once, so that no one source can
-hold a returning node back. Later rounds ask one, and the next only if that one is slow. A user's sources
-are its own guards; it turns to the authorities only with no list, a very old one, or no relay that
-answers. Nothing here needs the local clock to be right to within hours.
+It looks for a newer one in rounds. The first round asks every source at once, so that no one source can keep
+a returning node on an old list. Later rounds ask one, and the next only if that one is slow. A user's sources
+are its own guards; it turns to the authorities only with no list, a very old one, or no relay that answers.
+Nothing here needs the local clock to be right to within hours.
 """
 
 import math
@@ -25,13 +25,13 @@ MEMORY = "relay-list"
 NEXT_SOURCE_AFTER = 1.0
 NEXT_LARGE_REQUEST_AFTER = 6.0  # a whole list comes from one source at a time, unless that one is slow
 MAX_ROUND = MINUTE
-MIN_PAUSE = 0.5  # between rounds, however often we are hurried
-UNHURRIED = 3  # relays and authorities hear of each new list, so their own rounds are only a backstop
+MIN_PAUSE = 0.5  # between rounds, however often `hurry` is called
+UNHURRIED = 3  # relays and authorities are told of each new list, so they poll this much less often
 AT_REST = 2  # a user who chooses no paths asks this much less often, as each round costs a handshake
 MIN_WAIT_FOR_A_TURN, MAX_WAIT_FOR_A_TURN = 4.0, 2 * MINUTE
 SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
-FELLOWS_ASKED = 3  # by a relay that an authority has turned away
-STALE = 3 * HOUR  # a first list this old is used only once the other authorities have had their say
+FELLOWS_ASKED = 3  # other relays that a relay asks, when an authority is too busy
+STALE = 3 * HOUR  # a first list this old is used only once the other authorities have been asked
 LONG_ABSENCE = DAY
 
 Whereabouts = tuple[Address, bytes]  # of a source: its address, and its key for links
@@ -53,30 +53,30 @@ class DirectoryClient:
         self.listeners: list[Callable[[float], None]] = []  # told when the relays or their rings change
         self.consensus = Consensus.blank(network)
         self.on_consensus: list[Callable[[Consensus, float], None]] = []  # told of every consensus
-        self.caught_up = False  # since the start, the sources have had their say or failed to
-        self.all_answered = False  # in the last round
+        self.caught_up = False  # since the start, the sources have answered or timed out
+        self.all_answered = False  # every source answered in the last round
         self.on_answer: list[Callable[[Address, float], None]] = []  # proof that our own network works
         self.periods = periods(network)
         self._host, self._links, self._caches = host, links, caches
         self._authorities = authorities or self.listed_authorities
-        self._queues = authorities is None  # at the authorities' doors. They themselves never wait their turn
-        self._relays: dict[bytes, Relay] = {}  # by record
+        self._queues = authorities is None  # whether we back off from a busy authority
+        self._relays: dict[bytes, Relay] = {}  # parsed relays, by their encoded record
         self._saved_at = -math.inf
         self._ever_answered = False
 
         self._requests: list[DirectoryRequest] = []
-        self._large: list[DirectoryRequest] = []  # in the order in which they answered
+        self._large: list[DirectoryRequest] = []  # for large documents, in order of answering
         self._standby: list[Whereabouts] = []
-        self._at_authorities: list[DirectoryRequest] = []  # a user's, in this round
+        self._at_authorities: list[DirectoryRequest] = []  # a user's requests to them, in this round
         self._preferred: Address | None = None
         self._in_round = self._thorough = self._fellows_asked = False
         self._began = self._ended = self._next_source_at = -math.inf
         self._due_if_used = math.inf
-        self._authorities_at = -math.inf  # a user with guards leaves them alone until then, however hurried
+        self._authorities_at = -math.inf  # a user with guards asks no authority before this time
         self._answers = self._source_count = self._silent_rounds = 0
-        self._turned_away = False  # since the last answer
+        self._turned_away = False  # an authority has been too busy since the last answer
         self._busy_rounds = 0
-        self._queue_length = math.inf  # in seconds, by the word of the last authority to turn us away
+        self._queue_length = math.inf  # in seconds, as given in the last BUSY
         self._timer = host.timer(self._advance, now)
         listen(host, links, Heading.PART, self._on_part)
         listen(host, links, Heading.BUSY, self._on_busy)
@@ -84,7 +84,7 @@ class DirectoryClient:
 
     @property
     def network(self) -> Network:
-        """The authorities in office, who may have succeeded those of the network file."""
+        """The authorities that we trust now, who may have succeeded those of the network file."""
         return self.consensus.trusted
 
     @property
@@ -123,7 +123,7 @@ class DirectoryClient:
             self._timer.set_by(max(now, self._ended + MIN_PAUSE))
 
     def used(self, now: float) -> None:
-        """A path is being chosen from the list, so its age matters again."""
+        """Notes that a path is being chosen, which brings polling back to its full rate."""
         if not self._in_round:
             self._timer.set_by(max(now, self._due_if_used))
 
@@ -166,7 +166,7 @@ class DirectoryClient:
             self._host.report("upgrade", message=message, required=needed, release=release)
 
     def _usable(self) -> RelayList:
-        """Users choose paths from it, so to them a relay that they cannot speak with is not listed."""
+        """The list to use. A user's leaves out the relays that have no protocol in common with it."""
         relays = list(self._relays.values())
         if self._caches is not None:
             relays = [] if self.advice.demand else [r for r in relays if r.protocols.overlaps(PROTOCOLS)]
@@ -203,7 +203,7 @@ class DirectoryClient:
         for request in self._requests:
             if request not in held_back:
                 if request.due <= now:
-                    # Somebody is waiting for a first list, and should not wait for a retry too.
+                    # Somebody is waiting for a first list, so we send two copies to save a retry.
                     request.ask(now, copies=1 if self.current or request.large or self._turned_away else 2)
                 self._timer.set_by(request.due)
 
@@ -237,7 +237,7 @@ class DirectoryClient:
         part = Part.read(reader)
         request = next((request for request in self._requests if request.link is link), None)
         if request is None or not self.consensus.header.digest.startswith(part.echo):
-            return  # late
+            return  # an answer to a request that has ended
         self._ever_answered = True
         for listener in self.on_answer:
             listener(request.address, now)
@@ -264,7 +264,10 @@ class DirectoryClient:
             self._turn_to_fellows()
 
     def _turn_to_fellows(self) -> None:
-        """A relay has nothing to hide from the others, and between them they have far more bandwidth."""
+        """Asks other relays instead.
+
+        A relay's address is no secret, and together they have more bandwidth.
+        """
         if self._caches is None and self.current and self.current.relays and not self._fellows_asked:
             self._fellows_asked = True
             fellows = self._host.random.choices(self.current.relays, k=FELLOWS_ASKED)
@@ -311,7 +314,7 @@ class DirectoryClient:
         self._catch_up(now)
 
     def _pause(self) -> float:
-        if self._busy_rounds:  # widely spread, so that those turned away together do not return together
+        if self._busy_rounds:  # the wait is random, so that those refused together do not return together
             longest = min(2.0 ** min(self._busy_rounds + 2, 16), MAX_WAIT_FOR_A_TURN)
             longest = min(longest, max(2 * self._queue_length, MIN_WAIT_FOR_A_TURN))
             return longest * self._host.random.uniform(0.25, 1)

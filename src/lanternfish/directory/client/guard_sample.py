@@ -1,7 +1,8 @@
-"""A few relays that a user draws once and then keeps, so that time is not on an attacker's side.
+"""A few relays that a user draws once and then keeps, like Tor's guard sample.
 
-Nothing that happens to a circuit or link changes a sample. A member is replaced only when the authorities
-delist it or its term ends, and then at a bounded rate.
+Each new draw is another chance for an attacker's relay. So nothing that happens to a circuit or link changes
+a sample. A member is replaced only when the authorities delist it or its term ends, and then at a bounded
+rate.
 """
 
 import math
@@ -12,16 +13,16 @@ from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
 
 MAX_REMEMBERED = 24  # delisted members count, as they may return; the oldest of those is forgotten
-MIN_TERM = 1 / 3  # of the longest: terms differ, so that members do not all leave together
+MIN_TERM = 1 / 3  # of the longest term. Terms differ, so that members do not all leave together
 
 
 class GuardSample:
     def __init__(self, host: Host, name: str, size: int, term: float, interval: float) -> None:
-        """Each draw costs one `interval` of time, and at most two whole samples can be saved up."""
+        """One member may be drawn for each `interval`, with a burst of two whole samples."""
         self.members: list[Relay] = []  # the listed ones, in order of preference
         self._host, self._name = host, name
         self._size, self._term, self._interval = size, term, interval
-        self._ends: dict[bytes, int] = {}  # of terms, in Unix time, by relay id
+        self._ends: dict[bytes, int] = {}  # when each term ends, in Unix time, by relay id
         self._paid_until = -math.inf
         reader = Reader(host.recall(name) or b"")
         try:
@@ -35,7 +36,10 @@ class GuardSample:
     def review(
         self, listed: Callable[[bytes], Relay | None], draw: Callable[[list[Relay]], Relay | None], now: float
     ) -> None:
-        """`draw` is given the members so far, and returns a new one if it can."""
+        """Drops expired members, and fills the sample.
+
+        `draw` is given the members so far, and returns another.
+        """
         unix, before = self._host.unix_time(now), self._ends
         self._ends = {id: end for id, end in before.items() if end > unix}
         self.members = [relay for id in self._ends if (relay := listed(id))][: self._size]

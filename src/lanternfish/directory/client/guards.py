@@ -1,7 +1,8 @@
 """Which of a user's six guards are in use: the first three that seem to work.
 
 A failed link proves nothing by itself, for it may be our own network that is down. So the guard is only a
-suspect until some other relay or authority answers. Then it rests, and the next in line stands in.
+suspect until some other relay or authority answers. Then it is taken out of use for a while, and the next in
+the sample takes its place.
 """
 
 from lanternfish.directory.relays import Relay
@@ -10,7 +11,7 @@ from lanternfish.wire import Address
 IN_USE = 3
 FIRST_REST = 30.0  # doubles with each failure in a row
 MAX_REST = 900.0
-ALONE_AFTER = 8.0  # if nobody at all answers for this long, the stand-ins get their turn anyway
+ALONE_AFTER = 8.0  # if nobody at all answers for this long, the next guards are tried anyway
 
 
 class Guards:
@@ -20,14 +21,20 @@ class Guards:
         self._rests: dict[bytes, tuple[float, float]] = {}  # until when, and for how long
 
     def update(self, members: list[Relay]) -> None:
-        """A relay that the authorities delist and list again has a clean record."""
+        """Takes the sample's members.
+
+        A relay that was delisted and is listed again starts without failures.
+        """
         self._members = members
         ids = {relay.id for relay in members}
         self._suspects = {id: since for id, since in self._suspects.items() if id in ids}
         self._rests = {id: rest for id, rest in self._rests.items() if id in ids}
 
     def in_use(self, now: float) -> list[Relay]:
-        """Never empty while there are members: somebody has to be tried."""
+        """The guards to use now.
+
+        There is at least one unless the sample is empty, even if all have failed.
+        """
         awake = [relay for relay in self._members if not self._resting(relay.id, now)] or self._members
         chosen = [relay for relay in awake if now < self._suspects.get(relay.id, now) + ALONE_AFTER] or awake
         chosen = chosen[:IN_USE]
@@ -38,10 +45,13 @@ class Guards:
             return
         self._suspects.setdefault(relay.id, now)
         if len(self._suspects) == len(self._members):
-            self._suspects.clear()  # it is us, surely: start again from the first three
+            self._suspects.clear()  # all have failed, so the fault is ours: start again from the first three
 
     def heard(self, address: Address, now: float) -> None:
-        """Somebody answered. If it was a suspect, the fault was ours, and they are all cleared."""
+        """Notes an answer, which shows that our network works, and so takes the suspects out of use.
+
+        If a suspect itself answered, the fault was ours, and they are all cleared.
+        """
         id = next((relay.id for relay in self._members if address in relay.addresses), b"")
         if id not in self._suspects:
             for suspect in self._suspects:

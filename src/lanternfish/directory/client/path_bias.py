@@ -9,17 +9,17 @@ import math
 
 from lanternfish.host import trim
 
-NEWS_WEIGHT = 0.1  # of each circuit, in the average
+NEWS_WEIGHT = 0.1  # the weight of each new circuit in the moving average
 MEMORY = 600.0  # failures fade by a factor of e in this time, or a guard that got no circuits would stay out
 MAX_RECORDS = 64  # then the least recently used is forgotten
 
-# The user is warned of a guard that lets through less than this part of what another does.
+# The user is warned of a guard that lets through less than this fraction of what another does.
 SUSPICIOUS_BELOW = 0.4
 
 
 class PathBias:
     def __init__(self) -> None:
-        self._failures: dict[bytes, tuple[float, float]] = {}  # the part that failed, and as of when
+        self._failures: dict[bytes, tuple[float, float]] = {}  # the fraction that failed, and when
 
     def count(self, guard_id: bytes, opened: bool, now: float) -> None:
         success = self.success(guard_id, now)
@@ -32,5 +32,9 @@ class PathBias:
         return 1 - failures * math.exp((then - now) / MEMORY)
 
     def appeal(self, guard_id: bytes, now: float) -> float:
-        """Guards are balanced by their open circuits. By the square, one that opens half is asked half."""
+        """The factor on a guard's weight.
+
+        Guards are balanced by their open circuits, so it takes the square to halve the attempts through a
+        guard that opens half of them.
+        """
         return self.success(guard_id, now) ** 2

@@ -1,8 +1,8 @@
-"""Chooses the relays of a user's circuits in one role, downloading or seeding.
+"""Chooses a user's guards, and the other relays of its circuits, in one role: downloading or seeding.
 
-The first hop is always one of the role's guards. A seeder's second hop comes from a small lasting set
-too, because the downloader chooses the third and could otherwise wait for a middle of its own. No two hops
-that we choose share a relay, a family or a subnet.
+The first hop is always one of the role's guards. A seeder's second hop comes from a small lasting set too,
+like Tor's vanguards: the downloader chooses the third, and could otherwise retry until the middle was its
+own. No two hops that we choose share a relay, a family or a subnet.
 """
 
 import math
@@ -29,9 +29,9 @@ WARN_EVERY = 3600.0
 
 SHUN_FOR = 20.0
 MAX_SHUNNED = 1024  # then the oldest is forgiven
-LAST_RESORT = 1e-6  # the appeal of a shunned relay: in a tiny network it may be the only way
+LAST_RESORT = 1e-6  # the weight of a relay that failed lately: in a tiny network it may be the only way
 
-SHUFFLE = 1.25  # within a sample, the best placed relay is taken unless another comes this close
+SHUFFLE = 1.25  # guards and middles are ranked with a random factor up to this, which breaks near ties
 
 Path = tuple[Relay, Relay, Relay]
 NOT_BUSY: Mapping[bytes, int] = MappingProxyType({})
@@ -60,7 +60,7 @@ class PathSelector:
         self._listed = RelayList(0, ())
         self._weights = Weights(self._listed)
         self._review_at = -math.inf
-        self.on_guards: Callable[[list[Relay], float], None] = ignore  # told before anybody can use them
+        self.on_guards: Callable[[list[Relay], float], None] = ignore  # called before the guards are used
         directory_client.on_answer.append(self._guards.heard)
 
     def listed(self, relay_id: bytes) -> Relay | None:
@@ -91,7 +91,10 @@ class PathSelector:
     def towards(
         self, rendezvous_point: Relay, now: float, busy: Mapping[bytes, int] = NOT_BUSY
     ) -> Path | None:
-        """A path to a relay that a stranger chose. Avoiding that relay would tell the stranger about ours."""
+        """A path to a relay that a stranger chose.
+
+        It may be one of our own guards or middles. Avoiding those would tell the stranger which they are.
+        """
         self._directory_client.used(now)
         for guard in self._ranked(self.guards(now), busy, now):
             if middle := self._middle([guard], busy, now):
@@ -109,11 +112,11 @@ class PathSelector:
         trim(self._shunned, MAX_SHUNNED)
 
     def doubt(self, relay: Relay, now: float) -> None:
-        """It may be what spoilt a circuit. This shifts circuits among the guards, and adds none."""
+        """Lowers the weight of a relay that may have spoilt a circuit. This never brings in a new guard."""
         self._doubts.add(relay, now)
 
     def guard_failed(self, relay: Relay, now: float) -> None:
-        """The link to it failed."""
+        """Notes that our link to a guard failed."""
         self.failed(relay, now)
         self._guards.failed(relay, now)
         self._directory_client.hurry(now)  # any answer will show that the fault is not ours
@@ -125,7 +128,7 @@ class PathSelector:
         self._path_bias.count(path[0].id, True, now)
 
     def failed_through(self, guard: Relay, now: float) -> None:
-        """It answered, but the circuit did not get as far as the last hop."""
+        """Notes that a guard answered, but that the circuit did not get as far as the last hop."""
         guards = self.guards(now)
         if guard not in guards:
             return
@@ -170,7 +173,10 @@ class PathSelector:
         return relay if not self._ipv6_only or is_ipv6(relay.addresses[-1]) else None
 
     def _recruit(self, pool: Pool, members: list[Relay]) -> Relay | None:
-        """By the list's weights alone: whoever can break our circuits must have no say in this."""
+        """Draws a new guard or middle, by the list's weights alone.
+
+        Our own failures must not count here, or whoever can break our circuits could steer the choice.
+        """
         return pool.draw(self._random, lambda relay: not self._related(relay, members)) or pool.draw(
             self._random, lambda relay: relay not in members
         )
@@ -184,7 +190,10 @@ class PathSelector:
     def _draw(
         self, side: Side | None, others: list[Relay], now: float, busy: Mapping[bytes, int] = NOT_BUSY
     ) -> Relay | None:
-        """A relay with more than its part of our circuits is passed over: its death would cost more."""
+        """Draws a hop by weight.
+
+        A relay with many of our circuits is drawn less, as its loss would cost more.
+        """
         hops = sum(busy.values())
 
         def appeal(relay: Relay) -> float:
@@ -196,13 +205,16 @@ class PathSelector:
         return self._weights.others[side].draw(self._random, appeal)
 
     def _ranked(self, relays: Sequence[Relay], busy: Mapping[bytes, int], now: float) -> list[Relay]:
-        """Best first. A user has few circuits, too few for chance to spread them evenly."""
+        """Sorts guards or middles, best first.
+
+        A user has too few circuits for chance to spread them evenly.
+        """
         return sorted(
             relays, key=lambda relay: -self._promise(relay, busy, now) * self._random.uniform(1, SHUFFLE)
         )
 
     def _promise(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
-        """So that our circuits come to be spread in proportion to capacity."""
+        """A score that spreads our circuits in proportion to capacity."""
         appeal = self._standing(relay, now) * self._path_bias.appeal(relay.id, now)
         return appeal * relay.capacity / (1 + 2 * busy.get(relay.id, 0))
 
@@ -221,5 +233,5 @@ class PathSelector:
 
 
 def _by_ipv6(relay: Relay) -> Relay:
-    """The addresses change places. The IPv4 one stays, since it still counts for the rule on subnets."""
+    """The relay with its IPv6 address first. The IPv4 one stays, since it counts for the rule on subnets."""
     return replace(relay, address=relay.address6, address6=relay.address) if relay.address6 else relay

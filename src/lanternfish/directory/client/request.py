@@ -39,7 +39,7 @@ class DirectoryRequest:
 
     @property
     def kept_waiting(self) -> bool:
-        """By an authority that is too busy even to say so."""
+        """Whether the source is an authority that is too busy even to send BUSY."""
         return self._gently and self.link is not None and self.link.kept_waiting
 
     def ask(self, now: float, copies: int = 1) -> None:
@@ -51,7 +51,7 @@ class DirectoryRequest:
         )
         if (
             self.link.is_open or self.link is not previous
-        ):  # or else the last copies still wait for it to open
+        ):  # otherwise the last copies are still waiting for the link to open
             for _ in range(copies):
                 self.link.send_message(Heading.ASK, ask, now)
         self._last_asked = missing[-1]

@@ -13,14 +13,14 @@ from random import Random
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.host import trim
 
-GUARD_DUTY = 1 / 5  # of all relayed bytes, for each side: a hidden seeder's path has five relays
+GUARD_DUTY = 1 / 5  # of all relayed bytes, for each side's guards: a hidden seeder's path has five relays
 GUARD_CAPACITY = 0.8  # guards are the fastest relays that together hold this much of their side's capacity
 MIN_GUARD_CANDIDATES = 6
-MIN_SPARE = 0.1  # of its capacity, a relay's weight in other positions however much guard duty it has
+MIN_SPARE = 0.1  # a relay keeps at least this fraction of its capacity as its weight for other positions
 
 DRAWS_BEFORE_SCAN = 24
 
-DOUBT = 0.35  # what each doubt leaves of a relay's weight
+DOUBT = 0.35  # each doubt multiplies a relay's weight by this
 DOUBT_LIFE = 20.0  # doubts fade by a factor of e in this time
 MAX_DOUBTS = 6
 MAX_DOUBTED = 4096  # relays; then the oldest is forgotten
@@ -35,7 +35,7 @@ class Pool:
         self._totals = list(accumulate(self._weights))
 
     def draw(self, random: Random, appeal: Callable[[Relay], float]) -> Relay | None:
-        """Each relay's chance goes with its weight times its appeal, which is between 0 and 1."""
+        """Draws a relay in proportion to its weight times its `appeal`, which is between 0 and 1."""
         if not self.relays:
             return None
         for _ in range(DRAWS_BEFORE_SCAN):
@@ -49,7 +49,7 @@ class Pool:
 
 
 class Weights:
-    """The same for everybody who holds one list."""
+    """The weights for each position in a path. They are the same for everybody who holds one list."""
 
     def __init__(self, listed: RelayList) -> None:
         self.capacity = sum(relay.capacity for relay in listed.relays)
@@ -74,7 +74,7 @@ def _capacity(relay: Relay) -> float:
 
 
 def _stable(relays: Sequence[Relay], fewest: int) -> Sequence[Relay]:
-    """A young network has to make do with what it has."""
+    """The stable relays, or all of them if a young network has too few."""
     stable = [relay for relay in relays if relay.stable]
     return stable if len(stable) >= fewest else relays
 
@@ -90,7 +90,11 @@ def _guard_candidates(relays: list[Relay]) -> list[Relay]:
 
 
 def _guard_duty(candidates: list[Relay], duty: float) -> dict[bytes, float]:
-    """Capacity counts twice: in being drawn, and in the share of circuits beside two other guards."""
+    """The traffic that each relay can expect as a guard.
+
+    Capacity counts twice: in the chance of being drawn, and in its part of a user's circuits beside two other
+    guards.
+    """
     if not candidates:
         return {}
     typical = sum(relay.capacity**2 for relay in candidates) / sum(relay.capacity for relay in candidates)

@@ -1,6 +1,6 @@
 """Serves the relay list to neighbours: as a difference from theirs if we still know it, otherwise whole.
 
-Askers keep track of what they lack, so a cache holds nothing for them but a cache of recent documents.
+Askers keep track of what they lack, so a cache keeps no state for them, only recent documents.
 """
 
 from lanternfish.directory.client.client import MAX_WAIT_FOR_A_TURN, DirectoryClient
@@ -28,11 +28,12 @@ KEPT_CONSENSUSES = 48
 KEPT_DOCUMENTS = KEPT_CONSENSUSES + 16  # more than strangers can make us build for one consensus
 KEPT_PARTS = budget.LIST_BYTES.entries // PART_SIZE  # of all documents. The largest has fewer
 
-# Seconds of queue in an authority's uplink. Turning a stranger away costs one cell at the gate and about six
-# behind it, so the gate shuts first. Both are well below an asker's patience, or it would ask for all twice.
+# Limits on the queue in an authority's uplink, in seconds: above the first it refuses new links, and above
+# the second it answers BUSY. Refusing a link costs one cell and BUSY about six, so the first is lower. Both
+# are well below an asker's timeout, or it would ask for everything twice.
 SHUT_GATE_ABOVE = 0.1
 BUSY_ABOVE = 0.2
-MAX_LOAD = 0.9  # of the processor, beyond which the gate shuts too
+MAX_LOAD = 0.9  # above this load on the processor, new links are refused too
 
 
 class DirectoryCache:
@@ -63,7 +64,7 @@ class DirectoryCache:
 
     def _on_ask(self, link: Link, reader: Reader, now: float) -> None:
         if self._rationed and self._links.messages_waiting(link.address) >= MAX_PARTS_ASKED:
-            # Or one stranger could keep the queue so long that all newcomers were turned away.
+            # Otherwise one stranger could keep the queue so long that all newcomers were refused.
             self._host.drops["asked again before being served"] += 1
             return
         ask, consensus = Ask.read(reader), self._directory_client.consensus
@@ -85,7 +86,7 @@ class DirectoryCache:
             self._began_at = now
         numbers = ask.parts if ask.name in (name, NO_NAME) else (0,)
         if begins and ask.name != name:
-            numbers = numbers[-1:]  # enough to make the offer: the asker takes the rest from one cache only
+            numbers = numbers[-1:]  # one part shows what we offer; the asker takes the rest from one cache
         for number in numbers:
             if number < len(parts):
                 part = Part(echo, serial, name, len(parts), number, parts[number])
@@ -98,7 +99,7 @@ class DirectoryCache:
         return self._rationed and self._links.uplink.backlog_s > BUSY_ABOVE and not colleague
 
     def _book(self, now: float) -> int:
-        """The seconds that all who were turned away will take, at the pace at which transfers now begin."""
+        """Estimates the seconds until all who were refused can be served, from how often transfers begin."""
         gap = now - self._began_at
         self._booked_until = min(max(self._booked_until, now) + gap, now + MAX_WAIT_FOR_A_TURN)
         return round(self._booked_until - now)

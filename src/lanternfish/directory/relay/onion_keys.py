@@ -37,7 +37,7 @@ class OnionKeys:
         return self._keys[-1].public
 
     def __iter__(self) -> Iterator[PrivateKey]:
-        """Those that a user may have taken from a list, the likeliest first."""
+        """The keys that a user may have taken from a list, the likeliest first."""
         listed = self._listed_key()
         yield from sorted(self._keys, key=lambda key: key.public != listed)
         if listed == self._identity.public:

@@ -20,8 +20,8 @@ from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
-NEGLECTED_AFTER = 3  # probe intervals: the authority has probably forgotten us
-FIRST_KNOCK_PAUSE = 1.0  # doubles, up to this many probe intervals:
+NEGLECTED_AFTER = 3  # probe intervals without a probe: the authority has probably forgotten us
+FIRST_KNOCK_PAUSE = 1.0  # doubles with each knock, up to MAX_KNOCK_PAUSE probe intervals
 MAX_KNOCK_PAUSE = 5
 SETTLING = 3.0  # once listed, time for the other authorities and relays to get the same list
 LISTING_REPORT_DELAY = 15.0  # before telling the operator what we are waiting for
@@ -34,7 +34,7 @@ NO_ANSWER = (
 
 @dataclass(slots=True)
 class Contact:
-    """How things stand with one authority."""
+    """The relay's state with one authority."""
 
     knock_link: Link | None = None
     probe_link: Link | None = None
@@ -93,7 +93,7 @@ class RelayPublisher:
         self._timer.set(now)
 
     def move(self, address: Address, now: float) -> None:
-        """For a relay whose provider has given it a new address."""
+        """Takes a new address, as when the provider has changed it."""
         if address != self._relay.address:
             self._present(replace(self._relay, address=address))
             if not self._withdrawn:
@@ -203,7 +203,7 @@ class RelayPublisher:
         link.send_message(Heading.DESCRIPTION, self._name + (b"" if leaving else self._description), now)
         if member and contact:
             contact.probe_link, contact.probed_at = link, now
-            # Rationed, or one authority could keep us asking itself and never the others.
+            # This is rate-limited, or one authority could keep us asking it and never the others.
             if (
                 serial > self._directory_client.consensus.serial
                 and now > contact.hinted_at + self._periods.probe / 2
@@ -224,7 +224,10 @@ class RelayPublisher:
     def _authenticate(
         self, link: Link, reader: Reader, now: float
     ) -> tuple[AuthorityInfo, Contact] | tuple[None, None]:
-        """A probe is answered in any case: it may come from an authority that we have yet to hear of."""
+        """Returns the authority whose badge this is, if any.
+
+        A probe is answered in any case, since it may come from an authority that we have yet to hear of.
+        """
         seat, signature, members = reader.uint(1), reader.take(SIGNATURE_SIZE), self._members()
         if seat >= len(members):
             return None, None
