@@ -1,7 +1,7 @@
 """The boundary between protocol code and the world.
 
-Protocol objects never touch a socket, clock or disk. They are told the time, and leave what they want done
-on their `Host`. A driver carries it out: `daemon` on a real machine, `lab` in virtual time.
+Protocol objects never touch a socket, clock or disk. They are told the time, and leave what they want done on
+their `Host`. A driver carries it out: `runtime` on a real machine, `lab` in virtual time.
 """
 
 from lanternfish.host.bounds import TokenBucket, trim

@@ -20,11 +20,11 @@ class TokenBucket:
         return self._left
 
     def spend(self, amount: float = 1) -> None:
-        """This may run into debt."""
+        """Takes tokens even if there are too few, which leaves the bucket in debt."""
         self._left -= amount
 
     def take(self, per_second: float, now: float) -> bool:
-        """Spends one, if there is a whole one left."""
+        """Takes one token if there is one, and says whether there was."""
         if self.left(per_second, now) < 1:
             return False
         self._left -= 1

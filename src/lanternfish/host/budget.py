@@ -1,8 +1,8 @@
 """A relay's one memory budget. Every table that strangers can fill takes its limit from its share here.
 
-An entry's weight is the most that a stranger can make it weigh, with the allocator's rounding, and not what
-it usually does. journal/relay-memory.md has the measurements. In case a weight is wrong, or the allocator
-keeps more than its share, the driver weighs the process, and `room` shrinks the large tables to suit.
+An entry's weight is its size in bytes in the worst case that a stranger can cause, with the allocator's
+rounding. journal/relay-memory.md has the measurements. In case a weight is wrong, or the allocator keeps more
+than its share, the driver measures the process's size, and `room` shrinks the large tables to suit.
 """
 
 from typing import NamedTuple
@@ -14,7 +14,7 @@ BUDGET = 256 * MIB
 
 class Share(NamedTuple):
     size: int
-    weight: int  # of one entry
+    weight: int  # bytes for one entry
 
     @property
     def entries(self) -> int:
@@ -24,26 +24,26 @@ class Share(NamedTuple):
 PROGRAM = 42 * MIB  # the interpreter, our code and a list of 3,000 relays
 
 # Two sockets have a buffer each way, and Linux lets each hold twice what was asked for.
-SOCKET_BUFFERS = Share(32 * MIB, 2 * 2 * 2)  # so an entry is a byte to ask for
+SOCKET_BUFFERS = Share(32 * MIB, 2 * 2 * 2)  # here an entry is one byte of the size that we ask for
 
 TABLES = (
     INCOMING_LINKS := Share(37 * MIB, 8 * KIB),
-    OUTGOING_LINKS := Share(21 * MIB, 7 * KIB),  # no stranger can offer them new keys
-    HALF_OPEN_LINKS := Share(5376 * KIB, 2688),  # with its REPLY, and the allowances of two addresses
-    # With an introduction circuit, a reader or a rendezvous point, and two sources.
+    OUTGOING_LINKS := Share(21 * MIB, 7 * KIB),  # smaller, since only incoming links hold pending keys
+    HALF_OPEN_LINKS := Share(5376 * KIB, 2688),  # with its REPLY, and two addresses' token buckets
+    # A hop may also be an introduction circuit, a reader or a rendezvous, and needs two sources in admission.
     HOPS := Share(36 * MIB, 6 * KIB),
-    QUEUED_CELLS := Share(22 * MIB, 1408),  # 2,000 circuits may each have eight cells spared
+    QUEUED_CELLS := Share(22 * MIB, 1408),  # enough for eight cells on each of 2,000 circuits
     DELAYED_CELLS := Share(2 * MIB, 1472),
     REMEMBERED_HANDSHAKES := Share(1 * MIB, 256),
     HELD_CELLS := Share(2816 * KIB, 1408),
     REPLAY_MARKS := Share(6 * MIB, 96),
-    ANNOUNCEMENTS := Share(19 * MIB, 1216),  # each in a topic of its own
+    ANNOUNCEMENTS := Share(19 * MIB, 1216),  # at worst, each has a topic of its own
     INTRODUCTIONS := Share(6 * MIB, 768),
     SPENT_PROOFS := Share(4 * MIB, 256),
-    LIST_BYTES := Share(4 * MIB, 2),  # in documents. As much again is for the editions behind them
+    LIST_BYTES := Share(4 * MIB, 2),  # of cached documents, and as much again for their consensuses
 )
 
-# The process with every table full, and the most that it may weigh. Between them is the allocator's slack.
+# FULL is the process's size with every table full, and CEILING its limit. The gap is slack for the allocator.
 FULL = PROGRAM + sum(share.size for share in TABLES)
 CEILING = BUDGET - SOCKET_BUFFERS.size
 

@@ -15,7 +15,7 @@ SECRET_SIZE = 32
 
 
 def ignore(*_: object) -> None:
-    """A callback for what is of no interest. Put in another's place, it also lets go of that one's owner."""
+    """A callback that does nothing. Replacing another callback with it also releases that one's owner."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,7 +29,10 @@ class Job:
 
 
 class Host:
-    """The driver empties `outbox`, `jobs`, `events` and `unsaved` after every turn, which bounds them."""
+    """A node's timers, randomness, saved state and pending output.
+
+    The driver empties `outbox`, `jobs`, `events` and `unsaved` after every turn, which bounds them.
+    """
 
     def __init__(
         self, random: Random, unix_offset: float = 0, memory: dict[str, bytes] | None = None
@@ -42,14 +45,14 @@ class Host:
         self.events: list[Event] = []
         self.unsaved: dict[str, bytes] = {}
         self.drops: Counter[str] = Counter()  # by reason
-        self.load = 0.0  # the share of recent time in which the loop was busy, kept up by the driver
-        self.lag = 0.0  # how much further apart its turns are than on an idle machine, likewise
+        self.load = 0.0  # the fraction of recent time in which the loop was busy; the driver sets it
+        self.lag = 0.0  # seconds by which the loop's turns are later than on an idle machine; likewise
         self.room = 1.0  # the part of their limits that the large tables may use: see `budget.room`
-        self.has_ipv4 = True  # if not, a user enters through the second addresses of those that have one
+        self.has_ipv4 = True  # if not, a user can reach only the guards that have an IPv6 address
         self._memory = dict(memory or {})
 
     def unix_time(self, now: float) -> float:
-        """`now` is monotonic and means nothing to other nodes. This is the calendar's time."""
+        """Converts `now`, which is monotonic and means nothing to other nodes, to Unix time."""
         return now + self.unix_offset
 
     def timer(self, callback: Callable[[float], object], due: float | None = None) -> Timer:
@@ -68,7 +71,7 @@ class Host:
         self.jobs.append(Job(queue, work, done, failed))
 
     def report(self, event: str, **fields: object) -> None:
-        """Tells whoever runs the node. The fields must suit JSON."""
+        """Reports an event to whoever runs the node. The fields must suit JSON."""
         self.events.append({"event": event, **fields})
 
     def recall(self, key: str) -> bytes | None:
@@ -79,14 +82,17 @@ class Host:
         self._memory[key] = self.unsaved[key] = value
 
     def secret(self, key: str) -> bytes:
-        """Drawn on first use, and then remembered."""
+        """Returns a named secret, which is drawn on first use and then remembered."""
         if (secret := self.recall(key)) is None:
             self.remember(key, secret := self.random.randbytes(SECRET_SIZE))
         return secret
 
 
 class Node(Protocol):
-    """In each turn a driver delivers datagrams and finished jobs, expires timers, and empties the host."""
+    """What a driver runs.
+
+    In each turn the driver delivers datagrams and finished jobs, expires timers, and empties the host.
+    """
 
     host: Host
 

@@ -30,7 +30,7 @@ class Timer:
             self._timers._enqueue(self)
 
     def set_by(self, due: float) -> None:
-        """Fire at `due`, unless already set to fire sooner."""
+        """Sets the timer to `due`, unless it is already set to fire sooner."""
         if due < self.due:
             self.set(due)
 
