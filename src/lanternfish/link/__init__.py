@@ -1,7 +1,7 @@
 """Encrypted links between neighbours, and the one uplink that they all share.
 
-A link keeps no order and repeats nothing, so one circuit's loss is never another's delay. This package
-knows circuits only by their numbers.
+A link neither reorders nor retransmits, so one circuit's loss is never another's delay. This package knows
+circuits only by their numbers.
 """
 
 from lanternfish.link.cell import DATA, MAX_MESSAGE, WIRE_BYTES, Kind

@@ -41,5 +41,5 @@ class Kind(IntEnum):
     CLOSE = 11
 
 
-DATA = Kind.DATA  # for the paths that every cell takes: looking a member up costs a fifth of sealing a cell
+DATA = Kind.DATA  # an alias for the hot path: looking up an enum member costs a fifth of sealing a cell
 CIRCUIT_KINDS = (Kind.CREATE, Kind.CREATED, Kind.DATA, Kind.DESTROY)

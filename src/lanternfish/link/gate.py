@@ -1,8 +1,8 @@
 """Answers datagrams that belong to no link: lets neighbours in, and keeps floods out.
 
-No answer is longer than its question, so nothing is amplified. Under load a HELLO must first return a
-cookie, which proves its address and lets us ration by address. A handshake becomes a link only when a cell
-under its keys arrives; until then it is one entry in a small table.
+No answer is longer than the datagram that caused it, so we amplify no flood. Under load a HELLO must first
+return a cookie, which proves its address and lets us limit each address's rate. A handshake becomes a link
+only when a cell under its keys arrives; until then it is one entry in a small table.
 """
 
 import hmac
@@ -34,17 +34,17 @@ COURTESY_FRACTION = 0.05
 
 COOKIE_PERIOD = 120
 
-# Anybody may ask for tokens, so they lapse. Until its next keys, a link that spans the change learns of a
-# restart only by silence.
+# Anybody can collect reset tokens, so they expire. A link that was opened before the change learns of a
+# restart only by silence, until it next changes keys.
 TOKEN_PERIOD = 86_400
 
-# In both tables the oldest entry makes way.
+# When either table is full, its oldest entry is dropped.
 MAX_HALF_OPEN = budget.HALF_OPEN_LINKS.entries
 MAX_NETBLOCKS = 2 * MAX_HALF_OPEN
 
 
 def netblock_of(address: Address, testing: bool = False) -> str:
-    """What one netblock can be assumed to hold: an IPv4 address, an IPv6 /64, or under test just a port."""
+    """The addresses that one stranger may hold: an IPv4 address, an IPv6 /64, or under test one port."""
     if testing:
         return f"{address[0]} {address[1]}"
     if ":" not in address[0]:
@@ -87,7 +87,7 @@ class Gate:
         self._cookie_key = host.random.randbytes(32)
         self._netblocks: dict[str, TokenBucket] = {}
         self._unproven, self._proven = TokenBucket(HANDSHAKE_BURST), TokenBucket(HANDSHAKE_BURST)
-        # For the answers, with their bursts in cells.
+        # Rate limits for each kind of answer. Bursts are in cells.
         self._unproven_replies, self._proven_replies = TokenBucket(128), TokenBucket(64)
         self._cookies, self._resets, self._courtesies = TokenBucket(32), TokenBucket(32), TokenBucket(128)
 
@@ -118,14 +118,14 @@ class Gate:
         self._answer(index + known.reply, source, now)
 
     def answer_probe(self, datagram: bytes, source: Address, now: float) -> bool:
-        """False if it is no PROBE."""
+        """Answers the datagram if it is a PROBE, and says whether it was one."""
         answer = probe.answer(self.identity.public, datagram)
         if answer and self._affords(self._resets, RESET_FRACTION, now):
             self._uplink.send_handshake(answer, source, now)
         return bool(answer)
 
     def respond(self, prologue: bytes, message: bytes, now: float) -> tuple[Session, bytes]:
-        """Raises `Malformed`."""
+        """Performs the responder's half of a handshake. Raises `Malformed`."""
         index = self._new_index()
         payload = index + self._token(index, now)
         keys, reply = hybrid.respond(self.identity, prologue, message, payload, self._host.random)

@@ -5,8 +5,9 @@
     COOKIE   the HELLO's index | cookie | mac
     RESET    an index that we do not know | its token | mac
 
-A mac here is no secret. It tells the kinds apart, and spares a key exchange on damage and junk.
-The Noise message all but fills a HELLO, so its first bytes, which are random, serve as the initiator's index.
+Anybody can compute these macs. They tell the kinds apart, and save us a key exchange on corrupt or random
+datagrams. The Noise message nearly fills a HELLO, so its first bytes, which are random, serve as the
+initiator's index.
 """
 
 from hashlib import blake2s
@@ -69,7 +70,7 @@ def read_reset(datagram: bytes) -> bytes | None:
 
 
 def rekey_bodies(message: bytes) -> tuple[bytes, bytes]:
-    """A Noise message is longer than a cell's body, so each of its two keys has a REKEY to itself."""
+    """Splits a Noise message, which is longer than a cell's body, into one REKEY for each of its two keys."""
     return b"\0" + message[:KEY_SIZE], b"\1" + message[:INDEX] + message[KEY_SIZE:]
 
 

@@ -26,13 +26,14 @@ class IncomingLink(SealedLink):
         self._challenge: tuple[Address, bytes] | None = None
         self._challenged_at = self._rekeyed_at = -math.inf
         self._rekey_reader = handshake.RekeyReader()
-        self._offer: Session | None = None  # the keys to come
+        # new keys that we have agreed, and that the neighbour has yet to use
+        self._offer: Session | None = None
         self._add_session(opened.session)
         self._use(opened.session, now)
         self._expiry = self._host.timer(self._expire, now + IDLE_TIMEOUT)
 
     def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
-        """An incoming link that is not open never will be."""
+        """Drops the cell, since an incoming link that is not open never will be."""
 
     def _came_differently(self, session: Session, source: Address, now: float) -> None:
         if session is self._offer:
@@ -46,7 +47,7 @@ class IncomingLink(SealedLink):
             self._gate.challenge(self._seal(Kind.CHALLENGE << KIND_SHIFT, self._challenge[1]), source, now)
 
     def _answer_ping(self, now: float) -> None:
-        # Each link has a flow queue, so without a ration many idle links could crowd out the circuits.
+        # Each link has a flow queue, so without a rate limit many idle links could crowd out the circuits.
         if self.circuits or self._gate.affords_courtesy(self.address, now):
             super()._answer_ping(now)
 
@@ -62,7 +63,10 @@ class IncomingLink(SealedLink):
             self._host.drops["unexpected link cell"] += 1
 
     def _rekey(self, message: bytes, now: float) -> None:
-        """The reply is too large to keep for every link. If it is lost, a later repeat gets a new one."""
+        """Answers a REKEY.
+
+        The reply is too large to keep, so if it is lost, a later repeat gets a new one.
+        """
         self._rekeyed_at = now
         try:
             self._offer, reply = self._gate.respond(handshake.REKEY_PROLOGUE, message, now)

@@ -13,7 +13,7 @@ from lanternfish.wire.reader import sized
 
 
 class Carried(Protocol):
-    """One circuit's end of a link."""
+    """A circuit's end of a link, which receives that circuit's cells."""
 
     def on_cell(self, kind: Kind, body: bytes, now: float) -> None: ...
 
@@ -21,7 +21,7 @@ class Carried(Protocol):
 
 
 class Switchboard(Protocol):
-    """Where a link hands whatever is for none of its circuits."""
+    """Where a link delivers messages, and cells for circuits that it does not know."""
 
     host: Host
     on_stray: Callable[["Link", Kind, int, bytes, float], None]
@@ -53,7 +53,7 @@ class Link(ABC):
         self.closed = False
         self.rtt = 0.0
         self.heard_at = now
-        self.sound_at = -math.inf  # when the neighbour last said that our cells arrive, and promptly
+        self.sound_at = -math.inf  # when the neighbour last reported little loss and delay for our cells
         self.circuits: dict[int, Carried] = {}
         self._switchboard = switchboard
         self._host = switchboard.host
@@ -62,7 +62,7 @@ class Link(ABC):
 
     @property
     def kept_waiting(self) -> bool:
-        """The neighbour is there, for it asked for a cookie, but it has had no time for our handshake."""
+        """Whether the neighbour sent a COOKIE but no REPLY, which means that it is alive and busy."""
         return False
 
     @property
@@ -73,9 +73,9 @@ class Link(ABC):
         return FlowQueue(self._uplink, self, circuit_id)
 
     def send(self, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
-        """For refusals and the like.
+        """Sends a cell that has no flow queue of its own, such as a refusal.
 
-        They share one flow queue, so provoking many of them gains no priority.
+        All such cells share one flow queue, so provoking many of them gains no priority.
         """
         self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
         self._common_flow_queue.push(kind, body, now, circuit_id)
@@ -84,21 +84,21 @@ class Link(ABC):
         self.send(Kind.MESSAGE, 0, bytes([heading]) + sized(body), now)
 
     def favour_messages(self, weight: float) -> None:
-        """They get as many turns in the uplink as that many other flow queues."""
+        """Gives this link's messages as many turns in the uplink as `weight` other flow queues."""
         self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
         self._common_flow_queue.weight = weight
 
     @abstractmethod
     def close(self, now: float) -> None:
-        """Circuits on the link hear that it is lost."""
+        """Closes the link, and tells its circuits that it is lost."""
 
     @abstractmethod
     def transmit(self, head: int, body: bytes, now: float) -> None:
-        """The uplink has given this cell its turn."""
+        """Sends a cell whose turn in the uplink has come."""
 
     @abstractmethod
     def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
-        """A flow queue was given a cell, or woken, while the link was not open."""
+        """Called when a flow queue is given a cell, or is woken, while the link is not open."""
 
     def _deliver(self, head: int, body: bytes, now: float) -> None:
         kind, circuit_id = head >> KIND_SHIFT, head & CIRCUIT_MASK
@@ -124,7 +124,7 @@ class Link(ABC):
                 carried.on_link_lost(now)
 
     def _lose_all_soon(self, now: float) -> None:
-        # Not at once, for the caller of `close` may be one of them.
+        # This is deferred, because the caller of `close` may be one of those circuits.
         self._host.timer(lambda now: self._lose(list(self.circuits), now), now)
 
 
@@ -155,7 +155,7 @@ class Loop(Link):
         self._other._timer.set_by(now)
 
     def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
-        """A loop that is not open never will be."""
+        """Drops the cell, since a loop that is not open never will be."""
 
     def _deliver_arrived(self, now: float) -> None:
         arrived, self._arrived = self._arrived, []

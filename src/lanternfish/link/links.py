@@ -1,4 +1,4 @@
-"""A node's table of links, and the door by which every datagram comes in."""
+"""A node's table of links, which receives every datagram and finds its link."""
 
 import itertools
 import math
@@ -20,24 +20,27 @@ from lanternfish.link.uplink import Uplink
 from lanternfish.link.uplink_estimator import MIN_QUEUE, UplinkEstimator
 from lanternfish.wire import Address, sizes
 
-# At either limit an old link without circuits makes way, and failing that the newcomer is refused.
+# At either limit an old link without circuits is closed. If there is none, the new link is refused.
 MAX_INCOMING = budget.INCOMING_LINKS.entries
 MAX_INCOMING_BY_NETBLOCK = 128  # many users may share an address
 EVICTION_SEARCH = 128
 
-# For the later rounds of all handshakes together. Beyond it those rounds send nothing.
+# The rate limit for repeated HELLOs, over all links that are opening. Beyond it, repeats are not sent.
 LATE_HELLO_FRACTION = 0.05  # of the uplink
-LATE_HELLO_BURST = 48  # what two silent neighbours are sent
+LATE_HELLO_BURST = 48  # the repeats for two neighbours that never answer
 
 NEIGHBOURS_ASKED = 3
 FRESH_FOR = 0.5
 SECOND_OPINION_EVERY = 0.4
-OPINION_LASTS = 1.5  # until the next can have come
+OPINION_LASTS = 1.5  # long enough for the answer to the next ping to arrive
 LOOP_RATE = 1e9
 
 
 class Links:
-    """Without an identity a node accepts no links. Without a ceiling it discovers its uplink's rate."""
+    """All of a node's links.
+
+    Without an `identity` it accepts none. Without a `ceiling` it discovers its uplink's rate.
+    """
 
     def __init__(
         self,
@@ -48,7 +51,7 @@ class Links:
         testing: bool = False,
         most_outgoing: float = math.inf,
     ) -> None:
-        """Beyond `most_outgoing`, the oldest link without circuits makes way. Those with circuits stay."""
+        """Beyond `most_outgoing`, the oldest link without circuits is closed. Those with circuits stay."""
         self.host = host
         self.testing = testing  # many nodes may share an address
         self.uplink = Uplink(host, UplinkEstimator(ceiling, self._ask_others))
@@ -101,7 +104,10 @@ class Links:
             self.host.drops["unknown link"] += 1
 
     def connect(self, address: Address, key: bytes, now: float, *, gently: bool = False) -> Link:
-        """The link to that neighbour, which may have yet to open. `gently` makes it repeat itself less."""
+        """Returns the link to that neighbour, which may not be open yet.
+
+        A `gently` dialled one retries less.
+        """
         if self._gate and key == self._gate.identity.public:
             if not self._loop or self._loop.closed:
                 self._loop = Loop(
@@ -121,7 +127,10 @@ class Links:
     def handshake(
         self, address: Address, key: bytes, now: float, done: Callable[[bool, float], object]
     ) -> None:
-        """Opens the link, or makes the same handshake beside it. `done` hears whether it was answered."""
+        """Opens the link, or makes a dummy handshake if it exists.
+
+        `done` is told whether that was answered.
+        """
         link: Link
         if (address, key) in self._outgoing:
             _close_idle(self._outgoing.values(), self._most_outgoing * self.host.room - 1, now)
@@ -135,10 +144,11 @@ class Links:
             self.host.timer(lambda now: done(True, now), now)  # with ourselves
 
     def downlink_delay(self, now: float) -> float:
-        """The queue in a user's own downlink, in seconds: what all its links' cells have in common."""
+        """The queueing delay in a user's own downlink, in seconds: what all its links have in common."""
         links = [link for link in self._outgoing.values() if link.is_open]
         delay = min((link.meter.inward_s for link in links if now - link.heard_at < FRESH_FOR), default=0.0)
-        # The queue may be at the one or two relays that we hear from. Then another link will show none.
+        # The queue may instead be at the one or two relays that we hear from, so we ping another. If the
+        # queue is not ours, that link will show none.
         quiet = [link for link in links if link.circuits and now - link.heard_at >= FRESH_FOR]
         if quiet and delay > MIN_QUEUE:
             other = max(quiet, key=lambda link: link.heard_at)
@@ -150,7 +160,7 @@ class Links:
         return max(0.0, delay - LAGS_IN_A_DELAY * self.host.lag)
 
     def messages_waiting(self, address: Address) -> int:
-        """In the uplink, for all the links that the netblock at that address has opened to us."""
+        """How many messages wait in the uplink for all the incoming links from that address's netblock."""
         return sum(
             link.messages_waiting for link in self._by_netblock.get(netblock_of(address, self.testing), ())
         )
@@ -167,7 +177,7 @@ class Links:
         }
 
     def fit(self, now: float) -> None:
-        """Follows a change in the host's room. Links that carry circuits stay."""
+        """Shrinks the tables to the host's `room`. Links that carry circuits stay."""
         _close_idle(self._incoming, MAX_INCOMING * self.host.room, now)
         _close_idle(self._outgoing.values(), self._most_outgoing * self.host.room, now)
         self.uplink.fit()

@@ -19,21 +19,21 @@ WRAP = 1 << 12
 TAG_TICKS = 16  # a tag is a stamp's high bits
 ECHO_BITS = 20
 
-MAX_MARKS = 48  # awaiting an echo. Beyond it the oldest is forgotten
-_MARK = struct.Struct("dQ")  # when a stamp was sent, and the uplink's cells by then
+MAX_MARKS = 48  # stamps that await an echo; beyond this the oldest is forgotten
+_MARK = struct.Struct("dQ")  # when a stamp was sent, and the uplink's count of cells at that time
 
 # The least delay is remembered for one to two of these, so that a new route or a drifting clock is learnt.
 BASE_PERIOD = 60
 
-# A delay counts as the least only if none was higher for this long. Otherwise stamps that waited out a pause
-# of ours, and so seem early on a clock that wraps, would make all later cells look queued.
+# A new minimum counts only once no delay has been higher for this long. If our process pauses, a stamp that
+# waited can look early on a clock that wraps. As the minimum, it would make all later cells look queued.
 HOLD_FOR = 0.2
 
-# On a starved machine a cell also waits for turns, before it leaves and after it comes, and the worst waits
-# are well above the usual. This many times the host's lag is not taken for a queue.
+# On a starved machine a cell also waits for the loop, before it leaves and after it arrives, and the worst
+# waits are well above the usual. So this many times the host's lag is subtracted from each delay.
 LAGS_IN_A_DELAY = 4
 
-LOSS_CELLS = 32  # that loss is judged over
+LOSS_CELLS = 32  # loss is measured over at least this many cells
 
 
 class Baseline:
@@ -46,7 +46,7 @@ class Baseline:
         self._held_since = self._until = math.inf
 
     def queued_s(self, delay: int, now: float) -> float | None:
-        """None the first time, when there is nothing to compare with."""
+        """Returns how far this delay is above the minimum, or None for the first delay."""
         if self._first is None:
             self._first, self._until = delay, now + BASE_PERIOD
             return None
@@ -88,7 +88,7 @@ class DelayMeter:
 
     @property
     def is_behind(self) -> bool:
-        """Stamps should be rare, or behind a deep queue each would be forgotten before its echo came."""
+        """Whether many stamps await an echo. If so, more would push them out before their echoes came."""
         return len(self._tags) > MAX_MARKS // 2
 
     def stamp(self, sent_cells: int, now: float) -> None:
@@ -107,7 +107,10 @@ class DelayMeter:
         self._tags, self._marks = tags + tag.to_bytes(), marks + _MARK.pack(now, sent_cells)
 
     def read(self, report: int, stamped: bool, now: float) -> tuple[float, int, float | None] | None:
-        """For a new echo: when that cell left, the uplink's count then, and how long it queued."""
+        """Reads a report.
+
+        For a new echo, returns when that cell left, the uplink's count then, and its delay.
+        """
         stamp, echo = divmod(report, 1 << ECHO_BITS)
         if stamped:
             delay = (self._clock(now) - stamp) % WRAP
@@ -129,7 +132,7 @@ class DelayMeter:
 
 
 class LossMeter:
-    """Tells heavy loss, in levels: at level n, at most 2 ** (-n / 2) of the cells arrive."""
+    """Measures heavy loss, in levels: at level n, at most 2 ** (-n / 2) of the cells arrive."""
 
     __slots__ = ("_heard", "_number", "inward", "outward")
 
@@ -139,11 +142,14 @@ class LossMeter:
 
     @property
     def arriving(self) -> float:
-        """The share of our cells, by the other side's word."""
+        """The fraction of our cells that arrive, as the neighbour reports it."""
         return math.pow(2, -self.outward / 2)
 
     def count(self, number: int, heard: int) -> None:
-        """Takes the latest cell's number, which starts again with new keys, and how many have come in all."""
+        """Updates the inward loss from the latest cell's number, and the count of all cells received.
+
+        Numbers start again with new keys.
+        """
         sent = number - self._number
         if sent >= LOSS_CELLS:
             self.inward = min(LOSS_MASK, max(0, int(2 * math.log2(sent / (heard - self._heard)))))

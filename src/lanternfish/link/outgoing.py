@@ -1,5 +1,6 @@
-"""The end of a link that we opened. It does all the retrying: the handshake, new keys, and a fresh start
-when the neighbour says that it has forgotten us.
+"""The end of a link that we opened.
+
+It does all the retrying: of the handshake, of new keys, and after the neighbour has reset the link.
 """
 
 from collections.abc import Callable
@@ -17,10 +18,11 @@ from lanternfish.wire import Address, Malformed
 
 # Copies of the HELLO in each round, and the wait after it.
 HELLO_ROUNDS = ((2, 0.35), (2, 0.35), (3, 0.4), (3, 0.4), (4, 0.5), (4, 0.5), (5, 0.5), (5, 2.0))
-# Later rounds are rationed. HELLOs go ahead of every circuit, and when many neighbours die at once their
+# Later rounds are rate-limited. HELLOs go ahead of every circuit, and when many neighbours die at once their
 # copies would fill the uplink.
 FREE_HELLO_ROUNDS = 2
-# For a neighbour that everybody needs. Its silence is more likely a crowd than loss, and copies add to it.
+# For an authority, which everybody dials. Its silence more often means overload than loss, and more copies
+# would add to the overload.
 GENTLE_HELLO_ROUNDS = ((1, 0.5), (1, 1.5), (1, 3.0))
 GENTLE_PING_ROUNDS, GENTLE_ROUND_TIME = (0, 1, 1), 1.5
 
@@ -30,13 +32,13 @@ MAX_HELD = budget.HELD_CELLS.entries
 
 UNMEASURED_RTT = 0.3
 IDLE_TIMEOUT = 300  # an open link saves the next circuit a round trip, and costs nothing on the wire
-KEEPALIVE_INTERVAL = 25  # a NAT may forget a mapping after 30
-# A user opens its links in a burst, which queues in a thin modem, and the gauge would take that for no queue.
-# So a quiet link measures again after these times. A lower delay counts once it has been seen twice.
+KEEPALIVE_INTERVAL = 25  # a NAT may forget a mapping after 30 s
+# A user opens its links in a burst, which queues in a slow modem, and the delay meter would take that delay
+# for its baseline. So a quiet link pings again after these times. A lower delay counts once it is seen twice.
 CALIBRATION_PINGS = 0.8, 1.6, 2.4, 4.0
 REKEY_AFTER = 600
 REKEY_RETRY_AFTER = 4
-DUMMY_LINGERS = 1.0  # for the other copies of the REPLY, each of which would otherwise get a RESET
+DUMMY_LINGERS = 1.0  # to absorb further copies of the REPLY, which would each get a RESET
 
 
 class Dialler(Table, Protocol):
@@ -73,7 +75,7 @@ class OutgoingLink(SealedLink):
     ) -> None:
         super().__init__(table, address, True, now)
         self.key = key
-        self.on_handshake: Callable[[bool, float], object] = ignore  # told whether the first was answered
+        self.on_handshake: Callable[[bool, float], object] = ignore  # told if the first handshake worked
         self.rtt = UNMEASURED_RTT
         self._dialler = table
         self._initiator: Initiator | None = None
@@ -97,7 +99,7 @@ class OutgoingLink(SealedLink):
         return GENTLE_HELLO_ROUNDS if self._gently else HELLO_ROUNDS
 
     def answered(self, datagram: bytes, now: float) -> None:
-        """Takes what may be a REPLY or a COOKIE."""
+        """Handles a datagram that may be a REPLY or a COOKIE."""
         assert self._initiator
         if self.is_open:
             return  # the index is for new keys, whose handshake travels inside the link
@@ -119,9 +121,9 @@ class OutgoingLink(SealedLink):
         self._dialler.held += 1
 
     def reset(self, now: float) -> None:
-        """The neighbour has restarted, or dropped the link. The circuits that it knew are gone.
+        """Handles a RESET: the neighbour has restarted or dropped the link, and its circuits are gone.
 
-        Those that were only being built lose nothing but a CREATE, which their originators will repeat.
+        Circuits that were only being built lose nothing but a CREATE, which their originators will repeat.
         """
         building = self._unanswered_creates if self.heard_at <= self._creating_since else set()
         if building.isdisjoint(self.circuits):
@@ -171,7 +173,7 @@ class OutgoingLink(SealedLink):
         copies, wait = self._hello_rounds[self._hello_round]
         self._hello_round += 1
         if self._gently and self._cookie:
-            copies = 0  # silence after a cookie is its way of saying no
+            copies = 0  # an authority that is silent after a COOKIE is too busy for us
         elif self._hello_round > FREE_HELLO_ROUNDS:
             copies = sum(self._dialler.affords_hello(now) for _ in range(copies))
         self._say_hello(copies, now)
@@ -219,7 +221,7 @@ class OutgoingLink(SealedLink):
                 flow_queue.push(kind, body, now, circuit_id)
             else:
                 flow_queue.wake(now)
-        # The other end has no link until a cell comes, and our gauge no base until one returns.
+        # The neighbour has no link until a cell arrives, and our delay meter no baseline until one returns.
         self.ping(now)
         for delay in CALIBRATION_PINGS if self._dialler.behind_nat and not self._gently else ():
             self._host.timer(self._calibrate, now + delay)
@@ -238,7 +240,7 @@ class OutgoingLink(SealedLink):
         return held
 
     def _came_differently(self, session: Session, source: Address, now: float) -> None:
-        """Relays do not move, and we are the first to use new keys."""
+        """Does nothing: relays do not change address, and we are the first to use new keys."""
 
     def _on_control(self, kind: int, body: bytes, now: float) -> None:
         if kind == Kind.CHALLENGE:
@@ -268,7 +270,7 @@ class OutgoingLink(SealedLink):
 
 
 class DummyLink(OutgoingLink):
-    """Only the handshake. We send nothing under its keys, so the neighbour never makes a link of it."""
+    """A handshake that opens no link. We send nothing under its keys, so the neighbour soon forgets it."""
 
     __slots__ = ()
 
@@ -280,7 +282,7 @@ class DummyLink(OutgoingLink):
     def _end(self, now: float) -> None:
         if not self.closed:
             super()._end(now)
-            # There are many of these, and cycles would keep each until a full collection.
+            # There are many of these, and reference cycles would keep each until a full garbage collection.
             for timer in self._timer, self._watch, self._retire:
                 timer.close()
             del self._control

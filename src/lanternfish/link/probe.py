@@ -2,9 +2,9 @@
 
     PROBE    nonce | mac         answered by the nonce alone
 
-It is the only datagram that is not a cell long, and a node sends it only when its user asks what is wrong.
-Each goes with a cell of noise, which earns a RESET. A responder pays for both answers from one ration, so
-being busy does not make its path look narrow.
+It is the only datagram that is shorter than a cell, and only `doctor` sends it. Each goes with a cell of
+noise, which is answered by a RESET. A responder applies one rate limit to both answers, so being busy does
+not make its path look narrow.
 """
 
 from collections.abc import Sequence
@@ -16,7 +16,7 @@ from lanternfish.wire import Address
 
 NONCE = 24
 INTERVAL = 0.25
-CONVINCING_ANSWERS = 8  # short ones. At 5% loss, chance takes all their long twins once in 100 million
+CONVINCING_ANSWERS = 8  # to PROBEs. At 5% loss, as many cells go unanswered once in 100 million times
 
 
 def question(responder: bytes, nonce: bytes) -> bytes:
@@ -28,7 +28,7 @@ def answer(responder: bytes, datagram: bytes) -> bytes | None:
 
 
 class PathProbe:
-    """From `start` on, it asks the responders, given by address and key, until it has its verdict."""
+    """After `start`, probes the responders, given by address and key, until it has a verdict."""
 
     def __init__(self, host: Host, responders: Sequence[tuple[Address, bytes]]) -> None:
         self._host = host

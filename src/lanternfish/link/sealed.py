@@ -1,7 +1,7 @@
 """What both ends of a link over the network do: seal and open cells, time them, and notice silence.
 
-Any cell from the neighbour shows that it is alive, and circuits carry cells both ways, so a link in use
-needs no chatter. It pings only when its own cells have gone unanswered for longer than is usual for it.
+Any cell from the neighbour shows that it is alive, and circuits carry cells both ways, so a link in use needs
+no keepalives. It pings only when its own cells have gone unanswered for longer than is usual for it.
 """
 
 import math
@@ -29,7 +29,8 @@ from lanternfish.link.uplink_estimator import DEEP_QUEUE, HEAVY_LOSS, Reading
 from lanternfish.wire import Address
 from lanternfish.wire.sizes import BODY
 
-# How long cells may go unanswered before a ping. A false alarm doubles it, and a lively neighbour halves it.
+# How long cells may go unanswered before a ping. A false alarm doubles it, and steady traffic from the
+# neighbour halves it.
 MIN_PING_TIMEOUT = 0.5
 MAX_PING_TIMEOUT = 32.0
 LIVELY_CELLS = 128
@@ -39,18 +40,19 @@ LIVELY_CELLS = 128
 PING_ROUNDS = (1, 2, 2, 3, 3, 4, 4, 5)
 ROUND_TIME = 0.25
 
-# Among thousands of flow queues, an equal share would not carry those pings in time, or their answers.
+# The weight of a link's own cells. Among thousands of flow queues, an equal weight would not carry pings and
+# their answers in time.
 CONTROL_WEIGHT = 16
 PONGS_PER_S = 12  # so that a neighbour gains little by that weight
 
-# A flow with nothing coming back still needs delay reports.
+# After this many cells and this long without hearing anything, we ping to get a delay report.
 UNREPORTED_CELLS = 64
 UNREPORTED_FOR = 0.1
 
 ATTEND_EVERY = 0.02  # also the least time between stamps, which keeps their tags apart
-MAX_STAMP_INTERVAL = 0.1  # oftener if the uplink estimator is short of reports
-RTT_GROWTH, RTT_SLACK = 1.01, 1e-4  # at each echo, so that a longer route is learnt in time
-OLD_SESSION_GRACE = 10  # cells under the last keys may still be on their way
+MAX_STAMP_INTERVAL = 0.1  # shorter if the uplink estimator wants more reports
+RTT_GROWTH, RTT_SLACK = 1.01, 1e-4  # the estimate rises by this at each echo, to follow a longer route
+OLD_SESSION_GRACE = 10  # cells under the previous keys may still be on their way
 
 _read_header, _write_header = HEADER.unpack_from, HEADER.pack
 _BODY_AT = HEADER.size
@@ -97,13 +99,13 @@ class SealedLink(Link):
         "netblock",
     )
 
-    _session: Session  # while open
+    _session: Session  # set only while the link is open
 
     def __init__(self, table: Table, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)
         self.netblock = netblock_of(address, table.testing)
         self._table = table
-        self._sessions: list[Session] = []  # the current one, and one beside it at most
+        self._sessions: list[Session] = []  # the one in use, and at most one other
         self._control = self.flow_queue(0)
         self._control.weight, self._control.head_start = CONTROL_WEIGHT, CREDIT
         self._pongs = TokenBucket(sum(PING_ROUNDS))
@@ -113,18 +115,18 @@ class SealedLink(Link):
         self._sent_at = now  # give or take ATTEND_EVERY
         self._unanswered = 0  # cells sent since one was heard
         self._unanswered_since = now
-        self._heard = self._heard_by_alarm = 0  # cells in all, and up to the last false alarm
+        self._heard = self._heard_by_alarm = 0  # cells received: in all, and by the last false alarm
         self._losses = LossMeter()
         self._ping_timeout = MIN_PING_TIMEOUT
         self._ping_rounds: tuple[int, ...] = PING_ROUNDS
         self._round_time = ROUND_TIME
-        self._round = 0  # of pings. Zero while the neighbour is not in doubt
+        self._round = 0  # of pings; zero unless we suspect that the neighbour is gone
         self._doubted_at = now
         self._watch = self._host.timer(self._check)
         self._retire = self._host.timer(self._retire_old_session)
 
     def receive(self, session: Session, cell: bytes, source: Address, now: float) -> None:
-        """Takes a cell that `session` has opened."""
+        """Handles a cell that `session` has decrypted."""
         self.heard_at = now
         self._unanswered = 0
         self._heard += 1
@@ -168,13 +170,13 @@ class SealedLink(Link):
 
     @abstractmethod
     def _came_differently(self, session: Session, source: Address, now: float) -> None:
-        """An authentic cell came from another address, or under other keys, than those we send with."""
+        """Called for an authentic cell from another address, or under other keys, than those we send with."""
 
     @abstractmethod
     def _on_control(self, kind: int, body: bytes, now: float) -> None: ...
 
     def _creating(self, circuit_id: int, now: float) -> None:
-        """A CREATE is leaving, so somebody waits to hear whether this way is open."""
+        """Called as a CREATE leaves. Its originator is waiting, so a dead link must be noticed quickly."""
         self._ping_timeout = MIN_PING_TIMEOUT
 
     def _answer_ping(self, now: float) -> None:
@@ -188,7 +190,7 @@ class SealedLink(Link):
         )
 
     def _attend(self, head: int, now: float) -> int:
-        """The work that need not be done for every cell. Returns the flags for the cell's head."""
+        """Does the work that need not be done for every cell. Returns the flags for the cell's head."""
         self._sent_at = now
         if head < _CREATED:
             self._creating(head & CIRCUIT_MASK, now)
@@ -213,7 +215,7 @@ class SealedLink(Link):
             self._losses.count(self._session.opener.number, self._heard)
         if echo := self.meter.read(report, stamped, now):
             sent_at, sent_cells, queued_s = echo
-            # An echo waits for a cell to ride in, so it can only show that the round trip is shorter.
+            # An echo waits for a cell to carry it, so it gives only an upper bound on the round trip.
             self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH + RTT_SLACK)
             if queued_s is not None:
                 queued_s = max(0.0, queued_s - LAGS_IN_A_DELAY * self._host.lag)
@@ -247,7 +249,7 @@ class SealedLink(Link):
             return math.inf
         if (
             self._heard - self._heard_by_alarm >= LIVELY_CELLS
-        ):  # it has talked without a pause, so a pause is news
+        ):  # it has sent steadily, so even a short silence is suspect
             self._ping_timeout = max(self._ping_timeout / 2, MIN_PING_TIMEOUT)
             return self.heard_at + self._ping_timeout + self.rtt
         return self._unanswered_since + self._ping_timeout + self.rtt if self._unanswered else math.inf
@@ -266,8 +268,8 @@ class SealedLink(Link):
             self._retire.set(now + OLD_SESSION_GRACE)
 
     def _slim(self) -> None:
-        """Lets go of what busier times have left behind."""
-        self.circuits = dict(self.circuits)  # a table keeps its size when its entries go
+        """Frees memory that the link needed when it was busier."""
+        self.circuits = dict(self.circuits)  # a dict does not shrink when its entries are deleted
         if self.is_open and not self.circuits:
             self._session.rest()
 

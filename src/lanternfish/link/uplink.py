@@ -1,8 +1,9 @@
-"""Decides which cell leaves next, and when.
+"""The uplink's fair queue and shaper, which decide which cell leaves next, and when.
 
-The uplink sends just under the real rate, so the queue forms here and not in the modem. Each flow queue has a
-tag in virtual time, the lowest tag goes next, and a cell adds one to its flow queue's tag. A flow queue that
-was quiet rejoins a little in the past, so it goes ahead of every bulk flow queue, however many there are.
+The uplink sends just under the line's real rate, so the queue forms here and not in the modem. Each flow
+queue has a tag in virtual time. The lowest tag goes next, and each cell that is sent adds one to its tag. A
+flow queue that was quiet rejoins a little in the past, so it goes ahead of all bulk traffic, however much
+there is.
 """
 
 import heapq
@@ -17,26 +18,26 @@ from lanternfish.link.cell import KIND_SHIFT, WIRE_BYTES, Kind
 from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.wire import Address
 
-# Cells that a flow queue may send ahead of the bulk: more, the less of its share it usually takes. With one
-# figure for all, bulk flow queues that run just under their share would rank with the quiet ones, and queue
-# before them.
+# Credit is how many cells a flow queue may send ahead of bulk traffic. It gets more, the less of the fair
+# rate it usually takes. With one figure for all, bulk flow queues just under the fair rate would count as
+# quiet, and would delay the really quiet ones.
 MIN_CREDIT, CREDIT = 8, 16
-QUIET_CREDIT = 10  # with more than this in hand, a flow queue does not wait for the next batch either
+QUIET_CREDIT = 10  # a flow queue with more credit than this is served without waiting for a batch
 HABIT_CENSUSES = 4
 
-# A flow queue drops its oldest cells once they are this stale, for the ends will have resent them.
-# The last few are spared, since among thousands of flow queues one turn takes longer than that.
+# A flow queue drops its oldest cells once they have waited this long, as the ends will have resent them. The
+# last few are spared, since among thousands of flow queues one turn takes longer than that.
 STALE_AFTER = 1.5
 SPARED_CELLS = 8
 
 MAX_QUEUED_CELLS = budget.QUEUED_CELLS.entries  # beyond it the longest flow queues are halved
 MAX_QUEUED_HANDSHAKES = 256  # beyond it new ones are dropped
 
-WAKE_INTERVAL = 0.002  # a backlog is served in batches this long, to save wake-ups
+WAKE_INTERVAL = 0.002  # a backlog is served in batches this far apart, to save wake-ups
 CELLS_PER_TURN = 192  # then the loop gets to read its socket
 
 CENSUS_INTERVAL = 1.0
-MIN_ACTIVE = 0.2  # recent cells; a flow queue with fewer is no longer counted
+MIN_ACTIVE = 0.2  # a flow queue that has lately sent fewer cells than this is no longer counted
 PACE_CENSUSES = 8
 CROWDED_FAIR_RATE = 10_000 / 8 / WIRE_BYTES
 
@@ -56,9 +57,10 @@ class Transmitter(Protocol):
 
 
 class FlowQueue:
-    """One circuit's place in the uplink's queue, in one direction.
+    """One circuit's queue in the uplink, in one direction.
 
-    Relays `push`. Endpoints set `source` and call `wake`, so that a cell is made only when it can leave.
+    Relays `push` cells. Endpoints set `source` and call `wake`, so that a cell is made only when it can
+    leave.
     """
 
     __slots__ = (
@@ -79,20 +81,20 @@ class FlowQueue:
     def __init__(self, uplink: "Uplink", link: Transmitter, circuit_id: int) -> None:
         self.source: Callable[[float], bytes | None] | None = None
         self.weight = 1.0
-        self.head_start = 0  # credit that it keeps whatever it sends
+        self.head_start = 0  # extra credit, which does not depend on how much it sends
         self._uplink = uplink
         self._link = link
         self._circuit = circuit_id
-        # Not a deque, which weighs 800 bytes when new and keeps up to 8 KB of the blocks that it has used.
+        # Not a deque, which takes 800 bytes when new and keeps up to 8 KB of the blocks that it has used.
         self._cells: list[tuple[float, int, bytes]] = []  # (when queued, head, body)
         self._tag = -math.inf
         self._scheduled = False
         self._recent = 0.0  # cells sent, halved at each census
-        self._habit = 0.0  # cells/s, over several
+        self._habit = 0.0  # cells a second, averaged over several censuses
         self._credit: float = CREDIT
 
     def push(self, kind: Kind, body: bytes, now: float, circuit_id: int = 0) -> None:
-        """`circuit_id` is for a link's common flow queue, which has no circuit of its own."""
+        """Queues a cell. `circuit_id` is for a link's common flow queue, which has no circuit of its own."""
         uplink = self._uplink
         head = kind << KIND_SHIFT | self._circuit | circuit_id
         if not self._link.is_open:
@@ -114,7 +116,7 @@ class FlowQueue:
             self._uplink._schedule(self, now)
 
     def close(self) -> None:
-        """Cells already pushed still leave."""
+        """Stops asking `source` for cells. Those that were pushed still leave."""
         self.source = None
 
 
@@ -123,7 +125,7 @@ class Uplink:
         self.estimator = estimator
         self.sent_cells = 0
         self.queued = 0  # cells
-        self.utilisation = 0.0  # of `rate`, lately
+        self.utilisation = 0.0  # the fraction of `rate` that was used lately
         self._host = host
         self._most_queued: float = MAX_QUEUED_CELLS
         self._heap: list[tuple[float, int, FlowQueue]] = []
@@ -135,8 +137,8 @@ class Uplink:
         self._timer = host.timer(self._serve)
         self._active: list[FlowQueue] = []
         self._flow_queue_rates: list[float] = []  # cells/s, ascending
-        # Rates near a cell a second are mostly noise. But while the uplink is never idle, virtual time
-        # advances by exactly what a backlogged flow queue gets.
+        # Measured rates near one cell a second are mostly noise. But while the uplink is never idle, virtual
+        # time advances by exactly what a backlogged flow queue gets. So we record it at each census.
         self._backlog_marks: deque[float] = deque(maxlen=PACE_CENSUSES + 1)
         self._backlog_pace = math.inf
         self._census = host.timer(self._take_census)
@@ -163,7 +165,7 @@ class Uplink:
         return self.queued * WIRE_BYTES / self.rate
 
     def fair_rate(self, now: float) -> float:
-        """The cells a second that one more bulk circuit would get: its max-min fair part."""
+        """The cells a second that one more bulk circuit would get, by max-min fairness."""
         left, claimants = self.rate / WIRE_BYTES, len(self._flow_queue_rates) + 1
         for rate in self._flow_queue_rates:
             if rate * claimants >= left:
@@ -176,7 +178,7 @@ class Uplink:
         return self.fair_rate(now) < CROWDED_FAIR_RATE
 
     def send_handshake(self, datagram: bytes, address: Address, now: float) -> None:
-        """Goes ahead of every flow queue, so callers ration what strangers can cause."""
+        """Sends a datagram ahead of every flow queue. So callers must limit how many a stranger can cause."""
         if len(self._handshakes) >= MAX_QUEUED_HANDSHAKES:
             self._host.drops["handshake queue full"] += 1
             return
@@ -184,7 +186,7 @@ class Uplink:
         self._start(now)
 
     def fit(self) -> None:
-        """Follows a change in the host's room."""
+        """Shrinks the queue to the host's `room`."""
         self._most_queued = MAX_QUEUED_CELLS * self._host.room
         while self.queued > self._most_queued:
             self._shed()
@@ -203,7 +205,7 @@ class Uplink:
             self._shed()
 
     def _shed(self) -> None:
-        # A sixteenth at a time, or a flood would pay for a sort with every cell.
+        # We drop a sixteenth at a time, or under a flood every cell would cost a sort.
         excess = int(self._most_queued) // 16
         for _, _, flow_queue in sorted(self._heap, key=lambda entry: -len(entry[2]._cells)):
             dropped = min(excess, (len(flow_queue._cells) + 1) // 2)
@@ -236,7 +238,8 @@ class Uplink:
         for _ in range(CELLS_PER_TURN):
             if not heap and not self._handshakes:
                 self._idle = True
-                self._virtual += CREDIT + 1  # with nobody waiting, nobody is in debt
+                # the queue is empty, so every flow queue gets its full credit back
+                self._virtual += CREDIT + 1
                 return
             if self._free_at > now:
                 self._timer.set(max(self._free_at, now + WAKE_INTERVAL))

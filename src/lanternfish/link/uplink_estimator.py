@@ -1,10 +1,10 @@
 """Learns how fast the uplink really is.
 
 A queue in our own modem delays the cells of every link alike, while a neighbour's trouble delays only its
-own. So every neighbour reports, and the estimator acts when most of them agree. While the modem has a
-queue, cells leave it at exactly its capacity, which the reports then reveal. The uplink estimator drains the
-queue, settles just under that capacity, and creeps up ever faster until a queue forms again. The modem is
-thus nearly always busy, and yet often empty, which keeps the gauges' idea of "no queue" true.
+own. So every neighbour reports, and the estimator acts when most of them agree. While the modem has a queue,
+cells leave it at exactly its capacity, which the reports then reveal. The estimator then drains the queue,
+settles just under that capacity, and raises the rate ever faster until a queue forms again. The modem is thus
+nearly always busy, and yet often empty, which keeps the delay meters' baselines true.
 
 journal/governor.md has the measurements behind the numbers.
 """
@@ -22,69 +22,71 @@ CEILING_FRACTION = 0.98
 FIRST_RATE = 500_000.0  # without a ceiling
 MIN_RATE = 32_000.0
 
-# Delay on every link may also be a new route, or a starved machine. So the rate falls only this far below
-# the best known, and less far unless we are using all of it: sending little measures nothing.
+# Delay on every link may also be a new route, or a starved machine. So the rate is never cut by more than
+# these factors below the best known. The smaller one applies while we use less than the whole rate, since
+# sending little measures nothing.
 DEEPEST_FALL = 32
 UNPRESSED_FALL = 4
 
-# How much lateness of the loop the shaper makes up for. As much may then queue in the modem, at every hop.
+# If the loop is late, the shaper catches up by this much. As much may then queue in the modem, at every hop.
 BURST_CELLS = 20
 MIN_BURST, MAX_BURST = 0.005, 0.012
 
 MIN_QUEUE = 0.035  # less than this may be jitter
 DEEP_QUEUE = 0.08
-HEAVY_LOSS = 0.5  # no more than this share arrives
+HEAVY_LOSS = 0.5  # loss is heavy if no more than this fraction arrives
 CONFIRM_AFTER = 0.1  # a queue must last this long, or it may be a stalled process
-FEW_NEIGHBOURS = 2  # so few may each have a queue of their own
+FEW_NEIGHBOURS = 2  # if only this many report a queue, it may be in their own lines
 FEW_CONFIRM_AFTER = 1.0  # time for other neighbours to contradict them
 EVIDENCE_SPAN = 0.8
 
-READINGS_PER_S = 200  # asked for. Twice as many are accepted
+READINGS_PER_S = 200  # how many we ask for. Twice as many are accepted
 READING_BURST = 32
 MAX_READINGS = 512  # beyond it the oldest is forgotten
 STEP_TIME = 0.05
 PRESSURE_SPAN = 0.3
 FIRST_LAG = 0.25
-MIN_DOUBLING = 0.15  # while searching
-BEST_KEPT = 0.95  # of the best rate known, at each cut
+MIN_DOUBLING = 0.15  # the least time in which the rate doubles, while searching for the capacity
+BEST_KEPT = 0.95  # each cut multiplies the best known rate by this
 
 SETTLE_FRACTION = 0.975  # of the capacity, after a cut
-CREEP, SURGE = 0.005, 0.0003  # what the climb adds to that: with its seconds, and with their fourth power
-BLIND_AFTER = 1.5  # without a report the line may be cut, and would be flooded on its return
-SEARCH_ABOVE = 3  # times the capacity with no queue yet: the estimate is obsolete
-# At 4% over the capacity the climb rests, for a queue takes most of a second to be reported and confirmed.
+CREEP, SURGE = 0.005, 0.0003  # after t seconds, the climb has added CREEP * t + SURGE * t**4 to that
+BLIND_AFTER = 1.5  # the climb stops after this long without a report, since the line may be down
+SEARCH_ABOVE = 3  # at this many times the capacity with no queue, we search for it afresh
+# The climb pauses at 4% over the capacity, because a queue takes most of a second to be reported and
+# confirmed.
 PLATEAU_AT, PLATEAU_LENGTH = 3.6, 1.6
-HURRY_AFTER = 5.5  # of climbing: the usual cycle is shorter, so the line has got faster
+HURRY_AFTER = 5.5  # seconds of climbing. A usual cycle is shorter, so the line must have got faster
 MAX_DRAIN = 1.0
-TELLING_DRAIN = 0.3  # long enough to measure the modem by
+TELLING_DRAIN = 0.3  # a drain this long is enough to measure the modem's rate
 
 
 class Reading(NamedTuple):
     sent_at: float
-    sent_cells: int  # on all links, up to this one
+    sent_cells: int  # sent on all links, up to and including this cell
     queued_s: float
     neighbour: str
-    arriving: float = 1.0  # the share of our cells that reach it, or a little more
+    arriving: float = 1.0  # the fraction of our cells that reach it, rounded up
 
 
 class UplinkEstimator:
     def __init__(self, ceiling: float | None, ask_others: Callable[[Container[str], float], bool]) -> None:
-        """`ask_others` has neighbours other than those named report soon, and says if there are any."""
+        """`ask_others` pings neighbours other than those named, and says whether there were any."""
         self.ceiling = ceiling
         self.cuts = 0
         self._ask_others = ask_others
         self._readings: deque[Reading] = deque(maxlen=MAX_READINGS)  # of cells sent since the last drain
-        self._drain_readings: deque[Reading] = deque(maxlen=MAX_READINGS)  # and during it
+        self._drain_readings: deque[Reading] = deque(maxlen=MAX_READINGS)  # and of those sent during it
         self._intake = TokenBucket(READING_BURST)
         self._stamp_at = self._step_at = self._reported_at = -math.inf
         self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
-        self._asking_since = -math.inf  # for others to confirm what few have seen
+        self._asking_since = -math.inf  # when we asked others to confirm a queue
         self._queued_s = 0.0  # by the latest report
-        self._held_back_s = 0.0  # since the last step
-        self._pressure = 0.0  # the share of recent time in which cells waited for the shaper
+        self._held_back_s = 0.0  # time that cells waited for the shaper since the last step
+        self._pressure = 0.0  # the fraction of recent time in which cells waited for the shaper
         self._lag = FIRST_LAG  # from sending a cell to reading its report
-        self._capacity: float | None = None  # None while searching
-        self._best = ceiling or FIRST_RATE  # the rate may return to this without being needed
+        self._capacity: float | None = None  # None while we are searching for it
+        self._best = ceiling or FIRST_RATE  # the rate may climb back to this even while we send little
         self._calm_s = 0.0  # spent climbing since the last cut
         self._set(self._best)
 
@@ -100,7 +102,7 @@ class UplinkEstimator:
         return True
 
     def held_back(self, seconds: float, now: float) -> None:
-        """A cell must wait that long for the shaper, so a higher rate would be used."""
+        """Notes that a cell must wait that long for the shaper, so a higher rate would be used."""
         self._held_back_s += seconds
         self._step(now)
 
@@ -119,7 +121,7 @@ class UplinkEstimator:
 
     def _set(self, rate: float) -> None:
         self.rate = min(max(rate, MIN_RATE / 2), CEILING_FRACTION * (self.ceiling or math.inf))
-        self.spacing = WIRE_BYTES / self.rate  # seconds a cell
+        self.spacing = WIRE_BYTES / self.rate  # seconds between cells
         self.burst_s = min(max(BURST_CELLS * self.spacing, MIN_BURST), MAX_BURST)
 
     def _step(self, now: float) -> None:
@@ -137,7 +139,7 @@ class UplinkEstimator:
 
     def _climb(self, seconds: float, now: float) -> None:
         if self._capacity is None:
-            # Never search blind, nor while the verdict on a deep queue is awaited.
+            # The rate doubles only while reports are arriving, and the latest shows no deep queue.
             if now - self._reported_at < 2 * self._lag + STEP_TIME and self._queued_s < DEEP_QUEUE:
                 self._set(self.rate * 2 ** (seconds / max(MIN_DOUBLING, 2 * self._lag)))
             return
@@ -160,7 +162,7 @@ class UplinkEstimator:
             if queued_s > MIN_QUEUE:
                 onsets.setdefault(neighbour, sent_at)
                 calm.pop(neighbour, None)
-            elif arriving > HEAVY_LOSS:  # or else it may never have known our modem other than full
+            elif arriving > HEAVY_LOSS:  # with heavy loss, its baseline may be that of a full modem
                 onsets.pop(neighbour, None)
                 calm[neighbour] = sent_at
         asking_since, self._asking_since = self._asking_since, -math.inf
@@ -173,7 +175,8 @@ class UplinkEstimator:
             self._asking_since = asking_since if now - asking_since < 2 * FEW_CONFIRM_AFTER else now
             if now - self._asking_since < FEW_CONFIRM_AFTER:
                 return []
-        # An overflowing modem lets too few reports through for a queue to be seen to last.
+        # A queue must last before we act, unless loss is heavy: an overflowing modem lets too few reports
+        # through to show that.
         if recent[-1].sent_at - onset < CONFIRM_AFTER and _arriving(recent) > HEAVY_LOSS:
             return []
         return _credible(
@@ -212,19 +215,19 @@ class UplinkEstimator:
 
 
 def _credible(readings: list[Reading]) -> list[Reading]:
-    """A neighbour that sees a far deeper queue than the others has one of its own as well, or lies."""
+    """Leaves out neighbours that see a far deeper queue than the rest: they have one of their own, or lie."""
     deepest = {each.neighbour: each.queued_s for each in sorted(readings, key=lambda each: each.queued_s)}
     limit = 2 * median_high(deepest.values()) + DEEP_QUEUE
     return [each for each in readings if deepest[each.neighbour] <= limit]
 
 
 def _arriving(readings: list[Reading]) -> float:
-    """Each neighbour has one voice, however often it reports: its loss may be its own, or a lie."""
+    """The median over neighbours, each counted once, since one's loss may be its own or a lie."""
     return median_high({reading.neighbour: reading.arriving for reading in readings}.values())
 
 
 def _delivery_rate(readings: list[Reading]) -> float:
-    """How fast the uplink's cells left the queue meanwhile. A median, as some neighbours may be wrong."""
+    """The rate at which our cells left the modem's queue. It is a median, as some neighbours may be wrong."""
     half = len(readings) // 2
     rates = []
     for early, late in zip(readings, readings[half:], strict=False):
