@@ -16,15 +16,15 @@ from lanternfish.onion.outbound import OutboundCircuit
 # the build, so copies are sent before any could be missed. journal/circuit-building.md has the figures.
 SECOND_COPY_AFTER = 0.03
 REPEAT_EVERY = 0.4
-SPARING_REPEAT_EVERY = 0.8  # and no second copy, while relays are refusing circuits
-GUARD_TIMEOUT = 3.0  # for any sign of life: a live guard answers every repeat
+SPARING_REPEAT_EVERY = 0.8  # used instead, with no second copy, while relays are refusing circuits
+GUARD_TIMEOUT = 3.0  # without any cell from the guard, which answers every repeat if it is alive
 BUILD_TIMEOUT = 8.0  # hops give up on each other sooner, so only a faulty guard lets this run out
 
 # A ping fails one time in four on the worst links, so this many in a row fail once in 50,000.
 PINGS = 8
 MIN_PING_GAP = 0.4
 
-VOUCHES_FOR = 0.6  # a good report from the first hop
+VOUCHES_FOR = 0.6  # a good delay report from the first hop clears it of suspicion for this long
 
 
 class Closed(Enum):
@@ -106,7 +106,7 @@ class Circuit:
 
     @property
     def weight(self) -> float:
-        """This circuit's claim on our own uplink, against the others'."""
+        """This circuit's weight in our own uplink's fair queue."""
         return self._flow_queue.weight
 
     @weight.setter
@@ -114,16 +114,19 @@ class Circuit:
         self._flow_queue.weight = weight
 
     def suspects(self, now: float) -> tuple[Relay, ...]:
-        """The hops that may be spoiling it. Of the first, our own link can tell."""
+        """The hops that may be at fault. The first is left out if our own link to it is doing well."""
         return self.path[1:] if now < self._link.sound_at + VOUCHES_FOR else self.path
 
     def send(self, command: int, payload: bytes, now: float) -> None:
-        """Unreliable, and does nothing unless the circuit is open."""
+        """Sends one cell, unreliably. It does nothing unless the circuit is open."""
         if self.is_open:
             self._flow_queue.push(DATA, self._wrap(command, payload, now), now)
 
     def wake(self, now: float) -> None:
-        """`source` has something. It is asked whenever the uplink has room, until it returns None."""
+        """Says that `source` has a cell.
+
+        It is then asked whenever the uplink has room, until it returns None.
+        """
         if self.is_open:
             self._flow_queue.wake(now)
 
@@ -137,7 +140,7 @@ class Circuit:
         self._end(None, now)
 
     def abort(self, why: Closed, now: float) -> None:
-        """Unlike `close`, this tells the circuit's user."""
+        """Closes the circuit and, unlike `close`, calls `on_close`."""
         self._end(why, now)
 
     def _expire(self, now: float) -> None:
@@ -177,7 +180,7 @@ class Circuit:
         self._proposal = None
         self._sealers = [Sealer(report.keys.send) for report in reversed(reports)]
         self._openers = [Opener(report.keys.receive) for report in reports]
-        # The build's own time includes link handshakes and repeats, so it only caps what the hops claim.
+        # The build's own time includes link handshakes and repeats, so it is only a cap on the hops' reports.
         self.rtt = min(self._link.rtt + sum(report.rtt for report in reports), now - self._started_at)
         self.is_open = self.has_opened = True
         self._heard_at = self._sent_at = now
@@ -205,8 +208,9 @@ class Circuit:
         for opener in self._openers:
             inner = opener.open(body)
             if inner is None:
-                # Links authenticate every cell, and the last hop seals whatever a peer sends. So one of
-                # our own hops made this, and it must not get to send a pattern of them as a signal.
+                # Links authenticate every cell, and the last hop seals whatever a peer sends. So one of our
+                # own hops forged this. Closing at once stops it from using a pattern of forgeries as a
+                # signal.
                 self._host.drops["layer forged or replayed"] += 1
                 self._end(Closed.FORGED, now)
                 return

@@ -9,13 +9,13 @@ class CircuitEnd(Protocol):
     on_close: Callable[[float], object]
 
     def send(self, command: int, payload: bytes, now: float) -> None:
-        """Unreliable. Until the service has returned its reply there are no keys, and nothing is sent."""
+        """Sends one cell, unreliably. It does nothing until the service has returned its reply."""
 
     def splice(self, other: "CircuitEnd") -> None:
-        """From now on the two pass each other every cell but pings, and close together."""
+        """Joins two circuits: from now on they pass each other every cell but pings, and close together."""
 
     def close(self, now: float) -> None:
-        """A service may close the circuit that it is answering: the reply is still delivered."""
+        """Closes the circuit. If the service is still answering its request, the reply is delivered first."""
 
 
 # Called once for a circuit, with the request. Returns the reply, or None to refuse.

@@ -1,4 +1,4 @@
-"""A user's circuits in one role, and what their fates teach about relays."""
+"""A user's circuits in one role: builds them, and reports their failures to paths and the retry budget."""
 
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -15,8 +15,8 @@ from lanternfish.wire import sizes
 
 LAST_HOP = sizes.HOPS - 1
 
-# With a longer queue in our own uplink, more circuits would make the others late, and those would be
-# replaced too.
+# No circuit is begun while our own uplink has more seconds queued than this. More circuits would make the
+# others late, and those would then be replaced too.
 MAX_BACKLOG = 0.25
 
 
@@ -33,7 +33,7 @@ class Circuits:
         links.on_stray = UnknownCircuits(links).disown
 
     def wait(self, now: float) -> float:
-        """Seconds until something new may be begun. Only a step that finishes something need not ask."""
+        """Seconds until a new circuit may be begun. A step that finishes something under way need not ask."""
         return max(self.budget.wait(now), self.links.uplink.backlog_s - MAX_BACKLOG)
 
     def build(
@@ -47,10 +47,10 @@ class Circuits:
         on_close: Callable[[Closed, float], object],
         padded: bool = False,
     ) -> Circuit:
-        """The request's first byte names a service at the last hop, whose reply goes to `on_open`.
+        """Builds a circuit. The request's first byte names a service, whose reply goes to `on_open`.
 
         `padded` is for a last hop that a stranger chose, and hides the guard from its timing. A seeder's
-        circuits always are, as its middles last.
+        circuits are always padded, because it keeps its middles for days.
         """
         padded = padded or self.paths.side is Side.SEED
         link = self.links.connect(path[0].address, path[0].key, now)
@@ -90,13 +90,16 @@ class Circuits:
             self._charge(circuit, why, now)
 
     def doubt(self, circuit: Circuit, now: float) -> None:
-        """It is slow to open, and nothing says at which hop."""
+        """Lowers the weights of a slow circuit's suspect hops, when nothing says which is at fault."""
         for relay in self._counted(circuit.path):
             if relay in circuit.suspects(now):
                 self.paths.doubt(relay, now)
 
     def _charge(self, circuit: Circuit, why: Closed, now: float) -> None:
-        """A failure at the last hop is not counted, since a stranger may have chosen that relay."""
+        """Charges a failed build to the retry budget.
+
+        The last hop's failure is exempt: a stranger may have chosen it.
+        """
         first_hop = circuit.path[0]
         if why is Closed.GUARD_LOST:
             self.budget.unanswered(first_hop.id)
@@ -115,11 +118,17 @@ class Circuits:
             self.budget.follow(self.budget.first_hops, now)
 
     def _counted(self, path: Sequence[Relay]) -> Sequence[Relay]:
-        """Strangers choose a seeder's third hops. If those counted, they could steer it off its guards."""
+        """The hops that count as busy.
+
+        A seeder's third does not, or strangers could steer it off its guards.
+        """
         return path[:2] if self.paths.side is Side.SEED else path
 
     def _blame(self, circuit: Circuit, relay: Relay, why: Closed | None, now: float) -> None:
-        """A guard is judged on our own link to it alone, or others could herd us off it."""
+        """Holds a failure against a relay.
+
+        A guard is judged by our own link to it alone, or other relays could herd us off it.
+        """
         if circuit.failed_at == 0:
             if why is Closed.GUARD_LOST and len(circuit.path) > 1:
                 self.paths.guard_failed(relay, now)

@@ -15,7 +15,7 @@ from lanternfish.wire import Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
 
 DEEPEST = sizes.HOPS - 1
-PADDED = 0x80  # beside the depth, for a guard: see `relay/padding.py`
+PADDED = 0x80  # a flag in the depth's byte, which asks a guard for padding: see `relay/padding.py`
 
 _REPORT = 1 + 2  # verdict, round trip
 _CREATE_STEP = HANDSHAKE_OVERHEAD + ID_SIZE
@@ -48,7 +48,7 @@ class Report:
     """One hop's part of CREATED."""
 
     verdict: Verdict
-    rtt: float  # to its next hop
+    rtt: float  # the round trip to its next hop
     keys: Keys
     inner: bytes = field(repr=False)  # the next hop's part; at the last hop, the service's reply
 

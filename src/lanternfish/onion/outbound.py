@@ -1,4 +1,4 @@
-"""Where a link delivers the cells of a circuit that we began on it, as a user or as a relay extending."""
+"""The end of a circuit that we began on a link, as a user or as a relay that extends."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -15,7 +15,10 @@ class OutboundCircuit:
     on_link_lost: Callable[[float], None]
 
     def attach(self, link: Link, random: Random) -> int:
-        """Returns the circuit's id: random, so a late cell of a closed circuit rarely meets a new one."""
+        """Adds the circuit to a link, and returns its id.
+
+        Ids are random, so a late cell of a closed circuit rarely meets a new one.
+        """
         while (circuit_id := random.getrandbits(ID_BITS)) in link.circuits or not circuit_id:
             pass
         link.circuits[circuit_id] = self

@@ -1,4 +1,4 @@
-"""The guards through which a user seeds, as its downloads must know them.
+"""The guards through which a user seeds, which its downloads must not use to meet public seeders.
 
 A public seeder is next to the rendezvous point, which is a `seed` relay. If that were also one of the
 downloader's own guards, it would have both addresses, and could match the two by timing.
@@ -33,12 +33,12 @@ class SeedGuards:
         return list(self._relays.values())
 
     def watch(self, circuit: Circuit) -> None:
-        """It leads to a public seeder, so it is closed if its last hop becomes a guard."""
+        """Closes this circuit, which leads to a public seeder, if its last hop later becomes our guard."""
         self._watched = [other for other in self._watched if not other.closed] + [circuit]
 
     def _update(self, busy: Mapping[bytes, int], in_use: list[Relay], now: float) -> None:
         new = {relay.id: relay for relay in in_use if relay not in self}
-        # One that has stood down is still a guard to the circuits that it has.
+        # A guard that is no longer in use still counts while it carries any of our circuits.
         self._relays = {
             id: relay for id, relay in self._relays.items() if relay in in_use or id in busy
         } | new

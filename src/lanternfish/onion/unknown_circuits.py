@@ -6,7 +6,7 @@ DESTROY is sent once and may be lost. Whoever missed it goes on sending, and is 
 from lanternfish.link import Kind, Link, Links
 from lanternfish.wire import sizes
 
-# A closed circuit may have hundreds of cells on their way, and junk has no end, so answers are rationed.
+# A closed circuit may have hundreds of cells on their way, and junk has no end, so answers are rate-limited.
 PERIOD = 0.25
 UPLINK_FRACTION = 0.05
 MIN_ALLOWED, MAX_ALLOWED = 8, 256  # in a period; one link may have half. The rest go unanswered
