@@ -1,4 +1,4 @@
-"""A relay's part in circuits: admitting them, peeling or adding one layer, and forgetting them.
+"""A relay's part in circuits: admitting them, forwarding their cells, and ending them.
 
 A relay never retransmits, acknowledges or reorders. Its queues belong to `link`.
 """

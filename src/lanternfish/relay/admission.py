@@ -3,8 +3,8 @@
 A circuit that comes from another relay has been admitted there, and refusing it would waste that work. So a
 busy relay turns away its own users first, and finishes what the network has begun.
 
-Rations apply to each source: a listed relay, or a user's address with all its links. When the table is
-full, the source that holds most gives way, so that a few addresses cannot lock everyone else out.
+Limits apply to each source, which is a listed relay or a user's netblock. When the table is full, the source
+that holds most gives way, so that a few addresses cannot lock everyone else out.
 """
 
 import math
@@ -20,7 +20,8 @@ from lanternfish.wire import Address
 MAX_HOPS = budget.HOPS.entries  # benchmarks/circuit_flood.py measures what they weigh
 MAX_LOAD = 0.9  # beyond this, cells would wait for the processor, where nothing is fair
 
-# A source is forgotten once it holds nothing and its allowance is whole again. Beyond this, busy.
+# A source is forgotten once it has no hops and its whole burst of handshakes is available again. Beyond this
+# many sources, new ones are refused.
 MAX_SOURCES = 2 * MAX_HOPS
 
 
@@ -29,10 +30,10 @@ class Ration:
     hops: int
     handshakes_per_second: float  # each costs about a quarter of a millisecond
     handshake_burst: float
-    # A handshake costs the uplink three to six cells, which go ahead of bulk traffic. So the sources of one
-    # kind that are drawing on their allowances share this many, for each cell that the uplink can send.
+    # A handshake costs the uplink three to six cells, which go ahead of bulk traffic. So all active sources
+    # of one kind together get this many handshakes for each cell that the uplink can send.
     handshakes_per_cell: float = 0.02
-    min_fair_rate: float = 1.2  # cells a second. With less to give, the relay refuses
+    min_fair_rate: float = 1.2  # cells a second. Below this fair rate the relay refuses
 
 
 # A download uses up to 64 circuits, and a public seeder has one for each circuit of each downloader.
@@ -45,12 +46,13 @@ RELAY = Ration(
     min_fair_rate=0.5,
 )
 
-MIN_UPLINK = 500.0  # cells a second. A slower relay gives handshakes as much as one of this speed
+MIN_UPLINK = 500.0  # cells a second. A slower relay allows as many handshakes as one of this speed
 
-# A source this far into its allowance counts at once, or a flood would have its way until the next sweep.
+# A source that has used this many seconds of its rate counts as active at once. Otherwise a flood would go
+# unchecked until the next sweep.
 FAR_FROM_RESTED = 0.5
 
-# Acting on a repeated CREATE costs the uplink as much. Repeats have one ration, for all sources.
+# Acting on a repeated CREATE costs the uplink as much as a handshake. All sources share one limit on repeats.
 REPEATS_PER_CELL = 0.12
 REPEAT_BURST = 2.0
 
@@ -79,7 +81,8 @@ class Admission:
         self._links = links
         self._sources: dict[Address | str, Source] = {}
         self._repeats_rested_at = -math.inf
-        # By kind, the sources that were not rested at the last sweep, or have been far from it since.
+        # The active sources of each kind: those that had lately made handshakes at the last sweep, or have
+        # made many since.
         self._drawing: dict[Ration, set[Source]] = {USER: set(), RELAY: set()}
         self._largest: Source | None = None  # exact after a sweep, and kept up as sources grow
 
@@ -88,7 +91,7 @@ class Admission:
         return len(self.hops) >= MAX_HOPS * self._host.room
 
     def consider(self, link: Link, now: float) -> Source | Refusal:
-        """Decides before any cryptography, and charges the source for the handshake that follows."""
+        """Admits or refuses a CREATE before any cryptography, and charges its source for the handshake."""
         if self.leaving:
             return Refusal.LEAVING
         if self._host.load > MAX_LOAD:
@@ -120,7 +123,8 @@ class Admission:
 
     def add(self, hop: Hop, source: Source, now: float) -> None:
         if self._is_full and (largest := self._who_yields_to(source)):
-            # Its newest: a flood that comes through an honest relay must not push out that relay's users.
+            # We evict its newest hop, so that a flood through an honest relay does not push out that relay's
+            # users.
             next(reversed(largest.hops)).destroy(now)
             self._host.drops["circuit evicted"] += 1
         self.hops[hop] = source
@@ -132,7 +136,7 @@ class Admission:
         del self.hops.pop(hop).hops[hop]
 
     def fit(self, now: float) -> None:
-        """Follows a change in the host's room. Those who hold most give way, and their newest go first."""
+        """Shrinks the table to the host's `room`. The sources that hold most lose their newest hops first."""
         ranked = [entry for source in self._sources.values() for entry in enumerate(source.hops)]
         ranked.sort(key=lambda entry: entry[0])
         while len(self.hops) > MAX_HOPS * self._host.room:
@@ -142,7 +146,7 @@ class Admission:
     def sweep(self, now: float) -> None:
         self._sources = {key: s for key, s in self._sources.items() if s.hops or s.rested_at > now}
         for source in self._sources.values():
-            source.hops = dict(source.hops)  # a table keeps its size when its entries go
+            source.hops = dict(source.hops)  # a dict does not shrink when its entries are deleted
         drawing = [source for source in self._sources.values() if source.rested_at > now]
         self._drawing = {kind: {each for each in drawing if each.ration is kind} for kind in (USER, RELAY)}
         self._largest = max(self._sources.values(), key=lambda source: len(source.hops), default=None)

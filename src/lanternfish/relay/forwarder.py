@@ -1,4 +1,4 @@
-"""Turns CREATEs into hops, and ends the hops that are abandoned or that a leaving relay still has."""
+"""A relay's table of circuits: it turns CREATEs into hops, and ends those that are abandoned."""
 
 import math
 from collections import Counter
@@ -48,7 +48,7 @@ class Forwarder:
         self._next_hops = NextHops(links)
         self._delay_line = DelayLine(host)
         self._unknown_circuits = UnknownCircuits(links)
-        self._refusals = UnknownCircuits(links)  # with a ration of their own, for they make users ask less
+        self._refusals = UnknownCircuits(links)  # limited apart, as they make users ask less
         self._admitted = 0
         self._refused: Counter[str] = Counter()
         self._sweeper = host.timer(self._sweep)
@@ -124,14 +124,17 @@ class Forwarder:
             last.serve(service, proposed.inner[1:], now)
 
     def _open(self, create: bytes) -> Proposed | None:
-        """A CREATE does not name its key, which would show the hop before how old the user's list is."""
+        """Tries each onion key.
+
+        A CREATE names none, or the hop before could tell the age of the user's list.
+        """
         for key in self._onion_keys:
             with suppress(Malformed):
                 return Proposed(key, create)
         return None
 
     def _extend(self, transit: Transit, relay_id: bytes, user: Address | None, now: float) -> None:
-        """Only the signed list says where a relay is, so no user can aim us at an address."""
+        """Extends to a listed relay. Its address comes from the list, so no user can aim us at another."""
         listed = self._directory_client.current
         relay = listed.get(relay_id) if listed is not None else None
         if relay is None:

@@ -26,7 +26,7 @@ class Table(Protocol):
 
 
 class Hop:
-    """The side that faces the originator."""
+    """A hop's side towards the originator. Subclasses say what lies beyond it."""
 
     __slots__ = (
         "_answer",
@@ -44,7 +44,7 @@ class Hop:
     )
 
     def __init__(self, table: Table, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
-        self.heard_at = now  # from the originator: nobody else can keep a circuit alive
+        self.heard_at = now  # only the originator's cells keep a circuit alive
         self.closed = False
         self._table = table
         self._link = link
@@ -53,8 +53,8 @@ class Hop:
         self._repeated = False
         self._size = layer_size(proposed.depth)
         self._proposed: Proposed | None = proposed  # until answered
-        self._answer: bytes | None = None  # until the originator must have it
-        self._opener: Opener | None = None  # these two only while the circuit carries cells
+        self._answer: bytes | None = None  # our CREATED, while it may have to be repeated
+        self._opener: Opener | None = None  # set, like the sealer, only while the circuit is open
         self._sealer: Sealer | None = None
         link.circuits[circuit_id] = self
 
@@ -68,7 +68,7 @@ class Hop:
             self._answer = None
             self._forward(inner, now)
         elif kind is Kind.CREATE:
-            # Every originator sends two copies, so the second was paid for with the first.
+            # Every originator sends two copies, so the first repeat is exempt from the rate limit.
             if not self._repeated or self._table.allows_repeat(now):
                 self._repeated = True
                 self._repeat(now)
@@ -102,7 +102,7 @@ class Hop:
         self._release(now)
 
     def _conclude(self, verdict: Verdict, rtt: float, inner: bytes, now: float) -> None:
-        """After a refusal the hop lingers without keys, only to repeat it."""
+        """Sends CREATED. After a refusal the hop stays without keys, only to repeat that answer."""
         assert self._proposed is not None
         keys, self._answer = self._proposed.answer(verdict, rtt, inner, self._table.host.random)
         self._proposed = None

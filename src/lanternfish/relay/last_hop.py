@@ -82,5 +82,5 @@ class End:
         self._hop.hang_up(now)
 
     def forget_service(self) -> None:
-        """Its callbacks hold this end. That cycle would keep the whole hop until a full collection."""
+        """Drops the service's callbacks, whose reference cycle would keep the hop until a full collection."""
         self.on_cell = self.on_close = ignore

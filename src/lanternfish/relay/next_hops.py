@@ -14,26 +14,27 @@ from lanternfish.host import budget, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address
 
-# Less than a link may idle. Otherwise a user would find the link open only if somebody else had kept it so.
+# This is shorter than a link's idle timeout. Otherwise a user would find the link open only if somebody else
+# had kept it so.
 HANDSHAKE_LASTS = 240.0
 MAX_HANDSHAKES = budget.REMEMBERED_HANDSHAKES.entries  # then the oldest is forgotten, and is made again
 
 
 class Handshake:
-    """One that was made for one user, or for the circuits on which we are the middle."""
+    """A link handshake that was made for one user, or for all the circuits on which we are the middle."""
 
     __slots__ = ("began_at", "rtt", "waiting")
 
     def __init__(self, now: float) -> None:
         self.began_at = now
         self.rtt: float | None = None  # once it is answered
-        self.waiting: tuple[Callable[[float], None], ...] = ()  # each is called then
+        self.waiting: tuple[Callable[[float], None], ...] = ()  # called once it is answered
 
 
 class NextHops:
     def __init__(self, links: Links) -> None:
         self._links = links
-        self._handshakes: dict[int, Handshake] = {}  # by a hash, which weighs less than the address
+        self._handshakes: dict[int, Handshake] = {}  # by a hash, which is smaller than the address
 
     def reach(self, relay: Relay, user: Address | None, now: float) -> tuple[Link, Handshake]:
         """The link, and the handshake that must be answered before this user's circuit may use it."""

@@ -56,7 +56,7 @@ class PaddedTransit(Transit):
     ) -> None:
         super().__init__(table, link, circuit_id, proposed, now)
         self._line = line
-        self._delay = 0.0  # until the handshake has measured the link, and nothing is passed on till then
+        self._delay = 0.0  # set by the handshake, before which nothing is passed on
 
     def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
         self._line.hold(now + self._delay, super().on_cell, kind, body, now)
@@ -65,11 +65,12 @@ class PaddedTransit(Transit):
         self._line.hold(now + self._delay, super()._backward, kind, body, now)
 
     def _rtt(self) -> float:
-        """As padded: a connection's first round trip is guessed from this, and the peer is told it."""
+        """The padded round trip. The originator's peer is told a figure that is based on this."""
         return max(super()._rtt(), PADDED_RTT)
 
     def _proceed(self, now: float) -> None:
-        # By this user's own handshake. The link's estimate is sharper if others use it, and would show that.
+        # This uses the user's own handshake. The link's estimate improves when others use it, and would show
+        # that they do.
         assert self._handshake.rtt is not None
         self._delay = max(0.0, PADDED_RTT - self._handshake.rtt) / 2
         # The wait for that handshake can be timed too.

@@ -6,8 +6,8 @@ serve the same request, again and again in a pattern that an accomplice might re
 
 from lanternfish.host import budget
 
-GENERATION = budget.REPLAY_MARKS.entries // 2  # two are kept; when the newer fills, the older is forgotten
-_MARK = 8  # bytes of the ephemeral key: nobody can aim for another user's, which they have not yet seen
+GENERATION = budget.REPLAY_MARKS.entries // 2  # marks. Two generations are kept, and replaced in turn
+_MARK = 8  # bytes of the ephemeral key. Nobody can aim to collide with a key that it has not seen
 
 
 class Replays:

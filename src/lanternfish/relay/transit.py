@@ -1,4 +1,4 @@
-"""A guard or a middle: extends the circuit to the next relay, then passes cells both ways."""
+"""Forwards cells at a guard or a middle, once it has extended the circuit to the next relay."""
 
 from lanternfish.link import DATA, FlowQueue, Kind, Link
 from lanternfish.onion.handshake import Progress, Proposed, Verdict
@@ -11,7 +11,8 @@ from lanternfish.wire import sizes
 # handshake and a round trip, each with a loss.
 COPIES_BEFORE_GIVING_UP = 4
 SILENT_HOP_TIMEOUT = 1.9
-# If its link shows life it gets longer, by our depth: the hop nearest a failure must be the one to name it.
+# If its link shows life, we wait this long, by our depth. A guard waits longer than a middle, so that the hop
+# nearest a failure is the one to name it.
 LIVE_HOP_TIMEOUT = {1: 3.5, 2: 6.0}
 # Until this long after the first CREATE, a repeat is only the originator's second copy.
 WAITING_NOTICE_AFTER = 0.3
@@ -84,12 +85,12 @@ class Transit(Hop):
             if self._proposed is not None:
                 self._conclude(Verdict.ACCEPTED, self._rtt(), body[1:], now)
             else:
-                self._repeat(now)  # so that two copies going out make two coming back
+                self._repeat(now)  # the next hop repeated its answer, so we repeat ours
         elif body[0] == Progress.BUSY and self._proposed is not None:
             self.give_up(Verdict.NEXT_BUSY, now)
 
     def _rtt(self) -> float:
-        """Not the link's own estimate, which is sharper if others use the link, and would show that."""
+        """The time that this caller's handshake took. The link's own estimate would show if others use it."""
         return self._handshake.rtt or 0.0
 
     def _lose_next(self, now: float) -> None:
