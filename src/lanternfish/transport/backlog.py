@@ -1,13 +1,13 @@
-"""The congestion controller: keep a short backlog at the bottleneck, and let it tell the rate.
+"""The congestion controller, which keeps a short queue at the bottleneck and measures the rate from it.
 
-Relays serve circuits fairly, so while a connection has cells waiting at one, they arrive at exactly its
-share. Feedback is a second or two old, which is why the controller steers by a prediction: the queue that the
-last acknowledged cell met, plus all that was sent since, draining at that share. It sends fast while the
+Relays serve circuits fairly, so while a connection has cells waiting at one, they arrive at exactly its fair
+rate. Feedback is a second or two old, which is why the controller steers by a prediction: the queue that the
+last acknowledged cell met, plus all that was sent since, draining at that rate. It sends fast while the
 predicted backlog is below a target, and slowly while it is above.
 
-That one rule also probes. If the backlog turns out to be gone, it is refilled in a short spurt, and the speed
-at which the spurt arrives is the new rate. A wrong guess costs the target's worth of queue, not a round
-trip's. The numbers come from journal/congestion.md.
+The same rule probes for more bandwidth. If the backlog turns out to be gone, it is refilled by a short burst,
+called a spurt, and the speed at which the spurt arrives is the new rate. A wrong guess costs the target's
+worth of queue, not a round trip's. The numbers come from journal/congestion.md.
 """
 
 import math
@@ -17,11 +17,11 @@ from collections.abc import Sequence
 from lanternfish.transport.congestion import Sample
 from lanternfish.transport.signals import Baseline, LossWatch
 
-# The backlog to keep at a relay, where it delays nobody else: this long, and this many cells more.
+# The backlog to keep at a relay, where it delays nobody else: this many seconds, plus this many cells.
 TARGET = 0.2
 TARGET_CELLS = 2
 
-# Jitter that keeps the order adds up like a queue, so a smaller one than this proves nothing.
+# Jitter that does not reorder cells looks like a queue, so a delay below this is not taken for one.
 QUEUED = TARGET / 2
 OVERFULL = TARGET * 2
 
@@ -29,14 +29,15 @@ OVERFULL = TARGET * 2
 FAST = 2.0
 SLOW = 0.5
 
-# Spurts that leave no trace grow longer and faster, which frees a connection that a crowd had made very slow.
+# After this many spurts that build no queue, they grow longer and faster. That lets a connection recover
+# quickly once a crowd has gone.
 BOLD_AFTER = 2
 BOLD = 3.0
 MAX_DOUBLINGS = 3  # of TARGET_CELLS
 
 # Eight connections that start together at this rate just fill a downlink of 9 Mbit/s.
 FASTEST_START = 100.0
-FAST_AT_START = 4.0  # but no faster than the relays' hint
+FAST_AT_START = 4.0  # but no faster than the downloader's hint
 SLOWEST = 0.05
 
 # The least that a rate is measured over. A relay lets a quiet circuit's first 8-16 cells jump the queue,
@@ -46,7 +47,7 @@ SPURT_SPAN_CELLS = (16, 48)
 QUEUE_SPAN = 0.2
 QUEUE_SPAN_CELLS = 16
 QUEUE_SPAN_RTTS = 0.5
-TELLING = 1.5  # cells times seconds
+TELLING = 1.5  # a span of few cells is still believed if its cells times its seconds reach this
 
 # Relays drop what has waited longer, so a longer predicted backlog does not exist.
 MAX_BACKLOG = 1.5
@@ -54,16 +55,16 @@ SPARE_CELLS = 16
 
 MAX_RTT = 4.0  # a receiver that answers later than this gets no wider a window for it
 
-DRAIN_MARGIN = 0.08  # for the error in the rate
+DRAIN_MARGIN = 0.08  # seconds added to a drain, for the error in the rate
 
-HISTORY = 256  # samples, and pauses; the oldest are forgotten
-SAMPLE_INTERVAL = 0.005  # closer ones are passed over, so the history spans a second at any rate
+HISTORY = 256  # samples, and pauses, that are kept; the oldest are forgotten
+SAMPLE_INTERVAL = 0.005  # closer samples are skipped, so that the history spans a second at any rate
 
 
 class BacklogController:
     def __init__(self, fair_rate: float, rtt: float) -> None:
         self.rate = self._first_rate = min(FASTEST_START, max(1.0, fair_rate / 2))
-        self._hint = fair_rate  # zero once the path has shown its limit
+        self._hint = fair_rate  # the downloader's guess at the rate; zero once we have measured it
         self._rtt = rtt
         self._max_rate = math.inf
         self._baseline = Baseline()
@@ -95,7 +96,7 @@ class BacklogController:
 
     def allow(self, rate: float) -> None:
         if rate == math.inf and self.rate >= 0.9 * self._max_rate:
-            self.rate = max(self.rate, self._first_rate)  # set free, it does as well as a new connection
+            self.rate = max(self.rate, self._first_rate)  # no longer limited, so start as a new connection
         self._max_rate = max(SLOWEST, rate)
         self._plan()
 
@@ -108,7 +109,7 @@ class BacklogController:
         if self._queued_run:
             self._follow_queue(queue)
         if queue > OVERFULL:
-            self._losses.excuse(self._sent)  # the delay already answers for it
+            self._losses.excuse(self._sent)  # the delay has already slowed us for this loss
         self._losses.observe(sample, self.rate, rtt, self._sent)
         self.rate = max(SLOWEST, min(self.rate, self._max_rate, self._losses.ceiling))
         self._predict(sample, queue, now)
@@ -130,7 +131,7 @@ class BacklogController:
         while self._pauses and self._pauses[0] < sample.ordinal:
             self._pauses.popleft()
             if queue < 2 * self._target:
-                self._queued_run = 0  # the time without supply must not count as a slow path
+                self._queued_run = 0  # a pause for lack of data must not count as a slow path
         if queue > QUEUED:
             self._queued_run += 1
             return

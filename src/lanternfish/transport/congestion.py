@@ -5,7 +5,7 @@ from typing import NamedTuple, Protocol
 
 
 class Sample(NamedTuple):
-    """The journey of one data cell."""
+    """When one data cell was sent, and when it arrived."""
 
     ordinal: int  # how many had been sent, this one included
     received: int  # how many of those arrived
@@ -14,19 +14,19 @@ class Sample(NamedTuple):
 
 
 class Controller(Protocol):
-    """Made from two hints: the path's fair rate in cells a second, and its round trip."""
+    """A congestion controller. It is made from two hints: a rate in cells a second, and a round trip."""
 
     rate: float  # cells a second that the path is thought to carry, lost ones included
     window: float  # how many cells may be sent beyond the last one acknowledged
 
     def sent(self, now: float) -> float:
-        """A cell is leaving. Returns the seconds until the next one may."""
+        """Notes that a cell is leaving. Returns the seconds until the next one may."""
 
     def paused(self) -> None:
-        """The supply has run dry, so the gap before the next cell says nothing about the path."""
+        """Notes that the sender is application-limited, so the next gap says nothing about the path."""
 
     def allow(self, rate: float) -> None:
-        """The receiver wants no more cells a second than this, which may be infinite."""
+        """Sets the receiver's limit in cells a second, which may be infinite."""
 
     def acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
-        """New samples, in the order sent. The round trip is the last one's."""
+        """Takes new samples, in the order sent. The round trip is that of the last one."""

@@ -2,7 +2,8 @@
 
 That queue is first come, first served, so no connection can tell its own part in it, and each newcomer would
 add a backlog of its own. Only the user sees the whole. It learns what the line carries while a queue stands,
-and shares a little less than that among its connections. When the line is not the limit, nothing is rationed.
+and divides a little less than that among its connections. When the line is not the bottleneck, no connection
+is limited.
 """
 
 import math
@@ -15,40 +16,42 @@ from lanternfish.host import Host
 
 TICK = 0.1
 
-# A queue stands if it has been this long for this many ticks. One late turn of our own loop is not a queue.
+# A standing queue is one of at least this many seconds, for this many ticks. One late turn of our own loop is
+# not a queue.
 STANDING = 0.04
 STANDING_TICKS = 4
 RATE_TICKS = 8
 
-# Times below are in loops: how long an allowance takes to show in the arrivals.
+# Times below are in loops. A loop is how long a change in the allowance takes to show in the arrivals.
 LOOP_RTTS = 1.3
 MIN_LOOP = 0.5
 DRAIN_LOOPS = 2.5
 
-# A queue that outlasts our draining is someone else's download, to which we give way by this much a loop.
+# A queue that outlasts our draining belongs to someone else's download. We then cut the budget by this much
+# more in each loop.
 GIVE_WAY = 0.15
 DEEPEST_CUT = 0.5
 
-# When a queue that lasted this long ends, its owner has finished, and we come back this much sooner. So we do
-# while the line gives less than half its usual rate, for that seldom lasts.
+# When a queue that lasted this many loops ends, that other download has finished, so we recover COMEBACK
+# times as fast. We also do so when the line gave less than half its usual rate, which seldom lasts.
 FOREIGN_LOOPS = 5
 COMEBACK = 3
 USUAL_RATE_LIFE = 20.0  # a past rate fades by a factor of e in this time
 
-# Afterwards the budget starts just under the line's rate, creeps past it, and then speeds up until it is
-# gone.
+# Once the queue is gone, the budget starts just under the line's rate, creeps past it, and then grows ever
+# faster until it is lifted.
 MARGIN = 0.98
 CREEP = 0.02
 DOUBLING_LOOPS = 7
 FORGET_LOOPS = 6
 
-NEARLY_FULL = 0.6  # of the budget
+NEARLY_FULL = 0.6  # above this fraction of the budget, the line counts as full
 
-# This part of the budget is shared equally, so that new connections grow. The rest goes by what each
-# delivers.
+# This fraction of the budget is divided equally, so that new connections grow. The rest is divided by their
+# rates.
 EQUAL_PART = 0.25
 MIN_GRANTED_RATE = 4.0
-MIN_BUDGET = 16.0  # those floors together, or many connections would overfill a thin line
+MIN_BUDGET = 16.0  # all the minimum rates together, or many connections would overfill a slow line
 ACTIVE_FOR = 3.0
 
 
@@ -63,7 +66,7 @@ class Member(Protocol):
 
 
 class Downlink:
-    """One for each user. `delay` gives the seconds that an arriving cell has just queued in the line."""
+    """One user's downlink. `delay` gives the seconds that an arriving cell has just queued in it."""
 
     def __init__(self, host: Host, delay: Callable[[float], float]) -> None:
         self.arrived = 0  # cells, counted by the receivers
@@ -82,7 +85,7 @@ class Downlink:
 
     @property
     def is_full(self) -> bool:
-        """The line is what holds our connections back."""
+        """Whether the line is what limits our connections."""
         return self._active_rate > NEARLY_FULL * self.budget
 
     def join(self, member: Member) -> None:
@@ -113,7 +116,7 @@ class Downlink:
         lately = (self.arrived - count) / max(now - since, RATE_TICKS * TICK)
         self._usual_rate = max(lately, self._usual_rate * (1 - TICK / USUAL_RATE_LIFE))
         standing = len(self._delays) == STANDING_TICKS and min(self._delays) > STANDING
-        # A queue with nothing of ours coming out of it says nothing of the line.
+        # If none of our cells is coming out of the queue, we cannot measure the line's rate.
         standing = standing and self.arrived > self._counts[-STANDING_TICKS][1]
         if not standing and self.budget == math.inf:
             return

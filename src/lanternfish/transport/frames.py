@@ -22,8 +22,8 @@ ACK: Final = 0
 KEEPALIVE: Final = 1  # an acknowledgement that wants an answer
 PING: Final = 2
 
-# Each acknowledgement repeats what the last several said, so that losing a few costs nothing.
-# The bitmap gives way to messages, down to the shorter length.
+# Each acknowledgement repeats what the last several said, so that losing a few costs nothing. The bitmap is
+# shortened to make room for messages, down to the second length.
 BITMAP_BITS = 4096
 _MIN_BITMAP = 192  # bytes
 MARKS = 16
@@ -35,13 +35,13 @@ _MARK = struct.Struct(">II")
 MESSAGE_ROOM = PLAINTEXT - _ACK.size - MARKS * _MARK.size - 2 - _MIN_BITMAP
 
 _MAX_AGE = 2**32 - 1
-_MAX_ENCODED_RATE = 65504  # it is a half-precision float, for it may be well under a cell a second
+_MAX_ENCODED_RATE = 65504  # the largest half-precision float; a rate may be well under a cell a second
 
 # A duration in one byte: from a millisecond to a minute, in steps of 4%.
 DURATIONS = tuple(0.001 * 2 ** (code / 16) for code in range(256))
 
 
-# The cells for each acknowledgement, in half a byte.
+# The numbers of cells that one acknowledgement may be asked to cover. The index takes half a byte.
 SPACINGS = (1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 32, 40, 48, 56, 64, 80)
 
 
@@ -58,7 +58,10 @@ def header(kind: int, spacing: int, hold: float, rtt: float, confirmed: int) -> 
 
 @dataclass(frozen=True, slots=True)
 class Ack:
-    """Times are seconds on the connection's own clock, which started with the receiver."""
+    """An acknowledgement.
+
+    Times are seconds on the connection's own clock, which started with the receiver.
+    """
 
     wants_answer: bool
     time: float

@@ -28,7 +28,7 @@ from lanternfish.transport.upstream import Outbox, Run
 from lanternfish.wire.sizes import PAYLOAD
 
 KEEPALIVE = 10.0
-WANT_ANSWER_AFTER = 9.0  # of silence, so that the next keepalive asks for one
+WANT_ANSWER_AFTER = 9.0  # after this much silence, the next keepalive asks for an answer
 
 # Messages written within this time of each other share a cell.
 GATHER = 0.005
@@ -71,7 +71,7 @@ class Receiver:
 
         self._started = now
         self._clock_speed = 1 + host.random.uniform(-CLOCK_DISGUISE, CLOCK_DISGUISE)
-        self._newest = -1  # of any kind of cell
+        self._newest = -1  # the highest number among cells of any kind
         self._header = b""
         self._every = 1
         self._mark_every = 1
@@ -116,7 +116,7 @@ class Receiver:
             self._timer.set_by(now if urgent else max(now + GATHER, self._end_at + self._hold))
 
     def report_losses(self, now: float) -> None:
-        """Acknowledges ahead of time, unless the repairs that the last one called for may be on their way."""
+        """Acknowledges early, unless the repairs for the last acknowledgement may still be on their way."""
         if self._unreported and self._end_at > self._meter.added_at + self.rtt + 1 / max(self.rate, 1):
             self._timer.set_by(now)
 
@@ -224,7 +224,7 @@ class Receiver:
         wait = KEEPALIVE
         if self._outbox.backlog or self._unanswered(now):
             retry = min(SLOWEST_RETRY, max(FASTEST_RETRY, self.rtt / 2) * BACKOFF ** min(self._retries, 16))
-            # The hold is there to save cells on a slow connection, which retries must not undo.
+            # A long hold saves acknowledgements on a slow connection, so retries are no more frequent.
             wait = max(retry, 2 * self._hold if self._unreported else 0)
             self._retries += not self._unreported
         self._timer.set(now + min(wait, KEEPALIVE))

@@ -1,4 +1,4 @@
-"""What became of each data cell: which arrived, which must be sent again, and whether the receiver lies.
+"""Loss recovery: which cells arrived, which must be sent again, and whether the receiver lies.
 
 Every transmission takes a new number, so no acknowledgement is ambiguous.
 """
@@ -14,9 +14,10 @@ from lanternfish.wire import Malformed
 # A cell is lost once it is this much later than one sent after it, or a quarter of a round trip if less.
 REORDERING = 0.03
 
-# A longer flight loses both copies of something anyway, so duplicating it would save no round trip.
+# Only a flight this short is sent twice. A longer one would lose both copies of something anyway, and so save
+# no round trip.
 SHORT_FLIGHT = 64
-MAX_LOSSES = 3  # that earn a message another copy
+MAX_LOSSES = 3  # each loss earns a message another copy, up to this many
 
 
 class Message:
@@ -29,7 +30,10 @@ class Message:
 
 
 class Flight:
-    """The sender bounds this: it takes no new message while too many cells or messages are outstanding."""
+    """The cells in flight.
+
+    The sender bounds them, by taking no new message while too many are outstanding.
+    """
 
     def __init__(self) -> None:
         self.sent = 0  # data cells, ever
@@ -54,7 +58,7 @@ class Flight:
         self._cells.append((number, self.sent, now, message))
 
     def skip(self, number: int) -> None:
-        """That number was never sent, which only a receiver that reports truthfully can know."""
+        """Notes a number that is never sent. A receiver that acknowledges it is lying."""
         self._skipped.append(number)
 
     def next_lost(self) -> Message | None:
@@ -66,9 +70,9 @@ class Flight:
         return None
 
     def next_spare(self, copies: int) -> Message | None:
-        """A repair, or a message of a short flight, with too few copies out. Each loss earns one more.
+        """The next message to send a spare copy of: one that was lost before, or any of a short flight.
 
-        The newest go first, as their repair would come last.
+        Each loss earns a message one more copy. The newest go first, as their repair would come last.
         """
         if self._spares is None:
             worthy = [cell[3] for cell in self._cells if self._short or cell[3].losses]
@@ -92,7 +96,7 @@ class Flight:
         return best
 
     def sent_before(self, time: float) -> int:
-        """How many of the cells whose fate is unknown."""
+        """How many unacknowledged cells were sent before that time."""
         return bisect(self._cells, time, key=lambda cell: cell[2])
 
     def withdraw(self, unwanted: Callable[[bytes], bool]) -> None:
@@ -124,7 +128,8 @@ class Flight:
                 if number in marks:
                     samples.append(Sample(ordinal, self.arrived, sent, marks[number]))
         if missing:
-            # Without news of a later cell, the missing ones have been missing since the last acknowledgement.
+            # Without a new sample, the missing cells were already missing at the last acknowledgement, so all
+            # are lost.
             overdue = samples[-1].sent + ack.time - samples[-1].arrived if samples else float("inf")
             self._judge(missing, overdue - min(REORDERING, rtt / 4))
         self._spares = None

@@ -1,7 +1,7 @@
 """The seeder's end of a connection: what to send next, when, and how often to hear back.
 
-The uplink pulls cells with `poll`. How fast they may go is the controller's business, and what became of them
-is the flight's. This module joins the two, and sees to it that a silent path is probed and then given up.
+The uplink pulls cells with `poll`. The congestion controller says how fast they may go, and `Flight` tracks
+which have arrived. This module joins the two. It also probes a silent path, and in the end gives it up.
 """
 
 import math
@@ -33,8 +33,8 @@ TICK = 0.004
 PROMPT_HOLD = 0.025
 MAX_HOLD = 10.0
 
-# In each round trip of a stall, since half may go unanswered. After some round trips they grow rarer.
-# Only a download that is ending waits for these. Otherwise its other connections have work meanwhile.
+# Tail-loss probes in each round trip of a stall, of which half may go unanswered. After some round trips they
+# grow rarer. The endgame has more, because only then does the whole download wait for one connection.
 PROBES, ENDGAME_PROBES = 2, 8
 ROUND_TRIPS_BEFORE_BACKOFF = 4
 
@@ -44,23 +44,24 @@ USUAL_SPACING = 32
 ACKS_A_ROUND_TRIP = 2.5
 SLOW_ACK_INTERVAL = 1.5
 SLOW_SPACING = 20
-# Among thousands of circuits even that takes ten seconds, for which repairs and requests wait too.
+# Among thousands of circuits even 20 cells take ten seconds, and repairs and requests would wait as long. So
+# the very slowest connections acknowledge after fewer still.
 CRAWL_ACK_INTERVAL = 5.0
 CRAWL_SPACING = 12
 
-# In the last flight every repair is waited for, so losses must be known sooner.
-HURRIED_ACKS = 4  # times as many
+# In the endgame the download waits for every repair, so losses must be known sooner.
+HURRIED_ACKS = 4  # times as many acknowledgements
 
-# A new connection has everything to learn, so it hears more often.
+# A new connection knows nothing of its path, so it asks for acknowledgements more often.
 FIRST_SPACING = 4
 FIRST_ACK_INTERVAL = 0.2
 
-# However crowded, a relay lets a new circuit send this many cells at once. A transfer that is already ending
-# may as well use them.
+# However crowded, a relay lets a new circuit send this many cells at once. A connection that opens in the
+# endgame sends them without waiting for the pace.
 SPRINT_CELLS = 16
 SPRINT_GAP = 0.02
 
-# `delivery` rests on about this many cells, which tell it to one point.
+# `delivery` is averaged over about this many cells, which gives it to within one percentage point.
 DELIVERY_CELLS = 1000
 TELLING_CELLS = 200
 
@@ -83,7 +84,7 @@ class Sender:
         rtt: float,
         controller: Callable[[float, float], Controller] = BacklogController,
     ) -> None:
-        self.copies = 1  # above one, spare copies hasten the last flight whenever the supply is dry
+        self.copies = 1  # above one, spare copies are sent whenever there is nothing new
         self.rtt = rtt
         self._host = host
         self._sealer = Sealer(keys.send)
@@ -134,7 +135,7 @@ class Sender:
         return self.copies > 1 and self._flight.sent < SPRINT_CELLS
 
     def nudge(self, now: float) -> None:
-        """The supply has something again, or `copies` has changed."""
+        """Wakes the sender, when there is new data or `copies` has changed."""
         if self._sprinting:
             self._next_at = min(self._next_at, now + SPRINT_GAP)
         if not self._closed:
@@ -201,7 +202,7 @@ class Sender:
         return self._sealer.seal((head + content).ljust(PLAINTEXT, b"\0"))
 
     def _stalled(self, now: float) -> bytes | None:
-        """Nothing more may go. Loss shows only when a later cell arrives, so probes follow the last one."""
+        """Sends a tail-loss probe if one is due. A loss shows only when a later cell arrives."""
         if self._flight.unacknowledged:
             pause, probes = max(PROMPT_HOLD, 2 / self.rate), PROBES if self.copies == 1 else ENDGAME_PROBES
             if self._probe_at == math.inf:
@@ -238,7 +239,7 @@ class Sender:
             self._host.drops["acknowledgement false or malformed"] += 1
             self._die(now)
             return
-        # Probes and withdrawals let a few cells past the window, which a receiver could milk for ever.
+        # Probes and withdrawals let a few cells past the window, which a receiver could exploit without end.
         if self._sealer.exhausted or self._flight.sent - self._flight.reported > 2 * MAX_IN_FLIGHT:
             self._die(now)
             return

@@ -18,7 +18,7 @@ USUAL_LOSS_CELLS = 100.0  # that assumption weighs as much as this many
 WORST_LOSS = 0.4  # more than this is congestion, whatever the path seems to say
 
 CAP_MARGIN = 0.9  # of what got through
-# A cap rises each round, by a share that grows until the cap is gone.
+# A cap rises each round, by a fraction that grows until the cap is lifted.
 FIRST_GROWTH = 0.01
 GROWTH_FACTOR = 1.7
 
@@ -27,7 +27,8 @@ class Baseline:
     """The one-way delay of an empty path, offset between the two clocks included.
 
     A standing queue would in time pass for the baseline. So if an epoch never came near it, the connection
-    drains its backlog once. Epochs count from the connection's start, and tell nothing of any clock.
+    drains its backlog once. Epochs count from the connection's start, so they reveal nothing of the host's
+    clock.
     """
 
     __slots__ = ("_epoch_ends", "_lowest", "_lows", "wants_drain")
@@ -55,10 +56,10 @@ class Baseline:
 
 
 class LossWatch:
-    """Learns the path's random loss, and caps the rate when there is clearly more: the only sign that a
-    short buffer or a policer gives.
+    """Learns the path's random loss, and caps the rate when there is clearly more.
 
-    The cap is an experiment. If the loss stays as it was, it was not ours, and becomes the new normal.
+    Such loss is the only sign that a short buffer or a policer gives. The cap is an experiment: if the loss
+    stays as it was, we did not cause it, and it becomes the new normal.
     """
 
     __slots__ = (
@@ -79,7 +80,7 @@ class LossWatch:
         self._start: Sample | None = None
         self._valid_from = 0
         self._warned = False  # the last round lost too much
-        self._suspect = 0.0  # the loss that brought the cap, until the next round has judged it
+        self._suspect = 0.0  # the loss that caused the cap, until the next round shows if it helped
         self._growth = 0.0
 
     def carried(self, start: Sample, end: Sample, overflowing: bool) -> float:
@@ -89,11 +90,12 @@ class LossWatch:
         return received / (1 - self._normal) if 1 - received / sent > self._normal + margin else sent
 
     def _margin(self, cells: int) -> float:
-        # About three standard deviations if losses come in runs of three, the doubt in `_normal` included.
+        # About three standard deviations if losses come in runs of three, allowing for the error in
+        # `_normal`.
         return 0.03 + 5 * math.sqrt(max(self._normal, 0.02) * (1 / cells + 0.5 / self._weight))
 
     def excuse(self, cells: int) -> None:
-        """Whatever was lost of the connection's first so many cells has another explanation."""
+        """Ignores any loss among the connection's first `cells`, because it has another explanation."""
         self._valid_from = max(self._valid_from, cells)
 
     def observe(self, sample: Sample, rate: float, rtt: float, sent: int) -> None:
@@ -117,7 +119,7 @@ class LossWatch:
             pass  # one long run of losses is bad luck, and a needless cap takes many rounds to outgrow
         elif excessive:
             self._suspect, self._valid_from, self._growth = loss, sent, FIRST_GROWTH
-            # The round may have had time without supply in it, so no one cut is deeper than this.
+            # The round may have included a pause for lack of data, so one cut takes at most two thirds.
             self.ceiling = max(rate / 3, CAP_MARGIN * received / (1 - self._normal) / seconds)
             self._weight = min(self._weight, ROUND_CELLS)
         else:

@@ -10,8 +10,9 @@ from itertools import islice
 
 from lanternfish.transport.frames import MAX_UPSTREAM, MESSAGE_ROOM
 
-# How far the downloader may run ahead of what is confirmed. A confirmation is one byte, hence the first;
-# the second bounds what a seeder holds out of order. Messages beyond either wait, and are ignored if sent.
+# How far the downloader may run ahead of what is confirmed. The first limit follows from a confirmation being
+# one byte. The second bounds what a seeder holds out of order. Messages beyond either wait, and are ignored
+# if sent.
 WINDOW_MESSAGES = 255
 WINDOW_CELLS = 8
 
@@ -25,7 +26,7 @@ class Outbox:
         self._messages: deque[bytes] = deque()
         self._confirmed = 0
         self._offered = 0  # how many of `_messages` have left at least once
-        self.backlog = 0  # bytes, lengths included; the owner is the one who can grow it, and watches it
+        self.backlog = 0  # bytes, lengths included. Only the owner adds to it, and must bound it
 
     @property
     def has_unsent(self) -> bool:
@@ -38,7 +39,10 @@ class Outbox:
         self.backlog += 2 + len(message)
 
     def runs(self) -> list[Run]:
-        """All that may be in flight, cut into cells. There is always one, if only empty."""
+        """Packs the messages that may be in flight into cells.
+
+        There is always one cell, even if it is empty.
+        """
         cells: list[list[bytes]] = [[]]
         room = MESSAGE_ROOM
         for message in islice(self._messages, WINDOW_MESSAGES):
@@ -58,7 +62,7 @@ class Outbox:
         return runs
 
     def confirm(self, low_byte: int) -> bool:
-        """Takes the seeder's latest count of messages delivered. True if that was news."""
+        """Takes the seeder's latest count of messages delivered, and says whether that confirmed any more."""
         count = low_byte - self._confirmed & 255
         if not 0 < count <= self._offered:
             return False
@@ -77,7 +81,7 @@ class Inbox:
         self.delivered = 0
 
     def accept(self, first: int, messages: Sequence[bytes]) -> list[bytes]:
-        """Returns the messages whose turn has now come."""
+        """Takes a cell's messages, and returns those that can now be delivered in order."""
         early = self._early
         if first <= self.delivered or sum(map(len, early.values())) < WINDOW_CELLS * MESSAGE_ROOM:
             for number, message in enumerate(messages, first):
