@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping
 
 from lanternfish.wire.reader import Malformed, Reader
 
-OVERHEAD = 2  # of each: its type and its length
+OVERHEAD = 2  # bytes that each extension adds: its type and its length
 
 
 class Extensions(Mapping[int, bytes]):
@@ -32,7 +32,7 @@ class Extensions(Mapping[int, bytes]):
         return cls(values) if values else NO_EXTENSIONS
 
     def encode(self) -> bytes:
-        """A zero ends them, so padding reads as none."""
+        """Returns the extensions and a closing zero. Padding therefore reads as no extensions."""
         return self._encoded + b"\0"
 
     @property
@@ -58,7 +58,7 @@ class Extensions(Mapping[int, bytes]):
         return hash(self._encoded)
 
     def _values(self) -> dict[int, bytes]:
-        """Parsed anew each time: a list has thousands of these, and bytes take far less room than dicts."""
+        """Parses the extensions on each use: a list has thousands, and bytes are smaller than dicts."""
         values, reader = {}, Reader(self._encoded)
         while reader.remaining:
             kind = reader.uint(1)

@@ -26,7 +26,7 @@ class Reader:
         return int.from_bytes(self.take(size))
 
     def sized(self) -> bytes:
-        """A field written by `sized`."""
+        """Reads a field that `sized` wrote."""
         return self.take(self.uint(2))
 
     def rest(self) -> bytes:
@@ -34,5 +34,5 @@ class Reader:
 
 
 def sized(field: bytes) -> bytes:
-    """Cells are padded, so a field of varying size carries its own length."""
+    """Prefixes a field with its length, which the reader needs because cells are padded."""
     return len(field).to_bytes(2) + field

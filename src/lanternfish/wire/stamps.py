@@ -18,6 +18,9 @@ def write_stamp(version: int) -> bytes:
 
 
 def read_stamp(stored: bytes) -> int:
-    """A damaged stamp counts as none. Otherwise one flipped bit would lock the owner out for good."""
+    """Returns the stamp's version.
+
+    A damaged stamp counts as none, or one flipped bit would lock the owner out.
+    """
     found = re.match(rb"lanternfish format ([0-9]{1,9})", stored)
     return int(found[1]) if found and stored.startswith(write_stamp(int(found[1]))) else UNSTAMPED
