@@ -29,14 +29,33 @@ def test_an_update_keeps_what_it_replaces_and_what_the_reader_wrote(archivist, r
         reader.daemon()
     reader.ask("get", old, "--to", "out", *["--seed"] * daemon)
     put(reader.folder / "out" / name, {"letter": b"Dear Madam", "notes": b"mine"})
+    (reader.folder / "out" / name).chmod(0o700)
     assert "--update" in reader.refusal("get", new, "--to", "out")
     update = reader.start("get", new, "--to", reader.folder / "out", "--update")
     update.wait_for("saved")
     assert reader.has(f"out/{name}") == NEW | {"notes": b"mine"}
     assert reader.has(update.wait_for("set_aside")["path"]) == OLD | {"letter": b"Dear Madam"}
+    assert (reader.folder / "out" / name).stat().st_mode & 0o777 == 0o700
     assert reader.ask("verify", "--no-repair", f"out/{name}")["intact"]
     if daemon:
         assert [transfer["link"] for transfer in reader.ask("list")["transfers"]] == [new]
+
+
+def test_an_update_that_is_killed_again_and_again_shows_one_whole_edition(archivist, reader):
+    first = {f"{number}.tif": Random(number).randbytes(2 * PIECE) for number in range(20)}
+    second = first | {f"{number}.tif": Random(-number - 99).randbytes(2 * PIECE) for number in range(10)}
+    reader.ask("get", archivist.offer("1/scans", first), "--to", "out")
+    arguments = "get", archivist.offer("2/scans", second), "--to", reader.folder / "out", "--update"
+    confirmed = 0
+    while confirmed < 40 * PIECE:
+        update = reader.start(*arguments, "--download-limit", "8Mbit")
+        update.wait_for("progress", lambda event, before=confirmed: event["verified_bytes"] > before)
+        update.kill()
+        figures = [event["verified_bytes"] for event in update.said("progress")]
+        assert figures[0] >= confirmed and reader.has("out/scans") in (first, second, {})
+        confirmed = figures[-1]
+    reader.ask(*arguments)
+    assert reader.has("out/scans") == second
 
 
 def test_the_example_runs_as_written(reader):

@@ -1,6 +1,7 @@
 """Clients on a simulated network. Their jobs run in virtual time, on a real folder."""
 
 import os
+from random import Random
 
 import pytest
 
@@ -12,8 +13,11 @@ from lanternfish.client.client import Client, Limits
 from lanternfish.client.errands import FetchCopies, ListFiles, UpdateCatalogues
 from lanternfish.client.transfers import ResumeData
 from lanternfish.directory import Side
+from lanternfish.manifest import PIECE
 from lanternfish.runtime import Home, Refused
 from lanternfish.session.storage import HomeStorage
+from lanternfish.store import SharedPath
+from lanternfish.wire.sizes import CHUNK
 
 STAND_BY = 60
 
@@ -88,6 +92,31 @@ def test_one_client_shares_and_another_lists_and_gets(owner, reader):
         events.Saved(share.link, str(reader.folder / "tape")),
     ]
     assert all(events.from_json(events.to_json(event)) == event for event, _ in reader.heard)
+
+
+@pytest.mark.parametrize("lies", [False, True])
+def test_an_update_outlasts_its_seeder_and_believes_no_false_head(world, owner, reader, tmp_path, lies):
+    tape, received = bytearray(Random(0).randbytes(40 * PIECE)), []
+    (owner.folder / "tape").write_bytes(tape)
+    reader.add("get", str(reader.folder), owner.add("share", str(owner.folder / "tape")).link)
+    tape[23 * PIECE] ^= 1
+    (owner.folder / "tape").write_bytes(tape)
+    shared = SharedPath.open(owner.folder / "tape")
+    if lies:
+        shared.read = lambda piece, read=shared.read: bytes(32) + read(piece)[32:]
+    owner.client.user.share(shared, world.sim.now)
+    world.sim.taps.append(lambda _, to, *rest: received.append(to == reader.machine.address))
+    asked = ResumeData("get", str(reader.folder), str(shared.manifest.uri), replace="tape")
+    update = reader.client.add(asked, world.sim.now)
+    world.sim.run_until(
+        lambda: reader.machine.host.drops["wrong block"] if lies else asked.verified_bytes, 60
+    )
+    owner.machine.kill()
+    assert not update.settled and (reader.folder / "tape").read_bytes() != tape
+    Person(world, tmp_path / "other").add("share", str(owner.folder / "tape"))
+    reader.settle(update)
+    assert hash((reader.folder / "tape").read_bytes()) == hash(bytes(tape))
+    assert sum(received) * CHUNK < 10 * PIECE and list(reader.client.transfers.values()) == [update]
 
 
 def test_a_repair_is_not_taken_for_the_download_that_it_repairs(owner, reader):

@@ -48,11 +48,12 @@ class Edition:
         asked = [] if reuse else list(store.wanted() - store.pieces())
         while asked or (reuse and reuse.has_work):
             if reuse and reuse.has_work:
-                asked += attempt(reuse.step)[1]
+                step = attempt(reuse.step)
+                asked += step.absent
+                for piece in step.probes:
+                    reuse.hear(piece, self.source.read(piece)[: self.manifest.head_size(piece)])
                 continue
             attempt(lambda asked=asked: store.commit({piece: self.source.read(piece) for piece in asked}))
-            if reuse:
-                reuse.hear_of(asked)
             fetched, asked = fetched + asked, []
         attempt(store.publish)
         assert all(store.read(piece) == self.source.read(piece) for piece in store.wanted())
@@ -185,9 +186,9 @@ TAPE = noise(5, 37 * PIECE + 7)
 
 
 @pytest.mark.parametrize("piece", [0, 1, 21, 31, 36, 37])
-def test_a_change_in_a_large_file_costs_one_more_piece_for_each_turn_on_the_way_to_it(piece):
+def test_a_change_in_a_large_file_costs_only_its_piece(piece):
     fetched = fetched_by_update({"tape": TAPE}, {"tape": changed(TAPE, piece * PIECE + 3)})
-    assert piece in fetched and len(fetched) == 1 + piece.bit_count()
+    assert fetched == [piece]
 
 
 @pytest.mark.parametrize("sizes", [(16, 37), (37, 20), (2, 33), (1, 3), (3, 1)])

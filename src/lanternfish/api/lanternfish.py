@@ -87,6 +87,8 @@ class Lanternfish:
         def news(now: float) -> Progress | ResumeData | None:
             if transfer.error:
                 raise Refused(transfer.error)
+            if not (transfer.settled or client.task(transfer.id)):
+                raise Refused("Another thread, which had asked for the same, has given it up.")
             latest = next((event for event in transfer.recap() if isinstance(event, Progress)), None)
             return latest if latest != told else transfer.resume_data if transfer.settled else None
 

@@ -153,6 +153,15 @@ class Manifest:
             row_at, content_at = row_end, content_at + span.size
         return wrong
 
+    def head_size(self, piece: int) -> int:
+        """Of the hashes with which its parcel begins."""
+        return self.parcel_size(piece) - self.piece_bytes(piece)
+
+    def check_head(self, piece: int, head: bytes) -> list[range]:
+        """Like `check`, for a piece of a large file, and without its content."""
+        [span], at, size = self.spans(piece), self.proof_size(piece), self.head_size(piece)
+        return [] if len(head) == size and self._proves(span, head[at:], head[:at]) else [range(size)]
+
     def _proves(self, span: Span, row: bytes, proof: bytes) -> bool:
         file = self.files[span.file]
         return merkle.climb(merkle.top(row, file.size), span.offset // PIECE, proof) == file.root

@@ -1,25 +1,32 @@
 """Takes from an earlier edition the pieces that a new one has in common with it.
 
 A file is matched by its root, so it may have moved. A large file that has changed is compared with its
-namesake, tree against tree: the proof in one fetched piece gives the hashes of all the subtrees beside it,
-and only those that differ are looked into further. So a seeder needs to know nothing of editions.
+namesake, tree against tree. The head of one parcel, which is a chunk or two, gives the hashes of all the
+subtrees beside that piece, and only those that differ are looked into further. So a seeder needs to know
+nothing of editions.
 
 A seeder sees which pieces are not asked for. So only files that the earlier manifest lists are looked at, and
 only while they still match it. Every piece is checked against the new manifest before it is stored.
 """
 
 import errno
+import itertools
 from collections import deque
-from collections.abc import Iterable
 from typing import NamedTuple
 
-from lanternfish.manifest import BLOCK, HASH, PIECE, Tree, merkle
+from lanternfish.manifest import HASH, PIECE, Tree, merkle
 from lanternfish.store.disk import Disk, Kind
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.saved import Holding
-from lanternfish.store.source import DAMAGE, Damaged, hash_pieces, read_or_nothing
+from lanternfish.store.source import DAMAGE, hash_pieces, read_or_nothing
 
 BATCH = 64  # pieces in memory at once
+
+
+class Step(NamedTuple):
+    stored: list[int]  # pieces that are now durable
+    absent: list[int]  # pieces to fetch
+    probes: list[int]  # pieces whose heads are to be fetched, and passed to `hear`
 
 
 class _Subtree(NamedTuple):
@@ -42,39 +49,74 @@ class Reuse:
         self._earlier = earlier
         self._by_root = {earlier.manifest.files[file].root: file for file in earlier.files}
         self._by_path = {earlier.manifest.files[file].path: file for file in earlier.files}
-        self._undecided = store.wanted() - store.pieces()
+        self._lacking = store.wanted() - store.pieces()
         self._trees: dict[int, Tree | None] = {}  # by earlier file
-        self._probes: dict[int, _Subtree] = {}  # by the piece whose proof will show what differs inside
+        self._probes: dict[int, _Subtree] = {}  # by the piece whose head will show what differs inside
+        self._heads: deque[tuple[int, bytes]] = deque()  # no more than there are probes
+        self._next = Step([], [], [])
         self._subtrees: deque[_Subtree] = deque()
         self._copies: deque[tuple[int, _Subtree | None]] = deque()
         for file, (_, size, root) in enumerate(manifest.files):
-            if size > PIECE and self._undecided.among(pieces := manifest.pieces_of(file)):
+            if size > PIECE and self._lacking.among(pieces := manifest.pieces_of(file)):
                 # Changed files go first, so that the network is busy while the rest is copied.
                 add = self._subtrees.append if root in self._by_root else self._subtrees.appendleft
                 add(_Subtree(file, merkle.height(len(pieces)), 0, root, b""))
-        self._copies += [(piece, None) for piece in self._undecided if not manifest.proof_size(piece)]
+        self._copies += [(piece, None) for piece in self._lacking if not manifest.proof_size(piece)]
 
     @property
     def has_work(self) -> bool:
-        return bool(self._copies or self._subtrees)
+        return bool(self._copies or self._subtrees or self._heads)
 
-    def hear_of(self, fetched: Iterable[int]) -> None:
-        self._subtrees.extendleft(self._probes.pop(piece) for piece in fetched if piece in self._probes)
+    def hear(self, piece: int, head: bytes) -> None:
+        """One that `Manifest.check_head` has passed. Safe while another thread is in `step`."""
+        self._heads.append((piece, head))
 
-    def step(self) -> tuple[list[int], list[int]]:
-        """Some pieces that are now durable, and some that must be fetched. It may be tried again."""
-        stored, absent = self._copy() if self._copies else ([], self._compare())
-        self._undecided.difference_update([*stored, *absent])
-        return stored, absent
+    def step(self) -> Step:
+        """After a failure it may be tried again."""
+        while self._heads:
+            self._subtrees.extendleft(self._split(*self._heads.popleft()))
+        while self._subtrees and len(self._copies) < BATCH and not self._next.probes:
+            self._compare(self._subtrees[0])
+            self._subtrees.popleft()
+        self._copy()
+        step, self._next = self._next, Step([], [], [])
+        return step
 
-    def _copy(self) -> tuple[list[int], list[int]]:
-        batch = [self._copies[index] for index in range(min(BATCH, len(self._copies)))]
+    def _compare(self, subtree: _Subtree) -> None:
+        file, level, position = subtree[:3]
+        first = position << level
+        if not (pieces := self._lacking.among(self._manifest.pieces_of(file)[first : first + (1 << level)])):
+            return
+        tree = self._tree(file)
+        if tree and tree.node(level, position) == subtree.hash:
+            self._copies += [(piece, subtree) for piece in pieces]
+        elif tree and tree.node(0, first) and len(pieces) > 1:
+            self._probes[pieces[0]] = subtree
+            self._next.probes.append(pieces[0])
+        else:
+            self._next.absent.extend(pieces)
+
+    def _split(self, piece: int, head: bytes) -> list[_Subtree]:
+        """A probed subtree, as the piece itself and the sibling of each node on the way up from it."""
+        manifest, subtree = self._manifest, self._probes.pop(piece)
+        file, position = subtree.file, manifest.spans(piece)[0].offset // PIECE
+        proof, leaves = head[: manifest.proof_size(piece)], head[manifest.proof_size(piece) :]
+        node = merkle.top(leaves, manifest.files[file].size)
+        parts = [_Subtree(file, 0, position, node, proof)]
+        for level in range(subtree.level):
+            sibling, proof = proof[:HASH], proof[HASH:]
+            parts.append(_Subtree(file, level, (position >> level) ^ 1, sibling, node + proof))
+            node = merkle.climb(node, position >> level, sibling)
+        return parts
+
+    def _copy(self) -> None:
+        batch = list(itertools.islice(self._copies, BATCH))
         found = {piece: parcel for piece, subtree in batch if (parcel := self._parcel(piece, subtree))}
         if found:
             self._store.commit(found)
-        for _ in batch:
+        for piece, _ in batch:
             self._copies.popleft()
-        return list(found), [piece for piece, _ in batch if piece not in found]
+            (self._next.stored if piece in found else self._next.absent).append(piece)
 
     def _parcel(self, piece: int, subtree: _Subtree | None) -> bytes | None:
         contents, proof = [], b""
@@ -108,38 +150,3 @@ class Reuse:
                 tree = None
             self._trees[source] = tree if tree and size > PIECE and tree.root == root else None
         return self._trees[source]
-
-    def _compare(self) -> list[int]:
-        subtree = self._subtrees[0]
-        file, level, position = subtree[:3]
-        pieces = self._manifest.pieces_of(file)[position << level : (position + 1) << level]
-        undecided, absent = self._undecided.among(pieces), []
-        tree = self._tree(file) if undecided else None
-        smaller: list[_Subtree] = []
-        if not tree or not tree.node(0, position << level):
-            absent = undecided
-        elif tree.node(level, position) == subtree.hash:
-            self._copies += [(piece, subtree) for piece in undecided]
-        elif len(undecided) == len(pieces):
-            absent, self._probes[pieces[0]] = [pieces[0]], subtree
-        else:
-            try:
-                smaller = self._beside(next(p for p in pieces if p not in self._undecided), subtree)
-            except Damaged:
-                absent = undecided
-        self._subtrees.popleft()
-        self._subtrees.extendleft(smaller)
-        return absent
-
-    def _beside(self, piece: int, subtree: _Subtree) -> list[_Subtree]:
-        """The rest of the subtree, as the siblings of each node on the way up from a piece that is held."""
-        manifest, parcel = self._manifest, self._store.read(piece)
-        [(file, offset, size)] = manifest.spans(piece)
-        proof, rest = parcel[: manifest.proof_size(piece)], parcel[manifest.proof_size(piece) :]
-        node = merkle.top(rest[: HASH * merkle.count(size, BLOCK)], manifest.files[file].size)
-        siblings = []
-        for level in range(subtree.level):
-            position, sibling, proof = offset // PIECE >> level, proof[:HASH], proof[HASH:]
-            siblings.append(_Subtree(file, level, position ^ 1, sibling, node + proof))
-            node = merkle.climb(node, position, sibling)
-        return siblings

@@ -116,10 +116,17 @@ class Update:
         }
         for parts, entry in reversed(list(walk(disk, self._aside))):
             path, home = self._aside.joinpath(*parts), self._final.joinpath(*parts)
+            twin = disk.stat(home)
+            if (
+                twin
+                and twin.kind is entry.kind is not Kind.OTHER
+                and (path in listed or entry.kind is Kind.FOLDER)
+            ):
+                disk.copy_permissions(path, home)  # a folder that was made private must stay so
             if entry.kind is Kind.FOLDER:
                 disk.sync(path)
                 if not disk.names(path):
-                    if (twin := disk.stat(home)) and twin.kind is Kind.FOLDER:
+                    if twin and twin.kind is Kind.FOLDER:
                         disk.sync(home)  # what has moved out must not go with the folder, in a power cut
                     disk.remove(path)
             elif file := listed.get(path):

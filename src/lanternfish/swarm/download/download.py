@@ -9,6 +9,7 @@ from typing import Any
 from lanternfish.host import Host, Timer
 from lanternfish.manifest import BadManifest, Manifest, ShareUri
 from lanternfish.store import Destination, PieceSet, PieceStore, StoreError
+from lanternfish.store.reuse import Step
 from lanternfish.swarm import bits
 from lanternfish.swarm.disk_queue import DISK_RETRY, DiskQueue
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
@@ -184,14 +185,16 @@ class Download:
             self.fetch.table.finish(len(pieces))
         self._gain(pieces, now)
 
-    def on_reused(self, stored: list[int], absent: list[int], now: float) -> None:
+    def on_reused(self, step: Step, now: float) -> None:
         """An earlier edition had some pieces, and lacks others."""
+        assert self.manifest and self._piece_writer
+        self.fetch = self.fetch or self._new_fetch(now)
         self._moved_at = self.active_at = now
-        self._want(absent, now)
-        if self.fetch:
-            self.fetch.be_thrifty()
-        if stored:
-            self._gain(stored, now)
+        self.fetch.be_thrifty()
+        self.fetch.want_heads(self.manifest, step.probes, self._piece_writer.hear_head, now)
+        self._want(step.absent, now)
+        if step.stored:
+            self._gain(step.stored, now)
 
     def _gain(self, pieces: list[int], now: float) -> None:
         self.held.update(pieces)

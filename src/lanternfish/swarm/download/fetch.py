@@ -50,6 +50,7 @@ class Fetch:
         self._parts = manifest_parts(uri)
         self._manifest: Manifest | None = None
         self._manifest_parts: dict[int, PartialPiece] | None = None  # while the manifest is being fetched
+        self._heads: dict[int, Callable[[int, bytes, float], None]] = {}  # who wants each, by parcel
         self._turn = 0.0
         self._turn_ends = now
         self._closed = False
@@ -68,6 +69,13 @@ class Fetch:
         self._manifest = manifest
         self.table.picker.unstarted |= pieces << self._parts
         self._timer.set_by(now)
+
+    def want_heads(
+        self, manifest: Manifest, pieces: list[int], on_head: Callable[[int, bytes, float], None], now: float
+    ) -> None:
+        """Only the hashes of these parcels. None may be wanted whole until its head has come."""
+        self._heads.update({piece + self._parts: on_head for piece in pieces})
+        self.want(manifest, bits.of(pieces), now)
 
     def be_thrifty(self) -> None:
         """For an owner that wants a few pieces at a time: an endgame for each lot would double the cost."""
@@ -112,7 +120,8 @@ class Fetch:
     def _size_of(self, number: int) -> int:
         if self._manifest is None:
             return min(MAX_PARCEL, self._uri.manifest_size - number * MAX_PARCEL)
-        return self._manifest.parcel_size(number - self._parts)
+        size = self._manifest.head_size if number in self._heads else self._manifest.parcel_size
+        return size(number - self._parts)
 
     def _tick(self, now: float) -> None:
         self._timer.set(now + ASSIGN_INTERVAL)
@@ -143,7 +152,8 @@ class Fetch:
 
     def _check(self, manifest: Manifest, partial_piece: PartialPiece) -> tuple[bytes, list[range]]:
         parcel = partial_piece.parcel()
-        return parcel, manifest.check(partial_piece.number - self._parts, parcel)
+        check = manifest.check_head if partial_piece.number in self._heads else manifest.check
+        return parcel, check(partial_piece.number - self._parts, parcel)
 
     def _on_checked(self, partial_piece: PartialPiece, result: tuple[bytes, list[range]], now: float) -> None:
         if self._closed:
@@ -155,7 +165,9 @@ class Fetch:
             self.table.reopen(partial_piece)
         else:
             liars = partial_piece.liars()
-            self._on_piece(partial_piece.number - self._parts, parcel, now)
+            if on_head := self._heads.pop(partial_piece.number, None):
+                self.table.finish()
+            (on_head or self._on_piece)(partial_piece.number - self._parts, parcel, now)
         for liar in liars:
             self.pool.ban(liar, now)
 

@@ -10,6 +10,7 @@ from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.store import Damaged, Destination, PieceSet, PieceStore
+from lanternfish.store.reuse import Step
 from lanternfish.swarm.disk_queue import DiskQueue
 
 # A sync costs the same for one piece as for fifty.
@@ -31,7 +32,7 @@ FRESH_FOR = 5.0
 class Owner(Protocol):
     def on_durable(self, pieces: list[int], now: float) -> None: ...
 
-    def on_reused(self, stored: list[int], absent: list[int], now: float) -> None: ...
+    def on_reused(self, step: Step, now: float) -> None: ...
 
     def on_damaged(self, pieces: list[int], now: float) -> None: ...
 
@@ -71,6 +72,11 @@ class PieceWriter:
     def keep(self, piece: int, parcel: bytes, now: float) -> None:
         self._checked[piece] = parcel
         self._began_at = min(self._began_at, now)
+        self._timer.set_by(now)
+
+    def hear_head(self, piece: int, head: bytes, now: float) -> None:
+        assert self._reuse
+        self._reuse.hear(piece, head)
         self._timer.set_by(now)
 
     def forget(self, piece: int, now: float) -> None:
@@ -121,14 +127,12 @@ class PieceWriter:
         self._fetched += len(pieces)
         self._audited &= now > self._fresh_until  # once reading back has begun, it keeps up
         self._lacking.difference_update(pieces)
-        if self._reuse:
-            self._reuse.hear_of(pieces)
         self._owner.on_durable(pieces, now)
         self.proceed(now)
 
-    def _on_reused(self, result: tuple[list[int], list[int]], now: float) -> None:
-        self._lacking.difference_update(result[0])
-        self._owner.on_reused(*result, now)
+    def _on_reused(self, step: Step, now: float) -> None:
+        self._lacking.difference_update(step.stored)
+        self._owner.on_reused(step, now)
         self.proceed(now)
 
     def _forget(self, suspects: list[int]) -> tuple[list[int], list[int]]:
