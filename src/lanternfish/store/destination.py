@@ -56,7 +56,7 @@ class Destination:
         edition elsewhere, which is only read. Pieces are taken from no other collection.
         """
         self.reuse: Reuse | None = None  # of an earlier edition, by the store that was last opened
-        self._replace = replace
+        self.replace = replace
         self._earlier = earlier
         self.uri = uri
         self.directory = disk.resolve(directory)
@@ -99,9 +99,9 @@ class Destination:
         require(disk, self._staging)
         if files is not None and not all(0 <= file < len(manifest.files) for file in files):
             raise StoreError(f"{manifest.name} has no such file; choose from its list")
-        if self._replace not in (None, manifest.name):
+        if self.replace not in (None, manifest.name):
             raise StoreError(
-                f"this link is to {manifest.name}, and not to an edition of {shown(self._replace or '')};"
+                f"this link is to {manifest.name}, and not to an edition of {shown(self.replace or '')};"
                 " nothing was changed"
             )
         # Even folders that were there already: the run that made them may have been killed just afterwards.
@@ -113,7 +113,7 @@ class Destination:
                     raise
         places = Places(disk, manifest, self._staging / "draft", below(self.directory, manifest.name))
         update = Update.under_way(disk, manifest, self._staging)
-        if self._replace and not update:
+        if self.replace and not update:
             update = Update.begin(disk, manifest, self._staging)
         store = PieceStore(disk, manifest, self._ledger, places, files, self._repair, update)
         if self._stored() != manifest.encoded:

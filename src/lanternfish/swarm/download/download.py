@@ -129,6 +129,8 @@ class Download:
         if manifest:
             self._on_manifest(manifest, now)
         elif self.fetch:
+            if self._destination.replace:  # the manifest may be most of what an update fetches
+                self.fetch.be_thrifty()
             self.fetch.want_manifest()
 
     def _on_encoded_manifest(self, encoded: bytes, now: float) -> None:
