@@ -48,6 +48,8 @@ SLOW_SPACING = 20
 # the very slowest connections acknowledge after fewer still.
 CRAWL_ACK_INTERVAL = 5.0
 CRAWL_SPACING = 12
+# Where relays give a circuit this much they have room, and it is worth hearing sooner that a path has died.
+ROOMY_RATE, ROOMY_SPACING = 90.0, 16
 
 # In the endgame the download waits for every repair, so losses must be known sooner.
 HURRIED_ACKS = 4  # times as many acknowledgements
@@ -128,7 +130,7 @@ class Sender:
 
     def missed_acks(self, now: float) -> float:
         """How many acknowledgements should have come since the last one that did."""
-        return self._flight.sent_before(now - self.rtt) / max(self._spacing, SLOW_SPACING)
+        return self._flight.sent_before(now - self.rtt) / max(self._spacing, ROOMY_SPACING)
 
     @property
     def _sprinting(self) -> bool:
@@ -274,7 +276,8 @@ class Sender:
         least = min(SLOW_SPACING, max(CRAWL_SPACING, rate * CRAWL_ACK_INTERVAL))
         # Where our own uplink is the limit, a round trip holds fewer cells than the path would carry.
         in_flight = min(rate * self.rtt, self._flight.sent - self._flight.reported)
-        wanted = max(in_flight / ACKS_A_ROUND_TRIP, min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), least)
+        usual = max(min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), least)
+        wanted = max(in_flight / ACKS_A_ROUND_TRIP, ROOMY_SPACING if rate >= ROOMY_RATE else usual)
         wanted = min(wanted, max(FIRST_SPACING, rate * FIRST_ACK_INTERVAL) + self._flight.reported / 2)
         if self.copies > 1 and self._dry:
             wanted = max(FIRST_SPACING, wanted / HURRIED_ACKS)

@@ -23,6 +23,10 @@ PAUSE = 0.25
 # A build that takes longer is probably stuck at a relay in trouble, so another is begun beside it.
 SLOW_BUILD = 2.0
 
+# Or the guard that answers first would get every connection. A spare that is still being built is waited for
+# if it shares this many hops fewer.
+WORTH_A_WAIT = 2.5
+
 JUST_CHOSEN = 0.7  # a path this new was chosen with the present trouble in mind
 
 
@@ -72,13 +76,27 @@ class CircuitPool:
         for rendezvous in self._ready:
             rendezvous.circuit.watch(interval, now)
 
-    def take(self, descriptor: SeederDescriptor, beside: Iterable[Circuit]) -> RendezvousCircuit | None:
+    def suitable(self, descriptor: SeederDescriptor, now: float) -> list[RendezvousCircuit]:
+        """The spares for that seeder that are ready, or soon will be."""
+        return [
+            spare
+            for spare in self._seed_side
+            if spare.suits(descriptor) and (spare in self._ready or now < spare.begun_at + SLOW_BUILD)
+        ]
+
+    def take(
+        self, descriptor: SeederDescriptor, beside: Iterable[Circuit], now: float
+    ) -> RendezvousCircuit | None:
         """The spare that has least in common with those circuits, so that one relay's death takes few."""
-        suitable = [rendezvous for rendezvous in self._ready if rendezvous.suits(descriptor)]
-        if not suitable:
-            return None
         used = Counter(relay.id for circuit in beside for relay in circuit.path)
-        best = min(suitable, key=lambda spare: sum(used[relay.id] for relay in spare.circuit.path))
+
+        def cost(spare: RendezvousCircuit) -> float:
+            shared = sum(used[relay.id] for relay in spare.circuit.path)
+            return shared + (0 if spare in self._ready else WORTH_A_WAIT)
+
+        best = min(self.suitable(descriptor, now), key=cost, default=None)
+        if best is None or best not in self._ready:
+            return None
         del self._ready[best], self._seed_side[best]
         return best
 

@@ -197,7 +197,11 @@ class DownloadConnection:
         return self.silence(now) > SUSPECT_SILENCE or (choked and self.outstanding > 0)
 
     def lively(self, now: float) -> bool:
-        return now < self.receiver.heard_at + LIVELY and not self.doubted and not self.retires_at
+        return now < self.receiver.heard_at + LIVELY and not self.retires_at
+
+    def inherit(self, rate: float) -> None:
+        """A sibling has failed, and its part of the peer's uplink will come here."""
+        self.rate += rate
 
     def measure(self, now: float) -> None:
         elapsed, arrived = now - self._counted_at, self.delivered - self._counted

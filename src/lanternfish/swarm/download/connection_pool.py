@@ -203,6 +203,7 @@ class ConnectionPool:
             ailing = connection.ailing(now) or bool(crawling and not self.multipath.fixed)
             if ailing and not connection.doubted:
                 self._doubt_path(connection, now)
+                _pass_on_rate(connection, now)
             connection.doubted = ailing
             replaced = ailing and len(self._working(now)) >= self.multipath.size
             if connection.silence(now) > DEAD_SILENCE or connection.has_retired(now) or replaced:
@@ -272,13 +273,14 @@ class ConnectionPool:
     def _invite(self, now: float) -> None:
         if self._directory_client.current is None:
             return
-        while self._vacancies(now) > 0 and len(self._invited) < MAX_INVITATIONS and len(self._circuit_pool):
-            for peer in self._candidates(now):
-                if rendezvous := self._circuit_pool.take(peer.descriptor, self._in_use()):
-                    self._send_invitation(rendezvous, peer, now)
-                    break
-            else:
+        spares = self._circuit_pool
+        while self._vacancies(now) > 0 and len(self._invited) < MAX_INVITATIONS and len(spares):
+            peer = next(
+                (peer for peer in self._candidates(now) if spares.suitable(peer.descriptor, now)), None
+            )
+            if not (peer and (rendezvous := spares.take(peer.descriptor, self._in_use(), now))):
                 break
+            self._send_invitation(rendezvous, peer, now)
         self._restock(now)
 
     def _restock(self, now: float) -> None:
@@ -308,7 +310,9 @@ class ConnectionPool:
             connection for connection in peer.connections if connection.lively(now) and not peer.failures
         ]
         via = (
-            partial(self._introduce, max(lively, key=lambda connection: connection.rate)) if lively else None
+            partial(self._introduce, max(lively, key=lambda each: (not each.doubted, each.rate)))
+            if lively
+            else None
         )
         peer.invitations += 1
         self._stall_recovery.note_trial(peer, now)
@@ -384,3 +388,11 @@ class ConnectionPool:
         elif message[0] == Down.FULL:
             connection.peer.full_until = now + FULL_FOR
         self._owner.on_holdings(connection, now)
+
+
+def _pass_on_rate(failing: DownloadConnection, now: float) -> None:
+    """Its siblings are asked for more at once. Measuring their gain first would take a round trip."""
+    if failing.peer.is_full(now):
+        heirs = [each for each in failing.peer.connections if each is not failing and not each.ailing(now)]
+        for heir in heirs:
+            heir.inherit(failing.usual_rate / len(heirs))

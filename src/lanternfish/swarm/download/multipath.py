@@ -130,7 +130,8 @@ class Multipath:
             return None
         if len(working) + due <= self.size:
             counts = Counter(connection.peer for connection in working)
-            working = [each for each in working if counts[each.peer] > self._limit(each.peer, now)]
+            limit = self._limit if has_choice else _enough
+            working = [each for each in working if counts[each.peer] > limit(each.peer, now)]
         judged = [
             connection
             for connection in working

@@ -21,7 +21,7 @@ YOUTH_IN_ROUND_TRIPS = 6
 YOUTH_DEPTH = 2.0
 
 # In multiples of a connection's horizon: a backlog that is cut back, and a request that is given up.
-OVERLOADED = 2.0
+OVERLOADED = 3.0
 OVERDUE = 3.0
 
 # A slow connection acknowledges only every several seconds, and repairs a loss no sooner. That is too long to

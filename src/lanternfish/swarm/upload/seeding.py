@@ -41,9 +41,10 @@ MIN_MERIT = 0.02
 
 # A connection whose acknowledgements stop is probably dead. A false alarm only lends out its turns.
 ACKS_EXCUSED = 1.2
+ACKS_EXCUSED_BY_LOSS = 10  # times the loss on the best path, since acknowledgements are lost as often
 MISSED_ACK = 0.01  # what each further one leaves of its weight
 
-FULL_ABOVE = 0.9  # of the uplink. Below it, connections wait for the uplink only by chance
+FULL_ABOVE = 0.95  # of the uplink. Below it, connections wait for the uplink only by chance
 
 REVIEW_INTERVAL = 0.25
 CENSUS_INTERVAL = 0.7
@@ -60,6 +61,7 @@ class Seeder:
         self._uplink = uplink
         self._connections: list[UploadConnection] = []
         self._census_at = 0.0
+        self._sent_bytes = 0  # at the last census
         self._timer = host.timer(self._review)
 
     def has_room(self, token: bytes, now: float) -> bool:
@@ -90,10 +92,11 @@ class Seeder:
         for connection in self._connections:
             connection.offer_news(now)
         if now >= self._census_at:
+            sent, self._sent_bytes = self._uplink.sent_bytes - self._sent_bytes, self._uplink.sent_bytes
+            full = sent > FULL_ABOVE * self._uplink.rate * (now - self._census_at + CENSUS_INTERVAL)
             self._census_at = now + CENSUS_INTERVAL
             while sum(connection.in_flight for connection in self._connections) > MAX_IN_FLIGHT:
                 max(self._connections, key=lambda connection: connection.in_flight).close(now)
-            full = self._uplink.utilisation > FULL_ABOVE
             waited = Counter(
                 connection.token for connection in self._connections if connection.waited_for_uplink()
             )
@@ -121,10 +124,11 @@ class Seeder:
 
 def _merits(connections: list[UploadConnection], now: float) -> list[float]:
     good = GOOD_ENOUGH * max((each.delivery for each in connections if each.delivery), default=1)
+    excused = max(ACKS_EXCUSED, ACKS_EXCUSED_BY_LOSS * (1 - good / GOOD_ENOUGH))
     merits = []
     for connection in connections:
         merit = 1 if connection.delivery is None else min(1, connection.delivery / good) ** CHOOSINESS
-        missed = max(0, connection.missed_acks(now) - ACKS_EXCUSED)
+        missed = max(0, connection.missed_acks(now) - excused)
         merits.append(max(MIN_MERIT, merit * math.pow(MISSED_ACK, missed)))
     return merits
 
