@@ -205,7 +205,7 @@ class ConnectionPool:
                 self._doubt_path(connection, now)
                 _pass_on_rate(connection, now)
             connection.doubted = ailing
-            replaced = ailing and len(self._working(now)) >= self.multipath.size
+            replaced = ailing and len(self._working(now)) >= max(1, self.multipath.size - 1)
             if connection.silence(now) > DEAD_SILENCE or connection.has_retired(now) or replaced:
                 self.drop(connection, now)
 

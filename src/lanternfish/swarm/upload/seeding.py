@@ -37,12 +37,12 @@ COPY_WEIGHT = 0.3
 # arrive.
 GOOD_ENOUGH = 0.97
 CHOOSINESS = 16
-MIN_MERIT = 0.02
+MIN_MERIT = 0.2  # with less it would seem broken, and could never show that it has recovered
 
 # A connection whose acknowledgements stop is probably dead. A false alarm only lends out its turns.
 ACKS_EXCUSED = 1.2
 ACKS_EXCUSED_BY_LOSS = 10  # times the loss on the best path, since acknowledgements are lost as often
-MISSED_ACK = 0.01  # what each further one leaves of its weight
+MISSED_ACK = 0.02  # what one more leaves of its weight
 
 FULL_ABOVE = 0.95  # of the uplink. Below it, connections wait for the uplink only by chance
 
@@ -129,7 +129,7 @@ def _merits(connections: list[UploadConnection], now: float) -> list[float]:
     for connection in connections:
         merit = 1 if connection.delivery is None else min(1, connection.delivery / good) ** CHOOSINESS
         missed = max(0, connection.missed_acks(now) - excused)
-        merits.append(max(MIN_MERIT, merit * math.pow(MISSED_ACK, missed)))
+        merits.append(max(MIN_MERIT, merit) * math.pow(MISSED_ACK, min(1, missed)))
     return merits
 
 
