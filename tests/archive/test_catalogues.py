@@ -277,13 +277,6 @@ def test_a_malformed_document_is_refused(document):
         Catalogue.decode(document)
 
 
-def test_search_wants_every_word_and_ignores_case_and_accents():
-    entry = Item("Canções", str(MAPS.uri), 1, 1, "Songs of the Straße")
-    catalogue = Catalogue("", "", (entry, *listing(TALK).collections))
-    assert catalogue.search("CANCOES strasse") == [entry]
-    assert catalogue.search("songs talk") == []
-
-
 def test_the_vectors_in_the_protocol_document():
     document = "".join((Path(__file__).parents[2] / "docs/protocol.md").read_text().split())
     pointer = Pointer.sign(SECRET, 1_800_000_000, ShareUri(bytes(32), 100))

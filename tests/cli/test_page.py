@@ -208,8 +208,10 @@ def test_at_phone_width_a_folder_is_shared(page, reader, archivist):
     (folder / ("x" * 200)).write_bytes(os.urandom(100_000))
     page.set_viewport_size({"width": 340, "height": 700})
     page.goto(archivist.daemon("--page").said("ready")[0]["page"])
+    page.get_by_role("button", name="Publish", exact=True).click()
     page.get_by_label("Share a folder or file").fill(str(folder))
-    page.get_by_role("button", name="Share", exact=True).click()
+    page.get_by_role("button", name="Add", exact=True).click()
+    page.get_by_role("button", name="Share 1 collection").click()
     expect(page.locator("#state")).to_have_text("Seeding")
     expect(page.locator("#files li")).to_have_count(1)
     assert page.evaluate("document.documentElement.scrollWidth") <= 340

@@ -8,6 +8,7 @@ from random import Random
 from lab.rigs.directory import NETWORK, consensus_of, made_up, network_of, records_of
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.pointer import CatalogueUri, Pointer
+from lanternfish.archive.search import Index
 from lanternfish.crypto import Initiator, Opener, PrivateKey, Responder, Sealer
 from lanternfish.crypto.sealing import REPLAY_WINDOW
 from lanternfish.directory import Network, Relay, Side
@@ -119,7 +120,7 @@ def _spans(data: bytes) -> None:
 
 def _catalogue(data: bytes) -> None:
     catalogue = Catalogue.decode(data)
-    catalogue.search("é")
+    Index([catalogue]).search("é")
     assert Catalogue.decode(catalogue.encode()) == catalogue
 
 

@@ -1,6 +1,5 @@
 """The document that an edition holds. Its text is the publisher's, and may be anything."""
 
-import unicodedata
 from typing import Annotated
 
 import msgspec
@@ -43,13 +42,3 @@ class Catalogue(msgspec.Struct, frozen=True):
             return msgspec.json.decode(document, type=cls)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             raise Malformed("it is not a catalogue") from None
-
-    def search(self, query: str) -> list[Item]:
-        """Those whose name or description has every word, whatever its case and accents."""
-        words = _plain(query).split()
-        texts = ((item, _plain(f"{item.name} {item.description}")) for item in self.collections)
-        return [item for item, text in texts if all(word in text for word in words)]
-
-
-def _plain(text: str) -> str:
-    return "".join(c for c in unicodedata.normalize("NFKD", text).casefold() if not unicodedata.combining(c))

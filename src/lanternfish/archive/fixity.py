@@ -6,6 +6,7 @@ A check only reads, and takes no lock, so it can run beside a seeder. Every call
 import contextlib
 import hashlib
 import json
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -126,12 +127,14 @@ class Log:
             log.write(b"\n" * torn + json.dumps(entry).encode() + b"\n")
         LOCAL.sync(LOCAL.resolve(self.path))
 
-    def last_checks(self) -> dict[str, str]:
-        """When each path was last read through."""
-        times = {}
+    def entries(self) -> Iterator[dict[str, Any]]:
         with contextlib.suppress(FileNotFoundError), open(self.path, "rb") as log:
             for line in log:
                 with contextlib.suppress(ValueError, KeyError, TypeError):
-                    if (entry := json.loads(line))["event"] == "checked":
-                        times[entry["path"]] = entry["time"]
-        return times
+                    entry = json.loads(line)
+                    if all(isinstance(entry[key], str) for key in ("event", "path", "time")):
+                        yield entry
+
+    def last_checks(self) -> dict[str, str]:
+        """When each path was last read through."""
+        return {entry["path"]: entry["time"] for entry in self.entries() if entry["event"] == "checked"}

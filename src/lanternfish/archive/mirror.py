@@ -41,12 +41,15 @@ class CatalogueMirror:
         disk: int | None = None,
     ) -> None:
         self.links: frozenset[str] = frozenset()  # all that the edition lists
+        self.saved: dict[ShareUri, Path] = {}  # where those are that are whole, and being seeded
+        self.title: str | None = None
         self.public = public
         self._user = user
         self._uri = uri
         self._disk = subscriptions.disk
         self._folder = folder
         self._items: dict[ShareUri, Item] = {}
+        self._wanted: dict[ShareUri, None] = {}
         self._copies = Copies(self._disk, folder, uri)
         self._editions = Editions(self._disk, folder, uri)
         self._curator = None if disk is None else Curator(user, uri, self, self._copies, disk)
@@ -65,12 +68,19 @@ class CatalogueMirror:
     def started(self) -> Collection[ShareUri]:
         return self._fetching | self._seeding
 
+    @property
+    def progress(self) -> tuple[int, int]:
+        """The bytes of the collections that are whole, and of all that it means to hold."""
+        sizes = {uri: self._items[uri].bytes for uri in self._wanted if uri in self._items}
+        return sum(size for uri, size in sizes.items() if uri in self.saved), sum(sizes.values())
+
     def hold(self, uris: Iterable[ShareUri], now: float) -> None:
         """Fetches and seeds these, in order, and stops with any other."""
-        wanted = dict.fromkeys(uris)
+        wanted = self._wanted = dict.fromkeys(uris)
         for orders in self._fetching, self._seeding:
             for uri in [uri for uri in orders if uri not in wanted]:
                 orders.pop(uri).close(now)
+        self.saved = {uri: path for uri, path in self.saved.items() if uri in wanted}
         started = self.started
         self._waiting = deque((uri, now) for uri in wanted if uri not in started)
         self._timer.set_by(now)
@@ -97,7 +107,7 @@ class CatalogueMirror:
     def _follow(self, version: int, catalogue: Catalogue, now: float) -> None:
         if version == self._version:
             return
-        self._version, self._told = version, False
+        self._version, self._told, self.title = version, False, catalogue.title
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
         self.links = frozenset(map(str, self._items))
         if self._curator:
@@ -145,7 +155,7 @@ class CatalogueMirror:
     def _on_end(self, uri: ShareUri, path: Path | None, now: float) -> None:
         order = self._fetching.pop(uri)
         if path:
-            self._seeding[uri] = order
+            self._seeding[uri], self.saved[uri] = order, path
             # If this fails it costs only room, and the next start tries again.
             self._user.host.run("editions", partial(self._editions.add, path), ignore, ignore)
         else:

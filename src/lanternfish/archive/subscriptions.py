@@ -43,6 +43,11 @@ class Subscriptions:
             # Decoding checks the signature, so a damaged key cannot pass for another catalogue.
             return [CatalogueUri(Pointer.decode(CatalogueUri(key), pointer).key) for key, pointer in rows]
 
+    def versions(self) -> list[tuple[bytes, int, int | None]]:
+        """Quick to ask for, and different whenever anything else would be."""
+        with self._transaction() as database:
+            return database.execute("SELECT key, seen, held FROM catalogues").fetchall()
+
     def get(self, uri: CatalogueUri) -> Subscription | None:
         with self._transaction() as database:
             query = "SELECT pointer, held, document FROM catalogues WHERE key = ?"

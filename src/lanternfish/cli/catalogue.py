@@ -138,8 +138,14 @@ def browse(common: Common, which: str | None) -> None:
 @click.argument("words", nargs=-1, required=True)
 @common
 def search(common: Common, words: tuple[str, ...]) -> None:
-    """Find collections by name and description. The words never leave this machine."""
-    found = [(s, s.catalogue.search(" ".join(words))) for s in _chosen(common, None) if s.catalogue]
+    """Find collections by title, description and file name. The words never leave this machine."""
+    from lanternfish.archive.search import Index
+
+    found = [
+        (known, [hit.item for hit in Index([known.catalogue]).search(" ".join(words))])
+        for known in _chosen(common, None)
+        if known.catalogue
+    ]
     for subscription, items in found:
         if items:
             _show(common, subscription, items)

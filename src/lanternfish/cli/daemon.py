@@ -55,6 +55,7 @@ def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, l
         process.callback(library.close)
         folder = (downloads or platformdirs.user_downloads_path()).expanduser().absolute()
         api = Api(library, network, folder, page_port)
+        process.enter_context(api.keeping_bookmark())
         process.host.report("ready", **({"page": api.page_url()} if page else {}))
         process.show, show = ignore, emit_event if common.json else _log
         client.listeners.append(lambda event, _, now: show(to_json(event), now))
@@ -102,12 +103,23 @@ def list_(common: Common, links: bool) -> None:
         speed = f"{show_size(one['rate'])}/s" if one["rate"] else ""
         left = show_duration(one["left_s"]) if one["left_s"] else ""
         result(row(one["id"], one["state"], _amount(one), speed, left, one["name"] or ""))
-        for note in one["waiting"] and describe_wait(one["waiting"]), one["notice"], links and one["link"]:
+        for note in (
+            one["waiting"] and describe_wait(one["waiting"]),
+            one["notice"],
+            _check(one),
+            links and one["link"],
+        ):
             if note:
                 result(f"{'':8}{note}")
     month = overview["month"]
     limit = f" of {show_size(month['limit_bytes'])}" if month["limit_bytes"] else ""
     remark(f"Traffic this month: {show_size(month['used_bytes'])}{limit}.")
+
+
+def _check(transfer: dict[str, Any]) -> str | None:
+    if not (last := transfer.get("fixity")) or not last["time"]:
+        return None
+    return f"Checked {last['time'][:10]}: {last['state']}" + f"; {last['message']}" * bool(last["message"])
 
 
 def _amount(transfer: dict[str, Any]) -> str:

@@ -3,25 +3,25 @@
 import os
 import time
 from collections.abc import Sequence
-from datetime import UTC, datetime
+from dataclasses import asdict
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 from click.core import ParameterSource
 
-from lanternfish import system
 from lanternfish.cli.options import DURATION, Common, common, limits
 from lanternfish.cli.output import Narrator, describe_size, emit, emit_event, remark, result
-from lanternfish.cli.session import perform
+from lanternfish.cli.session import daemon_of, perform
 from lanternfish.host import Event
-from lanternfish.runtime import Refused, explain
+from lanternfish.runtime import Refused
 from lanternfish.runtime.units import show_duration
+from lanternfish.session.remote import Remote
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
-    from lanternfish.manifest import Manifest
-    from lanternfish.store import Holding
+    from lanternfish.client.errands import FetchCopies
+    from lanternfish.session.inspector import Terms
 
 NAMES_SHOWN = 10  # the log has them all
 MAX_SLEEP = 60  # a sleep does not count the time for which the machine is suspended
@@ -32,7 +32,8 @@ MAX_SLEEP = 60  # a sleep does not count the time for which the machine is suspe
 @click.option(
     "--repair/--no-repair", default=True, help="Fetch damaged files again. What they replace is kept."
 )
-@click.option("--every", type=DURATION, help="Keep running, and check each path this often, such as 30d.")
+@click.option("--every", type=DURATION, help="Check each path this often, such as 30d, until stopped.")
+@click.option("--unschedule", is_flag=True, help="Have the daemon stop checking these paths.")
 @click.option(
     "--patience", type=DURATION, default="10m", help="Give up a repair that is stuck for this long."
 )
@@ -47,6 +48,7 @@ def verify(
     paths: tuple[Path, ...],
     repair: bool,
     every: float | None,
+    unschedule: bool,
     patience: float,
     accept: bool,
     log: Path | None,
@@ -56,137 +58,105 @@ def verify(
 
     Each PATH is a download or something that you share. Every byte is read, and the result is logged.
     """
+    from lanternfish.session.inspector import Terms, open_log
+
     if accept and every:
         raise click.UsageError("--accept is for one occasion, and cannot be used with --every")
-    inspector = _Inspector(
-        common, log or common.home.folder() / "fixity.log", repair, patience, accept, limits
-    )
-    places = [Path(os.path.abspath(path)) for path in paths]
-    if every:
-        inspector.watch(places, every)
-    elif unsound := sum(not inspector.inspect(path) for path in places):
-        raise Refused(f"{unsound} of {len(places)} did not pass. The details are in {inspector.log.path}.")
+    insist = click.get_current_context().get_parameter_source("repair") is ParameterSource.COMMANDLINE
+    terms = Terms(repair, insist, accept, patience, os.path.abspath(log) if log else None)
+    places = [os.path.abspath(path) for path in paths]
+    if unschedule:
+        Remote(common.home).call("verify", paths=places, every=0)
+        return
+    common.home.stamp()
+    record, checker = open_log(common.home, terms), _Checker(common, terms, limits)
+    if every and checker.daemon:
+        asked = {name: value for name, value in asdict(terms).items() if name != "accept"}
+        checker.daemon.call("verify", paths=places, every=every, **asked)
+        if common.json:
+            emit({"event": "scheduled", "paths": places, "every_s": every})
+        else:
+            remark(f"The daemon checks these every {show_duration(every)}, until `verify --unschedule`.")
+    elif every:
+        checker.watch(places, every, record.last_checks())
+    elif unsound := sum(not checker.inspect(path) for path in places):
+        raise Refused(f"{unsound} of {len(places)} did not pass. The details are in {record.path}.")
 
 
-class _Inspector:
-    def __init__(
-        self, common: Common, log: Path, repair: bool, patience: float, accept: bool, limits: "Limits"
-    ) -> None:
-        from lanternfish.archive.fixity import Log
+class _Checker:
+    """Has the daemon make each check if there is one, and shows how it goes."""
 
-        self.log = Log(log)
+    def __init__(self, common: Common, terms: "Terms", limits: "Limits") -> None:
+        self.daemon = daemon_of(common)
         self._common = common
-        self._repair = repair
-        self._insisted = (
-            click.get_current_context().get_parameter_source("repair") is ParameterSource.COMMANDLINE
-        )
-        self._patience = patience
-        self._accept = accept
+        self._terms = terms
         self._limits = limits
-        common.home.stamp()
-        self._cache = common.home.folder("hashes")
-        system.touch_private(log)
-        log.touch()  # so that a log that cannot be written is found before hours of reading
+        self._narrate = emit_event if common.json else Narrator()
+        self._passed = False
 
-    def watch(self, paths: Sequence[Path], every: float) -> None:
-        """The log says when each is due, so a restart neither skips a check nor brings it forward."""
-        checked = self.log.last_checks()
-        last = {p: datetime.fromisoformat(checked[str(p)]).timestamp() for p in paths if str(p) in checked}
-        due = {path: min(last.get(path, -every), time.time()) + every for path in paths}
+    def watch(self, paths: Sequence[str], every: float, checked: dict[str, str]) -> None:
+        from lanternfish.session.inspector import due_at
+
+        due = {path: due_at(checked.get(path), every, time.time()) for path in paths}
         while True:
             path = min(due, key=due.__getitem__)
             if not self._common.json and due[path] > time.time():
                 remark(f"The next check is of {path}, in {show_duration(due[path] - time.time())}.")
             while (left := due[path] - time.time()) > 0:
                 time.sleep(min(left, MAX_SLEEP))
+            self.daemon = daemon_of(self._common)
             self.inspect(path)
             due[path] = time.time() + every
 
-    def inspect(self, path: Path) -> bool:
+    def inspect(self, path: str) -> bool:
         """Whether it is sound in the end."""
-        from lanternfish.archive.downloads import spelled
-        from lanternfish.archive.fixity import check, expected_at, is_known
-        from lanternfish.archive.sharing import last_shared
-        from lanternfish.store import StoreError
+        from lanternfish.client.events import to_json
+        from lanternfish.session.inspector import Inspector
 
-        try:
-            baselines = self._common.home.folder("fixity")
-            first = not (self._accept or is_known(path, baselines))
-            shared = last_shared(spelled(path), self._cache)
-            holding = expected_at(path, baselines, self._cache, accept=self._accept, shared=shared)
-            findings = check(holding)
-            size = sum(holding.manifest.files[file].size for file in holding.files)
-            damaged, missing = _names(holding, findings.damaged), _names(holding, findings.missing)
-            lists = {"damaged": damaged, "missing": missing, "added": findings.added}
-            # A first check of files that were never shared has compared them only with themselves.
-            compared = not first or shared is not None
-            intact = False if findings.unsound else compared or None
-            verdict = {True: "intact", False: "NOT INTACT", None: "recorded"}[intact]
-            lines = [f"{path}: {verdict} ({describe_size(len(holding.files), size)})", *_listing(lists)]
-            if intact is None:
-                lines.append("  It was neither downloaded nor shared here, so this proves nothing yet.")
-            if first:
-                lines.append("  This was its first check. Later ones will hold it to these files.")
-            self._record("checked", path, lines, intact=intact, first=first, bytes=size, **lists)
-            if findings.unsound and self._accept:
-                raise Refused(
-                    "those files changed while their sizes and dates did not, as with rot, so they were left"
-                    " alone; `touch` them and accept again, or mend them by verifying without --accept"
-                )
-            if findings.unsound and self._repair:
-                if shared and not self._insisted and _published_since(holding, findings.unsound, shared):
-                    raise Refused(
-                        "it has been shared since with changes, so nothing was undone; keep them with"
-                        " --accept, or undo them with --repair"
-                    )
-                kept = self._mend(holding, findings.unsound)
-                note = f" What was replaced is in {kept}" if kept.exists() else ""
-                files = _names(holding, findings.unsound)
-                kept_in = str(kept) if note else None
-                self._record("repaired", path, [f"{path}: repaired.{note}"], files=files, kept_in=kept_in)
-            return self._repair or not findings.unsound
-        except (StoreError, Refused, OSError) as error:
-            message = explain(error) if isinstance(error, OSError) else str(error)
-            self._record("failed", path, [f"{path}: {message}"], message=message)
-            return False
-
-    def _mend(self, holding: "Holding", files: list[int]) -> Path:
-        from lanternfish.archive.repair import Repair
-        from lanternfish.client.errands import FetchCopies
-
-        narrate = emit_event if self._common.json else Narrator()
-
-        def show(event: Event, now: float) -> None:
-            # How the copy on the side ends is our own business.
-            if event["event"] == "waiting" or (
-                self._common.json and event["event"] not in ("saved", "failed")
-            ):
-                narrate(event, now)
-
-        repair = Repair(holding, files, self._cache)
-        repair.prepare()
-        request = FetchCopies(str(holding.manifest.uri), str(repair.scratch), files, self._patience)
-        if not perform(self._common, "verify", [request], self._limits, show):
-            raise click.Abort
-        return repair.finish(datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ"))
-
-    def _record(self, event: str, path: Path, lines: list[str], **fields: Any) -> None:
-        entry = {"event": event, "time": datetime.now(UTC).isoformat(timespec="seconds"), "path": str(path)}
-        self.log.add(entry | fields)
-        if self._common.json:
-            emit(entry | fields)
+        self._passed = False
+        if self.daemon:
+            for event in map(to_json, self.daemon.inspect(path, asdict(self._terms))):
+                self._tell(event["entry"]) if event["event"] == "fixity" else self._show(event, 0)
         else:
-            for line in lines:
+            Inspector(self._common.home, self._terms, self._tell, self._fetch).inspect(Path(path))
+        return self._passed
+
+    def _fetch(self, request: "FetchCopies") -> None:
+        if not perform(self._common, "verify", [request], self._limits, self._show):
+            raise click.Abort
+
+    def _show(self, event: Event, now: float) -> None:
+        # How the copy on the side ends is our own business.
+        if event["event"] == "waiting" or (self._common.json and event["event"] not in ("saved", "failed")):
+            self._narrate(event, now)
+
+    def _tell(self, entry: dict[str, Any]) -> None:
+        from lanternfish.session.inspector import has_passed
+
+        self._passed = has_passed(entry)
+        if self._common.json:
+            emit(entry)
+        else:
+            for line in _lines(entry):
                 result(line)
 
 
-def _published_since(holding: "Holding", files: list[int], shared: "Manifest") -> bool:
-    """Whether mending these files would break the link that their owner gave out last."""
-    return not {holding.manifest.files[file] for file in files} <= set(shared.files)
-
-
-def _names(holding: "Holding", files: list[int]) -> list[str]:
-    return ["/".join(holding.manifest.files[file].path) for file in files]
+def _lines(entry: dict[str, Any]) -> list[str]:
+    path = entry["path"]
+    if entry["event"] == "failed":
+        return [f"{path}: {entry['message']}"]
+    if entry["event"] == "repaired":
+        return [
+            f"{path}: repaired." + f" What was replaced is in {entry['kept_in']}" * bool(entry["kept_in"])
+        ]
+    verdict = {True: "intact", False: "NOT INTACT", None: "recorded"}[entry["intact"]]
+    lines = [f"{path}: {verdict} ({describe_size(entry['file_count'], entry['bytes'])})"]
+    lines += _listing({kind: entry[kind] for kind in ("damaged", "missing", "added")})
+    if entry["intact"] is None:
+        lines.append("  It was neither downloaded nor shared here, so this proves nothing yet.")
+    if entry["first"]:
+        lines.append("  This was its first check. Later ones will hold it to these files.")
+    return lines
 
 
 def _listing(lists: dict[str, list[str]]) -> list[str]:

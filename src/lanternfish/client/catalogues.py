@@ -1,5 +1,6 @@
 """Publishing a catalogue, and mirroring one. A daemon keeps both across restarts."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -26,9 +27,13 @@ from lanternfish.client.events import (
 from lanternfish.client.storage import Role
 from lanternfish.client.task import Owner
 from lanternfish.client.transfers import ResumeData, Transfer
+from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
 from lanternfish.swarm.upload import Seeding
+
+STOCK_INTERVAL = 5
+MAX_TITLE = 200  # of a mirrored catalogue, which a stranger chose
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,6 +66,10 @@ class Publication(Transfer):
     @property
     def settled(self) -> bool:
         return self._published
+
+    @property
+    def seeded(self) -> Collection[str]:
+        return self.resume_data.links if self._published else []
 
     def stop(self, now: float) -> None:
         super().stop(now)
@@ -98,14 +107,15 @@ class Publication(Transfer):
         last = known and known.catalogue
         if not (title := asked.name or (last and last.title)):
             raise Refused("A new catalogue needs a title. Give one with --title.")
+        rules = {path: asked.choices.get(path, asked.rules).over(asked.rules) for path in asked.paths}
         if asked.links and last:
-            pairs = zip(asked.paths, asked.links, strict=True)
             offerings = [
-                sharing.resume(Path(path), cache, link, asked.public, asked.rules) for path, link in pairs
+                sharing.resume(Path(path), cache, link, asked.public, rules[path])
+                for path, link in zip(asked.paths, asked.links, strict=True)
             ]
             catalogue = last
         else:
-            offerings = [sharing.offer(Path(path), cache, asked.public, asked.rules) for path in asked.paths]
+            offerings = [sharing.offer(Path(path), cache, asked.public, rules[path]) for path in asked.paths]
             described = {item.name: item.description for item in last.collections} if last else {}
             room = min(MAX_NAMES_EACH, MAX_NAMES // len(offerings))
             items = {
@@ -189,10 +199,23 @@ class Mirror(Transfer):
         resume_data.name = resume_data.name or self._uri.fingerprint
         self._mirror: CatalogueMirror | None = None
         self._complete = False
+        self._counted_at = 0.0
+        self._saved: dict[str, str] = {}  # where each whole collection lies, by link
 
     @property
     def settled(self) -> bool:
         return self._complete
+
+    @property
+    def seeded(self) -> Collection[str]:
+        return self._saved.keys() if self._complete else []
+
+    @property
+    def places(self) -> list[str]:
+        return [*self._saved.values()]
+
+    def writes(self, link: str) -> bool:
+        return link in self._listed
 
     def stop(self, now: float) -> None:
         super().stop(now)
@@ -212,6 +235,17 @@ class Mirror(Transfer):
             self._complete = isinstance(event, Mirrored)
         elif isinstance(event, Holdings):
             self.resume_data.notice = event.message
+        # That looks at every collection, so while thousands are being saved it is not done for each.
+        due = isinstance(event, NewEdition | Mirrored | Holdings) or now >= self._counted_at + STOCK_INTERVAL
+        if due and self._mirror and self._mirror.title is not None:
+            self._counted_at = now
+            self._take_stock(self._mirror)
+
+    def _take_stock(self, mirror: CatalogueMirror) -> None:
+        resume_data = self.resume_data
+        resume_data.name = shown(mirror.title)[:MAX_TITLE] or resume_data.name
+        resume_data.verified_bytes, resume_data.total_bytes = mirror.progress
+        self._saved = {str(uri): str(path) for uri, path in mirror.saved.items()}
 
     def recap(self) -> list[Event]:
         """The rest is about single collections, of which the latest would be a random one."""

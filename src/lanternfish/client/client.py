@@ -63,6 +63,7 @@ class Client:
         self._downloading = False
         self._stand_by_until = -math.inf
         self._closed = False
+        self._repairing: str | None = None
         self._suspension: Waiting | None = None
         self._suspended_at = now
         self._held: dict[Task, str] = {}  # those that are paused or queued, with which of the two
@@ -131,12 +132,23 @@ class Client:
             self.host.report("waiting", stage=reason.stage, cause=reason.cause, retry_s=reason.retry_s)
         self.changed(now)
 
+    def yield_to_repair(self, link: str | None, now: float) -> None:
+        """Stops whatever would write to that collection, until this is called with None."""
+        self._repairing = link
+        for transfer in self.transfers.values():
+            transfer.under_repair = link is not None and transfer.writes(link)
+            if transfer.under_repair:
+                transfer.stop(now)  # even one that is not running may be open to be played
+        self.changed(now)
+
     def held_back(self, task: Task, now: float) -> Waiting | None:
         """Why a task that has neither failed nor finished is not running."""
         if task.running or task.error or task.finished:
             return None
         if task.paused:
             return Waiting("paused", f"go on with `lanternfish resume {task.id}`", None, task.link)
+        if task.under_repair:
+            return Waiting("repair", "`verify` is repairing it", None, task.link)
         if reason := self._suspension:
             retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
             return Waiting(reason.stage, reason.cause, retry_s)
@@ -176,7 +188,7 @@ class Client:
         if self._suspension:
             for errand in [task for task in unfinished if isinstance(task, Errand)]:
                 errand.fail(f"Stopped, since {self._suspension.cause}", now)
-        ready = [task for task in unfinished if not (self._suspension or task.paused)]
+        ready = [task for task in unfinished if not (self._suspension or task.paused or task.under_repair)]
         fetching = [task for task in ready if isinstance(task, Get) and task.needs_seeders]
         checking = [task for task in ready if isinstance(task, Get) and task.needs_checking]
         wanted = set(ready) - self._queue.must_wait(fetching, now) - self._checks.must_wait(checking, now)
@@ -217,6 +229,7 @@ class Client:
             kind = catalogues.Publication if resume_data.kind == "publish" else catalogues.Mirror
         resume_data.id = self._unused(resume_data.id)
         self.transfers[resume_data.id] = transfer = kind(self, resume_data)
+        transfer.under_repair = self._repairing is not None and transfer.writes(self._repairing)
         return transfer
 
     def _unused(self, id: str) -> str:

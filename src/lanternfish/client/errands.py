@@ -5,13 +5,17 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from statistics import median_high
 from typing import TYPE_CHECKING
 
 from lanternfish import system
 from lanternfish.client.events import Event, Failed, Listed, ManifestArrived, Outdated, Waiting
 from lanternfish.client.task import Owner, Task
+from lanternfish.directory import Side
 from lanternfish.host import ignore
 from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.rendezvous.client import Survey
+from lanternfish.rendezvous.messages import Tally
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import Destination
 from lanternfish.swarm.download import Download, OnDemand, store_queue
@@ -57,7 +61,13 @@ class ReadPieces:
     link: str = field(repr=False)
 
 
-Request = ReadPieces | ListFiles | FetchCopies | UpdateCatalogues | Ping
+@dataclass(frozen=True, slots=True)
+class CountSeeders:
+    links: list[str] = field(repr=False)
+    own: bool  # whether we seed them, and so must ask through the seeding side's relays
+
+
+Request = ReadPieces | ListFiles | FetchCopies | UpdateCatalogues | CountSeeders | Ping
 
 
 class Errand(Task):
@@ -74,6 +84,8 @@ class Errand(Task):
                 return _Updating(owner, id, request)
             case ReadPieces():
                 return Reading(owner, id, request)
+            case CountSeeders():
+                return Census(owner, id, request)
             case Ping():
                 return _Pinging(owner, id, request)
 
@@ -266,6 +278,34 @@ class Reading(Errand):
         if not self._pieces or self._pieces.refusal:
             raise Refused((self._pieces and self._pieces.refusal) or self.error or "The reading has stopped.")
         return self._pieces
+
+
+class Census(Errand):
+    def __init__(self, owner: Owner, id: str, request: CountSeeders) -> None:
+        super().__init__(owner, id)
+        self.seeders: dict[str, int] = {}  # by link, for those of which the ring has said anything
+        self._request = request
+        self._survey: Survey | None = None
+
+    @property
+    def fetches(self) -> bool:
+        return not self._request.own
+
+    def stop(self, now: float) -> None:
+        super().stop(now)
+        if self._survey:
+            self._survey.close(now)
+
+    def _begin(self, now: float) -> None:
+        user, uris = self._owner.user, map(ShareUri.parse, self._request.links)
+        circuits = user.circuits(Side.SEED if self._request.own else Side.DOWNLOAD)
+        self._survey = Survey(self._host, circuits, user.directory_client, uris, now, self._on_tallies)
+
+    def _on_tallies(self, tallies: dict[ShareUri, list[Tally]], now: float) -> None:
+        for uri, replies in tallies.items():
+            if replies:
+                self.seeders[str(uri)] = median_high(tally.seeders for tally in replies)
+        self._finish(None, now)
 
 
 class _Pinging(Errand):

@@ -46,6 +46,7 @@ class Task(ABC):
         self.id = id
         self.error: str | None = None
         self.failed_at = 0.0
+        self.under_repair = False  # by `verify`, and then it keeps away from its files
         self._owner = owner
         self._host = owner.user.host
         self._attempt: object | None = None

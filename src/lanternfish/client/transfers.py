@@ -74,6 +74,7 @@ class ResumeData:
     disk: int | None = None  # the bytes that a mirror may fill
     rules: Rules = AS_BEFORE  # what a share or a catalogue leaves out
     descriptions: dict[str, str] = field(default_factory=dict)  # of a catalogue's paths
+    choices: dict[str, Rules] = field(default_factory=dict)  # for those with rules of their own
 
     @property
     def visibility(self) -> Role | None:
@@ -104,6 +105,22 @@ class Transfer(Task):
     @property
     def roles(self) -> list[Role]:
         return [visibility] if (visibility := self.resume_data.visibility) else []
+
+    @property
+    def seeded(self) -> Collection[str]:
+        """The links of the collections that it is there to serve, once it does."""
+        return [self.link] if self.link and self.resume_data.visibility and self.settled else []
+
+    @property
+    def places(self) -> list[str]:
+        """Where its whole collections lie, to be checked."""
+        asked = self.resume_data
+        if asked.kind == "get":
+            return [asked.saved] if asked.saved else []
+        return asked.paths or [asked.path]
+
+    def writes(self, link: str) -> bool:
+        return self.resume_data.kind == "get" and link == self.link
 
     def concerns(self, event: Event, link: str) -> bool:
         return link == self.resume_data.link and self._is_of_a_seeding(event)
@@ -369,7 +386,7 @@ class Get(Transfer):
         def found(contents: tuple[Manifest, PieceSet], now: float) -> None:
             self.manifest, self._held = contents
 
-        if not (self._looked or self.running or self.manifest):
+        if not (self._looked or self.running or self.under_repair or self.manifest):
             self._looked = True
             self._host.run(self._queue, look, found, ignore)
             self._release(now)
@@ -425,7 +442,7 @@ class Get(Transfer):
     def reader(self, now: float) -> ParcelReader | None:
         if self._download and self._download.store:
             return self._queue, self._download.store.read
-        if self.running:
+        if self.running or self.under_repair:
             return None  # the download is about to open its store
         self._visit_timer.set(now + VISIT_TIME)
         return self._queue, lambda piece: self._visit().read(piece)

@@ -5,7 +5,6 @@ is changed; and a change is on disk before it is confirmed.
 """
 
 import contextlib
-import itertools
 import os
 import threading
 from collections.abc import Callable, Iterator
@@ -14,9 +13,13 @@ from typing import Annotated, Any, TypeVar
 
 import msgspec
 
+from lanternfish.archive.mirror_policy import ENOUGH_SEEDERS
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client.errands import FetchCopies, ListFiles, Request, UpdateCatalogues
 from lanternfish.client.transfers import Get, ResumeData, Transfer
+from lanternfish.daemon import bookmark, folders
+from lanternfish.daemon.catalogues import Catalogues
+from lanternfish.daemon.checks import Checks
 from lanternfish.daemon.followers import Followers
 from lanternfish.daemon.library import Library
 from lanternfish.daemon.views import Views, list_files
@@ -25,10 +28,10 @@ from lanternfish.manifest import ShareUri
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.disks import missing_disk
 from lanternfish.runtime.errors import Refused, explain
+from lanternfish.session.inspector import Terms
 from lanternfish.session.local import vet
 from lanternfish.store import Destination, Rules, StoreError, mount_point
 
-MAX_SUGGESTIONS = 50
 MAX_DESCRIPTION = 10_000
 
 T = TypeVar("T")
@@ -75,6 +78,7 @@ class PublishParams(RulesParams):
     title: str | None = None
     publisher: str | None = None
     descriptions: dict[str, Annotated[str, msgspec.Meta(max_length=MAX_DESCRIPTION)]] = {}
+    choices: dict[str, RulesParams] = {}
     public: bool = False
 
 
@@ -117,6 +121,52 @@ class FoldersParams(Params):
     prefix: str = ""
 
 
+class PathParams(RulesParams):
+    path: str
+
+
+class BrowseParams(Params):
+    path: str = "~"
+
+
+class ListParams(Params):
+    search: str = ""
+    at_risk: bool = False
+    limit: Count | None = None
+
+
+class CatalogueParams(Params):
+    catalogue: str | None = None
+
+
+class SearchParams(CatalogueParams):
+    words: str = ""
+    scarce_first: bool = False
+    offset: Count = 0
+    limit: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 20
+
+
+class TermsParams(Params, kw_only=True):
+    repair: bool = True
+    insist: bool = False
+    patience: Seconds = 600
+    log: str | None = None
+
+    def terms(self, accept: bool = False) -> Terms:
+        return Terms(self.repair, self.insist, accept, self.patience, self.log and str(_absolute(self.log)))
+
+
+class VerifyParams(TermsParams):
+    id: str | None = None
+    paths: list[str] = []
+    every: Seconds | None = None
+
+
+class InspectParams(TermsParams):
+    path: str
+    accept: bool = False
+
+
 class Api:
     def __init__(self, library: Library, network: Network, folder: Path, page_port: int) -> None:
         """`folder` is where the page proposes to save things."""
@@ -126,9 +176,11 @@ class Api:
         self._client = self._session.client
         self._views = Views(self._session)
         self._followers = Followers(library)
+        self._catalogues = Catalogues(library)
+        self._checks = Checks(self._session, self._followers)
         self._folder = folder
         self._methods: dict[str, tuple[type[Params], Callable[[Any], Any]]] = {
-            "list": (Params, self._list),
+            "list": (ListParams, self._list),
             "summary": (Which, self._summary),
             "show": (Which, self._show),
             "files": (FilesParams, self._files),
@@ -140,7 +192,16 @@ class Api:
             "pause": (Which, lambda which: self._pause(which, True)),
             "resume": (Which, lambda which: self._pause(which, False)),
             "remove": (RemoveParams, self._remove),
-            "folders": (FoldersParams, _folders),
+            "verify": (VerifyParams, self._verify),
+            "catalogues": (Params, lambda _: self._catalogues.list()),
+            "subscribe": (LinkParams, lambda asked: self._catalogues.update(_catalogue(asked.link))),
+            "unsubscribe": (LinkParams, lambda asked: self._catalogues.drop(_catalogue(asked.link))),
+            "search": (SearchParams, self._search),
+            "count_seeders": (CatalogueParams, self._count_seeders),
+            "folders": (FoldersParams, lambda asked: folders.complete(asked.prefix)),
+            "browse": (BrowseParams, lambda asked: folders.browse(_absolute(asked.path))),
+            "preview": (PathParams, self._preview),
+            "bookmark": (Params, self._bookmark),
             "network": (Params, lambda _: network.to_toml()),
             "page": (Params, lambda _: {"url": self.page_url()}),
         }
@@ -149,6 +210,7 @@ class Api:
             "list_files": (LinkParams, self._list_files),
             "fetch_copies": (CopiesParams, self._fetch_copies),
             "update_catalogues": (UpdateParams, self._update_catalogues),
+            "inspect": (InspectParams, self._inspect),
         }
         self._page_port = page_port
         self._page_url: str | None = None
@@ -167,7 +229,10 @@ class Api:
             checked = msgspec.convert(params, kind)
         except (msgspec.ValidationError, UnicodeError) as error:
             raise Refused(f"Bad parameters for {method!r}: {error}.") from None
-        return handle(checked)
+        try:
+            return handle(checked)
+        except OSError as error:
+            raise Refused(f"That failed: {explain(error)}.") from None
 
     def page_url(self) -> str:
         """The page is served only once it is asked for, and only then is its server imported."""
@@ -176,6 +241,20 @@ class Api:
         with self._starting_page:
             self._page_url = self._page_url or serve(self, self._page_port)
             return self._page_url
+
+    @contextlib.contextmanager
+    def keeping_bookmark(self) -> Iterator[None]:
+        """For as long as the daemon runs. A port that is taken, or a full home, costs only the bookmark."""
+        home = self._session.home
+        with contextlib.suppress(Refused, OSError):
+            if bookmark.exists(home):
+                bookmark.point(home, self.page_url())
+        try:
+            yield
+        finally:
+            with contextlib.suppress(Refused, OSError):
+                if bookmark.exists(home):
+                    bookmark.point(home, None)
 
     def find(self, which: str) -> Transfer:
         """On the loop."""
@@ -190,7 +269,7 @@ class Api:
         return found[0]
 
     def _change(self, change: Callable[[float], Transfer]) -> dict[str, Any]:
-        summary = self.driver.call(lambda now: self._views.summary(change(now), now))
+        summary = self.driver.call(lambda now: self._describe(change(now), now))
         self._library.save()
         return summary
 
@@ -198,15 +277,68 @@ class Api:
         vet(resume_data, self._session.home)
         return self._change(lambda now: self._client.add(resume_data, now))
 
-    def _list(self, _: Params) -> dict[str, Any]:
-        return self._library.tell(self._views.overview) | {"folder": str(self._folder)}
+    def _list(self, asked: ListParams) -> dict[str, Any]:
+        def describe(now: float) -> dict[str, Any]:
+            everything = self._client.transfers.values()
+            found = [one for one in everything if search in (one.resume_data.name or "").casefold()]
+            if asked.at_risk:
+                found = [one for one in found if self._care(one)["at_risk"]]
+            shown = found if asked.limit is None else found[::-1][: asked.limit]
+            return self._views.overview(now) | {
+                "transfers": [self._describe(one, now) for one in shown],
+                "matches": len(found),
+                "total": len(everything),
+                "folder": str(self._folder),
+            }
+
+        search = asked.search.casefold()
+        return self._library.tell(describe)
+
+    def _care(self, transfer: Transfer) -> dict[str, Any]:
+        """On the loop. A catalogue is as safe as the least safe of its collections."""
+        fixity, known = self._checks.describe(transfer.places), self._catalogues.seeders
+        seeders = min((known[link] for link in transfer.seeded if link in known), default=None)
+        unsound = fixity is not None and fixity["state"] in ("damaged", "failed")
+        scarce = seeders is not None and seeders < ENOUGH_SEEDERS
+        return {"fixity": fixity, "seeders": seeders, "at_risk": unsound or scarce}
+
+    def _describe(self, transfer: Transfer, now: float) -> dict[str, Any]:
+        return self._views.summary(transfer, now) | self._care(transfer)
 
     def _summary(self, which: Which) -> dict[str, Any]:
-        return self._library.tell(lambda now: self._views.summary(self.find(which.id), now))
+        return self._library.tell(lambda now: self._describe(self.find(which.id), now))
 
     def _show(self, which: Which) -> dict[str, Any]:
-        finish = self._library.tell(lambda now: self._views.detail(self.find(which.id), now))
-        return finish()
+        finish, care = self._library.tell(
+            lambda now: (self._views.detail(transfer := self.find(which.id), now), self._care(transfer))
+        )
+        return finish() | care
+
+    def _verify(self, asked: VerifyParams) -> None:
+        paths = [str(_absolute(path)) for path in asked.paths]
+        if which := asked.id:
+            paths += self.driver.call(lambda now: self.find(which).places)
+        if not paths:
+            raise Refused(
+                "There is nothing to check yet. Give paths, or a collection that is saved or shared."
+            )
+        self._checks.order(paths, asked.terms(), asked.every)
+
+    def _inspect(self, asked: InspectParams) -> Iterator[Any]:
+        return self._checks.stream(str(_absolute(asked.path)), asked.terms(asked.accept))
+
+    def _search(self, asked: SearchParams) -> dict[str, Any]:
+        within = asked.catalogue and str(_catalogue(asked.catalogue))
+        return self._catalogues.search(asked.words, within, asked.scarce_first, asked.offset, asked.limit)
+
+    def _count_seeders(self, asked: CatalogueParams) -> None:
+        self._catalogues.count_seeders(_catalogue(asked.catalogue) if asked.catalogue else None)
+
+    def _preview(self, asked: PathParams) -> dict[str, Any]:
+        return folders.preview(_readable(asked.path), asked.rules, self._session.home)
+
+    def _bookmark(self, _: Params) -> dict[str, str]:
+        return {"url": bookmark.point(self._session.home, self.page_url()).as_uri()}
 
     def _files(self, asked: FilesParams) -> dict[str, Any]:
         contents = self.driver.call(lambda now: self._views.contents(self.find(asked.id), now))
@@ -240,7 +372,7 @@ class Api:
         return self._add(resume_data)
 
     def _publish(self, asked: PublishParams) -> dict[str, Any]:
-        paths = [str(_readable(path)) for path in asked.paths]
+        paths = [str(_readable(path)) for path in dict.fromkeys(asked.paths)]
         return self._add(
             ResumeData(
                 "publish",
@@ -250,12 +382,13 @@ class Api:
                 paths=paths,
                 publisher=asked.publisher,
                 rules=asked.rules,
+                choices={str(_absolute(path)): one.rules for path, one in asked.choices.items()},
                 descriptions={str(_absolute(path)): text for path, text in asked.descriptions.items()},
             )
         )
 
     def _mirror(self, asked: MirrorParams) -> dict[str, Any]:
-        link = _parsed(CatalogueUri.parse, asked.link)
+        link = _catalogue(asked.link)
         folder = str(_absolute(asked.to))
         return self._add(ResumeData("mirror", folder, str(link), public=asked.public, disk=asked.disk))
 
@@ -270,7 +403,7 @@ class Api:
         return self._errand(FetchCopies(str(link), str(folder), asked.files, asked.patience))
 
     def _update_catalogues(self, asked: UpdateParams) -> Iterator[Any]:
-        links = [str(_parsed(CatalogueUri.parse, link)) for link in asked.links]
+        links = [str(_catalogue(link)) for link in asked.links]
         return self._errand(UpdateCatalogues(links, asked.patience))
 
     def _choose(self, asked: ChooseParams) -> dict[str, Any]:
@@ -296,12 +429,18 @@ class Api:
     def _remove(self, asked: RemoveParams) -> dict[str, Any]:
         def remove(now: float) -> Transfer:
             transfer = self.find(asked.id)
+            if asked.discard and transfer.under_repair:
+                raise Refused("It is being repaired. Discard it when that has ended.")
+            places.extend(transfer.places)
             self._client.remove(transfer, now)
             if asked.discard and isinstance(transfer, Get) and not transfer.resume_data.saved:
                 transfer.discard()
             return transfer
 
-        return self._change(remove) | {"state": "removed"}
+        places: list[str] = []
+        summary = self._change(remove)
+        self._checks.order(places, Terms(), 0)
+        return summary | {"state": "removed"}
 
 
 def _absolute(text: str) -> Path:
@@ -325,22 +464,9 @@ def _parsed(parse: Callable[[str], T], text: str) -> T:
         raise Refused(_capital(str(error))) from None
 
 
+def _catalogue(text: str) -> CatalogueUri:
+    return _parsed(CatalogueUri.parse, text)
+
+
 def _capital(text: str) -> str:
     return f"{text[:1].upper()}{text[1:]}."
-
-
-def _folders(asked: FoldersParams) -> list[str]:
-    """A page cannot learn a real path from the browser's own file dialogue, so it completes paths instead."""
-    parent, start = os.path.split(os.path.expanduser(asked.prefix or "~/"))
-    try:
-        with os.scandir(parent) as entries:
-            folders = (
-                os.path.join(entry.path, "")
-                for entry in entries
-                if entry.name.startswith(start)
-                and (start or not entry.name.startswith("."))
-                and entry.is_dir()
-            )
-            return sorted(itertools.islice(folders, MAX_SUGGESTIONS))
-    except (OSError, ValueError):
-        return []

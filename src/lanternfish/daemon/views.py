@@ -1,11 +1,13 @@
 """How the API describes transfers. Work that grows with a collection's size is done off the loop."""
 
+import itertools
 from collections import deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import Any
 
 from lanternfish.client.client import RETRY_AFTER
+from lanternfish.client.events import Event, Notice, to_json
 from lanternfish.client.transfers import Get, Transfer
 from lanternfish.manifest import PIECE, Manifest
 from lanternfish.runtime.traffic_meter import DATAGRAM_BYTES
@@ -14,6 +16,8 @@ from lanternfish.store import PieceSet
 
 HISTORY_SPAN = 120
 SETTLING_TIME = 10  # the time left is reckoned from the mean rate over this long
+COLLAPSE = 4  # a rate that has fallen to less than this part of that mean foretells nothing
+MAX_WARNINGS = 4  # the latest are kept
 MAX_MARKS = 440  # in the map of pieces
 
 # All that the page will show by itself. None of these can hold a script, which is why SVG is not here.
@@ -41,6 +45,10 @@ MEDIA_TYPES = {
 
 def media_type(name: str) -> str | None:
     return MEDIA_TYPES.get(name.rpartition(".")[2].lower()) if "." in name else None
+
+
+def media_kind(name: str) -> str | None:
+    return (media_type(name) or "").partition("/")[0] or None
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,12 +83,15 @@ class Views:
         self._rates: dict[str, _Rates] = {}  # by transfer
         self._up, self._down = _Rates(), _Rates()
         self._timer = driver.host.timer(self._sample, driver.now() + 1)
+        self._warnings: deque[str] = deque(maxlen=MAX_WARNINGS)
+        self._client.listeners.append(self._hear)
 
     def overview(self, now: float) -> dict[str, Any]:
         client = self._client
         relays = client.user.directory_client.current
         return {
-            "transfers": [self.summary(transfer, now) for transfer in client.transfers.values()],
+            "upgrade": client.user.directory_client.advice.warning,
+            "warnings": [*self._warnings],
             "relays": len(relays.relays) if relays else None,
             "download_rate": self._down.mean(3),
             "upload_rate": self._up.mean(3),
@@ -96,7 +107,9 @@ class Views:
         resume_data, activity = transfer.resume_data, self._activity(transfer, now)
         rates = self._rates.get(resume_data.id, _Rates()) if transfer.running else _Rates()
         under_way = activity["state"] == "downloading" and resume_data.verified_bytes
-        pace = rates.mean(SETTLING_TIME) if under_way else 0
+        pace = rates.mean(SETTLING_TIME) if under_way and not activity.get("waiting") else 0
+        if rates.mean(3) * COLLAPSE < pace:
+            pace = 0
         return {
             **{name: getattr(resume_data, name) for name in ("id", "kind", "name", "link", "path", "saved")},
             **{
@@ -115,9 +128,13 @@ class Views:
 
     def detail(self, transfer: Transfer, now: float) -> Callable[[], dict[str, Any]]:
         """Returns a function that finishes the description, off the loop."""
-        contents = self.contents(transfer, now)
+        contents, resume_data = self.contents(transfer, now), transfer.resume_data
         fields = self.summary(transfer, now) | {
             "file_count": len(contents.manifest.files) if contents else None,
+            "collections": [
+                {"path": path, "link": link}
+                for path, link in itertools.zip_longest(resume_data.paths, resume_data.links)
+            ],
             "history": list(self._rates.get(transfer.resume_data.id, _Rates()).history),
             "circuits": self._activity(transfer, now).get("circuits", []),
         }
@@ -153,6 +170,11 @@ class Views:
             "state": "waiting",
             "waiting": {"stage": wait.stage, "cause": wait.cause, "retry_s": wait.retry_s},
         }
+
+    def _hear(self, event: Event, _: object, now: float) -> None:
+        is_warning = isinstance(event, Notice) and event.report["event"] == "warning"
+        if is_warning and (message := to_json(event)["message"]) not in self._warnings:
+            self._warnings.append(message)
 
     def _sample(self, now: float) -> None:
         self._timer.set(now + 1)
@@ -211,5 +233,5 @@ def _file(contents: Contents, index: int) -> dict[str, Any]:
         "verified_bytes": sum(
             min(PIECE, size - at * PIECE) for at, piece in pieces if piece in contents.held
         ),
-        "media": (media_type(path[-1]) or "").partition("/")[0] or None,
+        "media": media_kind(path[-1]),
     }

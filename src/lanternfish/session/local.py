@@ -17,8 +17,8 @@ def vet(resume_data: ResumeData, home: Home) -> None:
     """Blocks. Raises Refused for a transfer that must not be added."""
     for path in [resume_data.path] if resume_data.kind == "share" else resume_data.paths:
         home.refuse_to_share(Path(path))
-    if strays := sorted(resume_data.descriptions.keys() - resume_data.paths):
-        raise Refused(f"{strays[0]} is described, but is not among the paths to publish.")
+    if strays := sorted({*resume_data.descriptions, *resume_data.choices} - {*resume_data.paths}):
+        raise Refused(f"{strays[0]} is not among the paths to publish.")
 
 
 class LocalSession:

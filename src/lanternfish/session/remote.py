@@ -74,6 +74,9 @@ class Remote:
         """An errand's events, likewise. If the daemon restarts, the errand is begun again."""
         return self._events(ERRANDS[type(request).__name__], dataclasses.asdict(request))
 
+    def inspect(self, path: str, terms: dict[str, Any]) -> Iterator["Event"]:
+        return self._events("inspect", {"path": path} | terms)
+
     def _events(self, method: str, params: dict[str, Any]) -> Iterator["Event"]:
         from lanternfish.client.events import Waiting, from_json
 

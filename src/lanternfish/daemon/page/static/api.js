@@ -23,7 +23,7 @@ export async function call(method, params = {}) {
       body: JSON.stringify(params),
     });
   } catch {
-    throw new Error("The daemon is not answering. If it was restarted, get a new address with: lanternfish page");
+    throw new Error("The daemon is not answering. If it was restarted, use your bookmark, or run: lanternfish open");
   }
   const reply = await response.json();
   if ("error" in reply) throw new Error(reply.error);

@@ -10,6 +10,17 @@ let transfer = null;
 let shown = PAGE;
 let listing = null;
 let choice = null; // while choosing: the size of each ticked file by its index, or null for all of them
+let wish = null; // a transfer's id, and the path of a file to be played as soon as it is listed
+
+export const playWhenListed = (id, path) => (wish = { id, path });
+
+async function grantWish() {
+  const { id, path } = wish;
+  const file = (await matching(path)).find((one) => one.path === path && one.wanted);
+  if (!file || wish?.path !== path || transfer.id !== id) return;
+  wish = null;
+  play(file);
+}
 
 export async function showFiles(current) {
   // A share keeps its id when its files change, and then each index may mean another file.
@@ -27,6 +38,7 @@ export async function showFiles(current) {
   if (current.id !== transfer.id || current.link !== transfer.link) return;
   listing = fresh;
   draw();
+  if (wish?.id === transfer.id) await grantWish();
 }
 
 function draw() {

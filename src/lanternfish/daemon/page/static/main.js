@@ -3,39 +3,36 @@
 import { call, watchAddress } from "./api.js";
 import { drawCircuits, drawPieces, drawSpeed } from "./charts.js";
 import { $, count, duration, html, reconcile, say, size, speed } from "./dom.js";
-import { closePlayer, showFiles, wireFiles } from "./files.js";
+import { closePlayer, playWhenListed, showFiles, wireFiles } from "./files.js";
+import { browse, showLibrary, subscribe, wireLibrary } from "./library.js";
+import { editCatalogue, editShare, wirePublishing } from "./publish.js";
+import { amount, explanation, isStalled, lastCheck, seeders, sentence, stateOf, timeLeft } from "./words.js";
 
 const REFRESH_MS = 1000;
-const STATES = {
-  reading: "Reading files",
-  announcing: "Announcing",
-  looking: "Looking",
-  choosing: "Choose files",
-  downloading: "Downloading",
-  seeding: "Seeding",
-  saved: "Saved",
-  paused: "Paused",
-  waiting: "Waiting",
-  failed: "Failed",
-};
+const RECOUNT_TURNS = 5; // how often to ask for seeders to be counted; the daemon knows which counts are old
+const PAGE = 50;
+const KINDS = { publish: "Your catalogue", mirror: "Mirror" };
 
+let view = "collections";
 let selected = null; // a transfer's id
 let current = null; // what was last shown of it
+let shown = PAGE;
 let newest = 0; // an answer to an older refresh than this is stale
 
 async function refresh() {
   const mine = ++newest;
   try {
-    const overview = await call("list");
-    const chosen = overview.transfers.find(({ id }) => id === selected) ?? overview.transfers[0];
-    const detail = chosen && (await call("show", { id: chosen.id }));
+    const overview = await call("list", { search: $("filter").value, at_risk: $("at-risk").checked, limit: shown });
+    const show = (id) => (id ? call("show", { id }).catch(() => null) : null); // it may just have been removed
+    const detail = (await show(selected)) ?? (await show(overview.transfers[0]?.id));
     if (mine !== newest) return;
-    [selected, current] = [chosen?.id, detail];
+    [selected, current] = [detail?.id, detail];
     showOverview(overview);
-    $("welcome").hidden = Boolean(detail);
+    $("welcome").hidden = overview.total > 0;
     $("detail").hidden = !detail;
-    $("trouble").hidden = true;
     if (detail) await showDetail(detail);
+    if (view === "library") await showLibrary();
+    $("trouble").hidden = true;
   } catch (error) {
     if (mine !== newest) return;
     say($("trouble"), error.message);
@@ -43,34 +40,50 @@ async function refresh() {
   }
 }
 
-function showOverview({ transfers, relays, download_rate, upload_rate, month, folder }) {
+function turnTo(name) {
+  view = name;
+  for (const tab of document.querySelectorAll("[data-view]")) {
+    tab.setAttribute("aria-current", tab.dataset.view === name);
+    $(`${tab.dataset.view}-view`).hidden = tab.dataset.view !== name;
+  }
+}
+
+function showOverview({ transfers, matches, total, relays, download_rate, upload_rate, month, folder, upgrade, warnings }) {
   say($("network"), relays === null ? "joining…" : count(relays, "relay"));
   say($("down"), speed(download_rate));
   say($("up"), speed(upload_rate));
   say($("month"), size(month.used_bytes) + (month.limit_bytes ? ` of ${size(month.limit_bytes)}` : ""));
+  const notices = [upgrade, ...warnings].filter(Boolean);
+  reconcile($("warnings"), notices, String, (text) => html("li", { class: "notice" }, sentence(text)), () => {});
   $("to").defaultValue = folder;
+  $("sieve").hidden = total < 2 && matches === total;
+  $("more-transfers").hidden = transfers.length >= matches;
+  say($("listed"), transfers.length < total ? `${transfers.length} of ${count(total, "collection")}` : "");
   reconcile($("transfers"), transfers, ({ id }) => id, makeRow, (row, transfer) => {
     const button = row.firstChild;
-    const [name, state, progress, summary] = button.children;
+    const [name, state, progress, summary, risk] = button.children;
     button.setAttribute("aria-current", transfer.id === selected);
-    button.dataset.state = transfer.state;
+    button.dataset.state = tone(transfer);
     progress.value = fraction(transfer);
     say(name, title(transfer));
-    say(state, STATES[transfer.state]);
-    const parts = [amount(transfer), transfer.rate && speed(transfer.rate)];
-    say(summary, [...parts, transfer.left_s && `${duration(transfer.left_s)} left`].filter(Boolean).join(" · "));
+    say(state, stateOf(transfer));
+    const pace = isStalled(transfer) ? [] : [transfer.rate && speed(transfer.rate), transfer.left_s && `${timeLeft(transfer)} left`];
+    say(summary, [KINDS[transfer.kind], amount(transfer), ...pace].filter(Boolean).join(" · "));
+    risk.hidden = !transfer.at_risk;
+    if (transfer.at_risk) say(risk, isUnsound(transfer) ? lastCheck(transfer.fixity) : seeders(transfer.seeders));
   });
 }
 
 function makeRow({ id }) {
   const parts = [html("strong"), html("span", { class: "pill" }), html("progress", { "aria-hidden": true })];
-  const button = html("button", {}, ...parts, html("span", { class: "minor" }));
+  const button = html("button", {}, ...parts, html("span", { class: "minor" }), html("span", { class: "minor risk" }));
   button.onclick = () => select(id);
   return html("li", {}, button);
 }
 
 async function select(id) {
   selected = id;
+  turnTo("collections");
   say($("detail-error"), "");
   await refresh();
   $("name").focus();
@@ -79,20 +92,34 @@ async function select(id) {
 const title = ({ name }) => name ?? "New collection";
 const fraction = ({ verified_bytes, total_bytes }) => (total_bytes ? verified_bytes / total_bytes : 0);
 const stopped = ({ state }) => state === "paused" || state === "failed";
+const tone = (transfer) => (isStalled(transfer) ? "stalled" : transfer.state);
+const isUnsound = ({ fixity }) => fixity?.state === "damaged" || fixity?.state === "failed";
 
-function amount({ verified_bytes, total_bytes }) {
-  if (total_bytes === null) return "";
-  return verified_bytes === total_bytes ? size(total_bytes) : `${size(verified_bytes)} of ${size(total_bytes)}`;
-}
-
-function explanation({ error, waiting, notice }) {
-  if (!waiting) return notice ?? "";
-  const retry = waiting.retry_s ? ` Trying again in ${duration(waiting.retry_s)}.` : "";
-  return `${error ? "Failed" : `Waiting (${waiting.stage})`}: ${waiting.cause}.${retry}`;
+function showCare(transfer) {
+  const { fixity, kind } = transfer;
+  $("care").hidden = fixity === null;
+  if (fixity === null) return;
+  say($("fixity"), lastCheck(fixity));
+  $("fixity").dataset.state = isUnsound(transfer) ? "failed" : "";
+  $("fixity-note").hidden = !isUnsound(transfer);
+  if (isUnsound(transfer)) say($("fixity-note"), `${fixity.path}: ${fixity.message}`);
+  $("seeders").parentNode.hidden = transfer.state !== "seeding";
+  $("seeders").dataset.state = transfer.seeders !== null && transfer.seeders < 2 ? "scarce" : "";
+  say($("seeders-label"), kind in KINDS ? "Its scarcest collection, counting you" : "Seeders, counting you");
+  say($("seeders"), transfer.seeders === null ? "Counting…" : seeders(transfer.seeders));
+  if (document.activeElement === $("every")) return;
+  $("every").value = fixity.every_s ?? 0;
+  if ($("every").value) return;
+  say($("other-period"), `Every ${duration(fixity.every_s)}`);
+  $("every").value = "other";
 }
 
 function showDetail(transfer) {
-  $("detail").dataset.state = transfer.state;
+  $("detail").dataset.state = tone(transfer);
+  $("inside").hidden = !(transfer.kind in KINDS && transfer.link);
+  $("revise").hidden = transfer.kind !== "publish" && transfer.kind !== "share";
+  $("why").title = transfer.waiting?.cause ?? "";
+  showCare(transfer);
   $("progress").value = fraction(transfer);
   $("copy").hidden = transfer.link === null;
   $("pause").hidden = transfer.state === "saved";
@@ -100,13 +127,13 @@ function showDetail(transfer) {
   $("why").classList.toggle("bad", Boolean(transfer.error));
   say($("why"), explanation(transfer));
   say($("name"), title(transfer));
-  say($("state"), STATES[transfer.state] + (transfer.public ? " publicly" : ""));
+  say($("state"), stateOf(transfer) + (transfer.public ? " publicly" : ""));
   say($("pause"), stopped(transfer) ? "Resume" : "Pause");
   say($("verified"), amount(transfer) || "–");
-  say($("speed"), transfer.rate ? speed(transfer.rate) : "–");
-  say($("left"), transfer.left_s ? duration(transfer.left_s) : "–");
-  say($("where"), transfer.saved ?? transfer.path);
-  $("charts").hidden = transfer.state === "choosing" || transfer.state === "saved";
+  say($("speed"), transfer.rate && !isStalled(transfer) ? speed(transfer.rate) : "–");
+  say($("left"), timeLeft(transfer) || "–");
+  say($("where"), transfer.kind === "publish" ? count(transfer.collections.length, "collection") : (transfer.saved ?? transfer.path));
+  $("charts").hidden = transfer.kind in KINDS || transfer.state === "choosing" || transfer.state === "saved";
   if (!$("charts").hidden) {
     drawSpeed(transfer.history);
     drawPieces(transfer.pieces);
@@ -126,15 +153,21 @@ async function act(action, complaint = $("detail-error")) {
   await refresh();
 }
 
-function wireForm(form, field, request) {
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    act(async () => {
-      const { id } = await request();
-      field.value = "";
-      await select(id);
-    }, form.querySelector(".error"));
-  };
+// `file` is one that a catalogue names, or null for all of them, or "choose" to be shown the list first.
+async function open(link, file) {
+  const known = await call("summary", { id: link }).catch(() => null);
+  const choice = file === "choose" ? { files: [] } : file ? { only: [file.path] } : {};
+  const here = known && (known.kind !== "get" || (file?.path && (await isChosen(known.id, file.path))));
+  const to = known?.path ?? $("to").value;
+  const { id } = here ? known : await call("get", { link, to, seed: $("seed").checked, ...choice });
+  if (file?.media) playWhenListed(id, file.path);
+  await select(id);
+}
+
+// Asking again for what is saved would have all of it read through before anything could be played.
+async function isChosen(id, path) {
+  const { files } = await call("files", { id, search: path }).catch(() => ({ files: [] }));
+  return files.some((file) => file.path === path && file.wanted);
 }
 
 async function suggestFolders({ target }) {
@@ -143,16 +176,46 @@ async function suggestFolders({ target }) {
 }
 
 wireFiles(act);
-wireForm($("get"), $("link"), () =>
-  call("get", { link: $("link").value, to: $("to").value, seed: $("seed").checked, files: [] }),
-);
-wireForm($("share"), $("path"), () => call("share", { path: $("path").value, public: $("public").checked }));
-for (const field of [$("to"), $("path")]) field.oninput = field.onfocus = suggestFolders;
+wireLibrary({ act, open, select });
+wirePublishing({ act, select });
+turnTo(view);
+for (const tab of document.querySelectorAll("[data-view]")) tab.onclick = () => act(() => turnTo(tab.dataset.view));
+$("get").onsubmit = (event) => {
+  event.preventDefault();
+  act(async () => {
+    const link = $("link").value;
+    if (/^\s*lanternfish-catalogue:/i.test(link)) await subscribe(link).then(() => turnTo("library"));
+    else await select((await call("get", { link, to: $("to").value, seed: $("seed").checked, files: [] })).id);
+    $("link").value = "";
+  }, $("get").querySelector(".error"));
+};
+for (const field of [$("to"), $("path"), $("mirror-to")]) field.oninput = field.onfocus = suggestFolders;
+$("filter").oninput = $("at-risk").onchange = () => act(() => (shown = PAGE));
+$("more-transfers").onclick = () => act(() => (shown += PAGE));
+$("verify").onclick = () => act(() => call("verify", { id: selected }));
+$("every").onchange = () => act(() => call("verify", { id: selected, every: Number($("every").value) }));
+$("inside").onclick = () =>
+  act(() => {
+    browse(current.link);
+    $("scarce").checked = true;
+    turnTo("library");
+  });
+$("revise").onclick = () => {
+  turnTo("publish");
+  act(() => (current.kind === "publish" ? editCatalogue() : editShare(current)), $("publish-error"));
+};
+$("bookmark").onclick = () =>
+  act(async () => {
+    const { url } = await call("bookmark");
+    $("bookmark-link").href = url;
+    say($("bookmark-url"), url);
+    $("bookmarking").showModal();
+  });
 $("pause").onclick = () => act(() => call(stopped(current) ? "resume" : "pause", { id: selected }));
 $("remove").onclick = () => {
   $("confirm").returnValue = "";
   $("discard").checked = false;
-  $("discarding").hidden = current.kind === "share" || current.saved !== null;
+  $("discarding").hidden = current.kind !== "get" || current.saved !== null;
   $("confirm").showModal();
 };
 $("confirm").onclose = () => {
@@ -169,6 +232,7 @@ watchAddress((link) => {
 });
 $("clicked").onclose = async () => {
   if (!$("clicked").returnValue) return;
+  turnTo("collections");
   $("link").value = $("clicked-link").textContent;
   await refresh(); // which tells where to save, in a tab that has only just opened
   $("get").requestSubmit();
@@ -180,7 +244,8 @@ $("copy").onclick = () =>
     setTimeout(() => say($("copy"), "Copy link"), 2 * REFRESH_MS);
   });
 
-for (;;) {
+for (let turn = 0; ; turn++) {
   if (!document.hidden) await refresh();
+  if (!document.hidden && turn % RECOUNT_TURNS === 0) call("count_seeders").catch(() => {});
   await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
 }

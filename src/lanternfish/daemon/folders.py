@@ -1,0 +1,84 @@
+"""The page cannot learn a real path from the browser's own file dialogue, so it looks through these."""
+
+import heapq
+import os
+from pathlib import Path
+from typing import Any
+
+from lanternfish.archive import bags
+from lanternfish.archive.sharing import rules_for
+from lanternfish.manifest import shown
+from lanternfish.runtime import Home, Refused, explain
+from lanternfish.store import LOCAL, Rules, StoreError
+from lanternfish.store.selection import Parts, is_hidden, select
+
+MAX_SUGGESTIONS = 50
+MAX_LISTED = 1000  # in each list; the rest are counted
+
+
+def complete(prefix: str) -> list[str]:
+    parent, start = os.path.split(os.path.expanduser(prefix or "~/"))
+    try:
+        with os.scandir(parent) as entries:
+            folders = (
+                os.path.join(entry.path, "")
+                for entry in entries
+                if entry.name.startswith(start) and (start or not is_hidden((entry.name,))) and entry.is_dir()
+            )
+            return heapq.nsmallest(MAX_SUGGESTIONS, folders)
+    except (OSError, ValueError):
+        return []
+
+
+def browse(folder: Path) -> dict[str, Any]:
+    try:
+        with os.scandir(folder) as entries:
+            found = [(not one.is_dir(), one.name.casefold(), one.name) for one in entries]
+    except OSError as error:
+        raise Refused(f"Cannot look there: {explain(error)}.") from None
+    found = sorted(one for one in found if not is_hidden(one[2:]) and shown(one[2]) == one[2])
+    return {
+        "path": str(folder),
+        "parent": None if folder == folder.parent else str(folder.parent),
+        "count": len(found),
+        "entries": [
+            {"name": name, "path": str(folder / name), "folder": not is_file}
+            for is_file, _, name in found[:MAX_LISTED]
+        ],
+    }
+
+
+def preview(path: Path, asked: Rules, home: Home) -> dict[str, Any]:
+    """What sharing it would take and leave. No file is read, and nothing is changed."""
+    home.refuse_to_share(path)
+    root, rules, trouble = LOCAL.resolve(path), rules_for(path, home.folder("hashes"), asked), None
+    try:
+        selection = select(LOCAL, root, rules)
+    except (StoreError, OSError) as error:
+        raise Refused(explain(error) if isinstance(error, OSError) else str(error)) from None
+    try:
+        selection.require_usable(root, Rules(skip_bad_names=True))
+        bags.require_whole(root, selection)
+    except StoreError as error:
+        trouble = str(error)
+
+    def listed(paths: list[Parts]) -> dict[str, Any]:
+        first = heapq.nsmallest(MAX_LISTED, paths)
+        names = [(shown("/".join(parts) or path.name), selection.unacceptable.get(parts)) for parts in first]
+        return {
+            "count": len(paths),
+            "names": [shown(f"{name} {why}") if why else name for name, why in names],
+        }
+
+    return {
+        "path": str(path),
+        "name": shown(path.name),
+        "rules": {"hidden": bool(rules.hidden), "skip_bad_names": bool(rules.skip_bad_names)}
+        | {"exclude": [pattern for pattern in rules.exclude or () if pattern]},
+        "bytes": sum(entry.size for entry in selection.files.values()),
+        "files": listed([*selection.files]),
+        "hidden": listed(selection.hidden),
+        "excluded": listed(selection.excluded),
+        "unacceptable": listed([*selection.unacceptable]),
+        "trouble": trouble,
+    }
