@@ -140,7 +140,8 @@ def page():
         page.on("dialog", lambda dialog: surprises.append(dialog.message))
         page.on("console", lambda line: "Content Security" in line.text and surprises.append(line.text))
         page.on(
-            "request", lambda r: r.url.startswith(("http://127.0.0.1:", "data:")) or surprises.append(r.url)
+            "request",
+            lambda r: r.url.startswith(("http://127.0.0.1:", "data:", "file:")) or surprises.append(r.url),
         )
         yield page
         browser.close()
