@@ -25,5 +25,5 @@ consensus elsewhere. A simulated seeder still spoke to them six minutes after it
 and each answer to a guard's ping renews that. So those links are now closed. The price is that the first download after a quiet
 minute finds no circuits ready; [daemon](daemon.md) has what they were worth.
 
-**Left outside.** `ping` and `doctor` measure the network, so they keep circuits of their own. `verify` reads the disk and keeps
-its schedule in its own process, and only the fetching of sound copies is the client's.
+**Left outside.** `ping` and `doctor` measure the network, so they keep circuits of their own. `verify` reads the disk on a thread of
+the daemon, or in its own process, and only the fetching of sound copies is the client's: see [library](library.md).

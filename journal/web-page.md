@@ -2,7 +2,7 @@
 
 ## Plain files, and a token in a header
 
-The page is five small scripts with no framework and no build step, so what is served is what is in the
+The page is a few small scripts with no framework and no build step, so what is served is what is in the
 repository, and nothing comes from outside. [docs/api.md](../docs/api.md) lists the rules that keep others out.
 
 A cookie is the obvious way to let an `<audio>` element prove who it is, but browsers send a cookie to every port

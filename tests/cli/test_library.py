@@ -6,6 +6,7 @@ Set SCREENSHOTS to a folder to keep pictures of them.
 
 import json
 import os
+import re
 from pathlib import Path
 
 import pytest
@@ -106,7 +107,7 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     expect(page.get_by_label("How often to check")).to_have_value("604800")
     assert page.evaluate("sessionStorage.token") != token
     expect(page.locator("#state")).to_have_text("Seeding")
-    put(folder, added := {"1975/tape.wav": b"more"})
+    put(folder, added := {"1975/tape.wav": b"more", "notes.txt": b"side B"})
     click(page, "Update…")
     expect(page.locator("[data-part=files] li")).to_have_count(3)
     click(page, "Publish 1 collection")
@@ -115,6 +116,16 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     found = reader.ask("catalogue", "search", "1975", "dockers")
     reader.ask("get", found["link"])
     assert reader.has("harbour-voices") == files | added
+    click(page, "Check and repair")
+    expect(page.locator("#fixity-note")).to_contain_text("nothing was undone")
+    look(page, "edited")
+    click(page, "I made these changes")
+    expect(page.locator("#fixity")).to_contain_text("Intact")
+    bad = [put(archivist.folder / name, {f"{name}.txt": b""}) for name in ("com1 ", "more")]
+    put(bad[1], {"prn": b""})
+    refusal = archivist.refusal("catalogue", "publish", folder, *bad)
+    assert "com1 .txt" in refusal and "prn" in refusal
+    assert archivist.transfer()["state"] == "seeding"
     assert daemon.terminate() == 0
     page.goto(bookmark)
     expect(page.get_by_text("Lanternfish is not running")).to_be_visible()
@@ -211,6 +222,35 @@ def test_two_thousand_collections_are_paged_and_filtered_and_the_damaged_stand_o
     expect(page.locator("#transfers li")).to_have_count(1)
     expect(page.locator("#fixity-note")).to_contain_text("side A.wav")
     look(page, "damaged")
+
+
+def test_warnings_and_each_kind_of_wait_are_put_plainly(page, reader):
+    """These are hard to bring about, so the daemon's answers are altered on their way."""
+    changes = {}
+
+    def alter(route):
+        result = route.fetch().json()["result"]
+        for transfer in result.get("transfers", [result]):
+            transfer.update(changes)
+        route.fulfill(json={"result": result | {"upgrade": "please upgrade", "warnings": ["a guard fails"]}})
+
+    visit(page, reader)
+    page.get_by_label("Download a collection").fill(str(ShareUri(bytes(32), 100)))
+    click(page, "Look inside")
+    expect(page.locator("#why")).to_contain_text("Nobody who has this collection has been found yet")
+    look(page, "looking")
+    page.route(re.compile("/api/(list|show)"), alter)
+    expect(page.locator("#warnings li")).to_have_text(["Please upgrade.", "A guard fails."])
+    for state, stage, cause, words in [
+        ("downloading", "busy", "relays refuse", "The network is busy"),
+        ("waiting", "monthly limit", "the month's limit is reached", "The month's limit is reached."),
+        ("failed", "failed", "the disk is full", "The disk is full. It is tried again in 2 min."),
+    ]:
+        changes.update(state=state, waiting={"stage": stage, "cause": cause, "retry_s": 120})
+        changes["error"] = cause if state == "failed" else None
+        expect(page.locator("#why")).to_contain_text(words)
+        look(page, state)
+    page.unroute_all(behavior="ignoreErrors")
 
 
 def test_verify_and_a_download_take_turns_to_repair(archivist, reader):

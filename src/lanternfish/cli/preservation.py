@@ -71,8 +71,7 @@ def verify(
     common.home.stamp()
     record, checker = open_log(common.home, terms), _Checker(common, terms, limits)
     if every and checker.daemon:
-        asked = {name: value for name, value in asdict(terms).items() if name != "accept"}
-        checker.daemon.call("verify", paths=places, every=every, **asked)
+        checker.daemon.call("verify", paths=places, every=every, **asdict(terms))
         if common.json:
             emit({"event": "scheduled", "paths": places, "every_s": every})
         else:

@@ -76,6 +76,9 @@ class ResumeData:
     descriptions: dict[str, str] = field(default_factory=dict)  # of a catalogue's paths
     choices: dict[str, Rules] = field(default_factory=dict)  # for those with rules of their own
 
+    def rules_of(self, path: str) -> Rules:
+        return self.choices.get(path, AS_BEFORE).over(self.rules)
+
     @property
     def visibility(self) -> Role | None:
         """How it seeds, if it does."""

@@ -149,11 +149,13 @@ class SearchParams(CatalogueParams):
 class TermsParams(Params, kw_only=True):
     repair: bool = True
     insist: bool = False
+    accept: bool = False
     patience: Seconds = 600
     log: str | None = None
 
-    def terms(self, accept: bool = False) -> Terms:
-        return Terms(self.repair, self.insist, accept, self.patience, self.log and str(_absolute(self.log)))
+    def terms(self) -> Terms:
+        log = self.log and str(_absolute(self.log))
+        return Terms(self.repair, self.insist, self.accept, self.patience, log)
 
 
 class VerifyParams(TermsParams):
@@ -164,7 +166,6 @@ class VerifyParams(TermsParams):
 
 class InspectParams(TermsParams):
     path: str
-    accept: bool = False
 
 
 class Api:
@@ -315,6 +316,8 @@ class Api:
         return finish() | care
 
     def _verify(self, asked: VerifyParams) -> None:
+        if asked.accept and asked.every is not None:
+            raise Refused("Edits are accepted on one occasion, and not on a schedule.")
         paths = [str(_absolute(path)) for path in asked.paths]
         if which := asked.id:
             paths += self.driver.call(lambda now: self.find(which).places)
@@ -325,7 +328,7 @@ class Api:
         self._checks.order(paths, asked.terms(), asked.every)
 
     def _inspect(self, asked: InspectParams) -> Iterator[Any]:
-        return self._checks.stream(str(_absolute(asked.path)), asked.terms(asked.accept))
+        return self._checks.stream(str(_absolute(asked.path)), asked.terms())
 
     def _search(self, asked: SearchParams) -> dict[str, Any]:
         within = asked.catalogue and str(_catalogue(asked.catalogue))

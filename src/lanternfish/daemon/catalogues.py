@@ -95,7 +95,7 @@ class Catalogues:
         return {"matches": len(hits), "collections": found}
 
     def count_seeders(self, uri: CatalogueUri | None) -> None:
-        """Of a whole catalogue, or of what this home seeds. Counting a search's results would tell."""
+        """Of a whole catalogue, or of what this home seeds. To count a search's results would betray it."""
 
         def begin(now: float) -> None:
             seeded = (link for one in self._client.transfers.values() for link in one.seeded)

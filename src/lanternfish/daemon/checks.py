@@ -37,9 +37,9 @@ WORST_FIRST = ["damaged", "failed", "unchecked", "recorded", "repaired", "intact
 
 @dataclass(frozen=True, slots=True)
 class _Order:
-    terms: Terms
-    every: float | None
-    at_once: bool
+    terms: Terms = field(default_factory=Terms)
+    every: float | None = None
+    at_once: Terms | None = None  # for one more check, beside the schedule
 
 
 @dataclass(eq=False, slots=True)
@@ -74,11 +74,10 @@ class Checks:
         with self._change:
             orders = dict(self._orders)
             for path in paths:
-                old = orders.pop(path, None)
-                if every is None:
-                    orders[path] = _Order(terms, old.every if old else None, True)
-                elif every:
-                    orders[path] = _Order(terms, every, False)
+                old = orders.pop(path, _Order())
+                new = replace(old, at_once=terms) if every is None else _Order(terms, every, old.at_once)
+                if new.every or (new.at_once and every != 0):
+                    orders[path] = new
             if orders != self._orders:
                 self._save(orders)
             self._change.notify()
@@ -131,7 +130,6 @@ class Checks:
         while True:
             with self._change:
                 self._current = check = self._next()
-                order = self._orders.get(check.path)
             try:
                 tell, fetch = partial(self._tell, check), partial(self._fetch, check)
                 Inspector(self._home, check.terms, tell, fetch, self._exclusively).inspect(Path(check.path))
@@ -141,10 +139,10 @@ class Checks:
             with self._change, contextlib.suppress(Refused):  # at worst, a restart checks it again
                 self._current = None
                 check.over.set()
-                if order and order.at_once and self._orders.get(check.path) is order:
-                    del self._orders[check.path]
-                    if order.every:
-                        self._orders[check.path] = replace(order, at_once=False)
+                order = self._orders.get(check.path)
+                if order and order.at_once is check.terms:
+                    rest = self._orders | {check.path: replace(order, at_once=None)}
+                    self._orders = {path: one for path, one in rest.items() if one.every or one.at_once}
                     self._save(self._orders)
 
     def _next(self) -> _Check:
@@ -153,7 +151,7 @@ class Checks:
             due = {path: self._due(path, order, now) for path, order in self._orders.items()}
             path = min(due, key=due.__getitem__, default=None)
             if path and due[path] <= now:
-                return _Check(path, self._orders[path].terms)
+                return _Check(path, self._orders[path].at_once or self._orders[path].terms)
             self._change.wait(min(due[path] - now, MAX_SLEEP) if path else None)
         return self._awaited.popleft()
 

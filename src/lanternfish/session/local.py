@@ -11,6 +11,8 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.session.storage import HomeStorage
+from lanternfish.store import LOCAL, StoreError
+from lanternfish.store.selection import select
 
 
 def vet(resume_data: ResumeData, home: Home) -> None:
@@ -19,6 +21,24 @@ def vet(resume_data: ResumeData, home: Home) -> None:
         home.refuse_to_share(Path(path))
     if strays := sorted({*resume_data.descriptions, *resume_data.choices} - {*resume_data.paths}):
         raise Refused(f"{strays[0]} is not among the paths to publish.")
+    if resume_data.kind == "publish":
+        _vet_additions(resume_data, home.folder("hashes"))
+
+
+def _vet_additions(asked: ResumeData, cache: Path) -> None:
+    """A new edition stops the last, so one that is bound to fail is refused first, with all its faults."""
+    from lanternfish.archive.sharing import last_shared, rules_for
+
+    faults = []
+    for path in map(Path, asked.paths):
+        if not last_shared(path, cache):  # or else it can still be served as it was
+            root, rules = LOCAL.resolve(path), rules_for(path, cache, asked.rules_of(str(path)))
+            try:
+                select(LOCAL, root, rules).require_usable(root, rules)
+            except StoreError as error:
+                faults.append(str(error))
+    if faults:
+        raise Refused(". ".join(faults))
 
 
 class LocalSession:

@@ -105,6 +105,8 @@ const act = (action) => app.act(action, $("catalogue-error"));
 
 export async function subscribe(link) {
   await call("subscribe", { link });
+  $("catalogue-link").value = "";
+  say($("subscribe").querySelector(".error"), "");
   browse(link.trim().toLowerCase());
 }
 
@@ -112,10 +114,7 @@ export function wireLibrary(lent) {
   app = lent;
   $("subscribe").onsubmit = (event) => {
     event.preventDefault();
-    app.act(async () => {
-      await subscribe($("catalogue-link").value);
-      $("catalogue-link").value = "";
-    }, $("subscribe").querySelector(".error"));
+    app.act(() => subscribe($("catalogue-link").value), $("subscribe").querySelector(".error"));
   };
   $("words").oninput = $("scarce").onchange = () => act(() => (shown = PAGE));
   $("more-results").onclick = () => act(() => (shown += PAGE));

@@ -102,6 +102,7 @@ function showCare(transfer) {
   say($("fixity"), lastCheck(fixity));
   $("fixity").dataset.state = isUnsound(transfer) ? "failed" : "";
   $("fixity-note").hidden = !isUnsound(transfer);
+  $("accepting").hidden = fixity.state !== "damaged" || (kind !== "share" && kind !== "publish");
   if (isUnsound(transfer)) say($("fixity-note"), `${fixity.path}: ${fixity.message}`);
   $("seeders").parentNode.hidden = transfer.state !== "seeding";
   $("seeders").dataset.state = transfer.seeders !== null && transfer.seeders < 2 ? "scarce" : "";
@@ -193,6 +194,7 @@ for (const field of [$("to"), $("path"), $("mirror-to")]) field.oninput = field.
 $("filter").oninput = $("at-risk").onchange = () => act(() => (shown = PAGE));
 $("more-transfers").onclick = () => act(() => (shown += PAGE));
 $("verify").onclick = () => act(() => call("verify", { id: selected }));
+$("accept").onclick = () => act(() => call("verify", { paths: [current.fixity.path], accept: true }));
 $("every").onchange = () => act(() => call("verify", { id: selected, every: Number($("every").value) }));
 $("inside").onclick = () =>
   act(() => {
