@@ -1,4 +1,4 @@
-"""What a collection is: its link, its list of files, and how each piece proves itself. No I/O."""
+"""What a collection is: its share URI, its list of files, and how each piece proves itself. No I/O."""
 
 from lanternfish.manifest.encoding import BadManifest, File
 from lanternfish.manifest.manifest import Manifest, Span

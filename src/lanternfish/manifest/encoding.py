@@ -1,7 +1,7 @@
 """A manifest's bytes: a BEP 52 info dictionary, in exactly one form.
 
-This is no general bencode decoder. It accepts only what `encode` writes, so a collection has one link, and
-whatever BEP 52 allows beyond plain files (symbolic links, attributes, padding) is refused unread.
+This is no general bencode decoder. It accepts only what `encode` writes, so a collection has one share URI,
+and whatever BEP 52 allows beyond plain files (symbolic links, attributes, padding) is refused unread.
 """
 
 import re
@@ -14,14 +14,15 @@ from lanternfish.manifest.names import likeness, objection, shown
 # These bound the memory that a parsed manifest takes, and what it can make a reader's disk do.
 MAX_ENTRIES = 150_000  # files and folders
 MAX_PATH_WEIGHT = 24 << 20  # of all their paths, written out in full
-NAME_WEIGHT = 8  # beside its bytes: what a name costs in each path that it is part of
+NAME_WEIGHT = 8  # what each name adds to a path's weight, beside its bytes
 DEEPEST_PATH = 32
 MAX_PATH = 2048  # bytes; leaves half of Linux's limit for the destination
 
 _HEAD = b"d9:file tree"
 _BEFORE_NAME = b"12:meta versioni2e4:name"
 _TAIL = b"12:piece lengthi%dee" % PIECE
-# BEP 52 writes a lone file and a folder that holds only its namesake alike. This key marks the folder.
+# BEP 52 cannot tell a lone file from a folder that holds only a file of its own name. This key marks the
+# folder.
 _FOLDER = b"6:folderi1e"
 
 _LENGTH = re.compile(rb"([1-9][0-9]{0,3}):")
@@ -29,7 +30,7 @@ _FILE = re.compile(rb"d0:d6:lengthi(?:0e|([1-9][0-9]{0,18})e11:pieces root32:(.{
 
 
 class BadManifest(ValueError):
-    """The message is one line, and safe to print."""
+    """A manifest is refused. The message is one line, and safe to print."""
 
 
 class File(NamedTuple):
@@ -70,7 +71,7 @@ def decode(encoded: bytes) -> tuple[str, list[File], bool]:
     if parser.at != len(encoded) or (marked and not looks_lone):
         raise _malformed()
     if name.startswith("."):
-        # Saved in a home folder, it could become a shell's or another program's settings.
+        # Saved in a home folder, it could become the settings of a shell or another program.
         raise BadManifest(f"the name '{name}' starts with a dot")
     return name, parser.files, marked or not looks_lone
 
@@ -116,7 +117,7 @@ class _Parser:
     def folder(self, inside: tuple[str, ...], path_length: int) -> None:
         self.expect(b"d")
         previous = ""
-        seen: set[bytes] = set()  # text can take four bytes for every letter
+        seen: set[bytes] = set()  # as bytes, since a str can take four bytes for every letter
         while not (previous and self.accept(b"e")):
             name = self.name(inside)
             path = (*inside, name)

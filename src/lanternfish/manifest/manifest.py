@@ -27,7 +27,10 @@ class Span(NamedTuple):
 
 
 class Manifest:
-    """Immutable, so threads may share it. Making one takes most of a second for 100,000 files."""
+    """A parsed manifest. It is immutable, so threads may share it.
+
+    Making one takes most of a second for 100,000 files.
+    """
 
     def __init__(self, encoded: bytes) -> None:
         if len(encoded) > MAX_MANIFEST:
@@ -53,7 +56,7 @@ class Manifest:
 
     @classmethod
     def build(cls, name: str, files: Iterable[File], *, is_folder: bool = True) -> "Manifest":
-        """Refuses whatever a downloader would."""
+        """Makes a manifest, and refuses whatever a downloader would."""
         return cls(encode(name, files, is_folder))
 
     def _lay_out(self) -> None:
@@ -132,8 +135,11 @@ class Manifest:
             at += span.size
 
     def check(self, piece: int, parcel: bytes) -> list[range]:
-        """The ranges of the parcel that are wrong: hashes that prove nothing, and blocks that differ from
-        proven hashes. Blocks under wrong hashes are not judged, so a mended parcel must be checked again."""
+        """Verifies a parcel, and returns the ranges of it that are wrong.
+
+        Those are hashes that prove nothing, and blocks that differ from proven hashes. Blocks under wrong
+        hashes are not judged, so a mended parcel must be checked again.
+        """
         if len(parcel) != self.parcel_size(piece):
             return [range(self.parcel_size(piece))]
         proof = bytes(parcel[: self.proof_size(piece)])

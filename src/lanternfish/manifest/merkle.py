@@ -21,7 +21,7 @@ def count(size: int, unit: int) -> int:
 
 
 def height(width: int) -> int:
-    """Of the lowest tree that has room for that many leaves."""
+    """The height of the lowest tree that has room for that many leaves."""
     return (width - 1).bit_length()
 
 

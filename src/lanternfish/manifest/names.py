@@ -27,7 +27,7 @@ def objection(name: str) -> str | None:
 
 
 def likeness(name: str) -> str:
-    """Equal for any two names that some common file system takes to be the same."""
+    """A key that is equal for any two names that some common file system takes to be the same."""
     if not name.isascii():
         name = unicodedata.normalize("NFD", unicodedata.normalize("NFD", _IGNORED.sub("", name)).upper())
     return name.casefold().rstrip(". ")

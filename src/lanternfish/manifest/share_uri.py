@@ -1,4 +1,4 @@
-"""The text that people pass around. Whoever has it can read the collection, so it hides from logs."""
+"""The share URI, which people pass around. Whoever has it can read the collection, so logs never show it."""
 
 import base64
 import hashlib
@@ -48,7 +48,7 @@ def write_uri(scheme: str, body: bytes) -> str:
 
 
 def read_uri(text: str, scheme: str, size: int) -> bytes:
-    """The body of a link. Without the checksum, a mistyped link would be looked for for ever."""
+    """The body of a URI. It has a checksum, or a mistyped one would be searched for without end."""
     text = text.strip().lower()
     if not text.startswith(scheme):
         raise ValueError(f"this is not a link of the right kind; give one that starts with '{scheme}'")
