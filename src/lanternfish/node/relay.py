@@ -45,7 +45,7 @@ class RelayNode:
         self.forwarder = Forwarder(host, self.links, self.publisher.onion_keys, self.directory_client, served)
 
     def leave(self, now: float) -> None:
-        """Asks to be unlisted, refuses new circuits, and has the others move away."""
+        """Asks to be delisted, refuses new circuits, and closes the others a few at a time."""
         self.publisher.withdraw(now)
         self.forwarder.drain(now)
 
@@ -54,10 +54,10 @@ class RelayNode:
         self.forwarder.resume()
 
     def weighed(self, resident: int, now: float) -> None:
-        """The driver says how many bytes the process holds. As a last resort, that sheds load."""
+        """Takes the process's size in bytes, and as a last resort sheds load to stay within the budget."""
         if (room := budget.room(resident)) != self.host.room:
             self.host.room = room
-            self.forwarder.fit(now)  # first, as it leaves links idle
+            self.forwarder.fit(now)  # first, because closing circuits leaves links idle
             self.links.fit(now)
 
     def status(self, now: float) -> dict[str, Any]:

@@ -49,7 +49,7 @@ class UserNode:
         self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()
 
     def circuits(self, side: Side) -> Circuits:
-        """Made on first use: someone who only downloads must never contact the other side's relays."""
+        """One side's circuits, made on first use: a mere downloader must never contact the other side."""
         if side not in self._circuits:
             paths = PathSelector(self.host, self.directory_client, side)
             circuits = self._circuits[side] = Circuits(self.host, self.links, paths, self._seed_guards)
@@ -58,7 +58,7 @@ class UserNode:
         return self._circuits[side]
 
     def use_sides(self, sides: list[Side], now: float) -> None:
-        """The consensus is fetched only from these sides' guards, and idle links to the others are closed.
+        """Fetches the consensus only from these sides' guards, and closes idle links to the others.
 
         A guard could keep such a link open for ever, by pinging it.
         """
@@ -76,7 +76,7 @@ class UserNode:
         return seeding
 
     def share_quietly(self, source: Source, now: float, *, public: bool) -> Seeding | None:
-        """For a folder's earlier link. It gives way to any other seeding of that link, now or later."""
+        """Seeds a folder's earlier share URI. It gives way to any other seeding of that URI, now or later."""
         if (other := self._seedings.get((source.manifest.uri, 0))) and not other.closed:
             return None
         seeding = self.share(source, now, public=public)
@@ -177,7 +177,8 @@ class UserNode:
         on_damage: Callable[[int, float], None] | None = None,
         public: bool = False,
     ) -> Seeding:
-        # A listener offers a link only once. A second copy, such as a mirror's, is seeded under other keys.
+        # A listener offers a collection only once. A second copy, such as a mirror's, is seeded under other
+        # keys.
         uri, slot = source.manifest.uri, 0
         while (other := self._seedings.get((uri, slot))) and not (other.closed or other.quiet):
             slot += 1
