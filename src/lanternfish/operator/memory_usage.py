@@ -1,4 +1,4 @@
-"""Weighs a relay's own process, so that it can shed load before it breaks its memory budget."""
+"""Measures a relay's memory use, so that it can shed load before it breaks its memory budget."""
 
 import gc
 import logging
@@ -24,6 +24,6 @@ def keep_weighing(node: RelayNode, now: float, weigh: Callable[[], int] = reside
                 resident // budget.MIB,
                 budget.BUDGET // budget.MIB,
             )
-            node.host.timer(lambda now: gc.collect(), now)  # closed links are cycles
+            node.host.timer(lambda now: gc.collect(), now)  # closed links are reference cycles
 
     timer = node.host.timer(look, now)

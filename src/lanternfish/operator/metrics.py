@@ -46,7 +46,7 @@ COUNTERS_BY_REASON = {
 
 
 class _Server(WSGIServer):
-    """One connection at a time. Anyone on this machine can connect, and must cost the relay nothing by it."""
+    """Serves one connection at a time, so that other users of this machine cannot burden the relay."""
 
     def handle_error(self, *_: object) -> None:
         pass
@@ -54,7 +54,7 @@ class _Server(WSGIServer):
 
 class _Handler(WSGIRequestHandler):
     def handle(self) -> None:
-        """The time is for the whole exchange, or a byte now and then would keep the port for ever."""
+        """Handles a scrape. One timeout covers all of it, or a slow client could hold the port for ever."""
         deadline = threading.Timer(SCRAPE_TIMEOUT, self._hang_up)
         deadline.daemon = True
         deadline.start()
@@ -97,7 +97,10 @@ class Metrics(Collector):
             yield counter
 
     def close(self) -> None:
-        """Does not wait, since a scrape may be waiting in turn for a loop that has ended."""
+        """Stops the server.
+
+        It does not wait, since a scrape may itself be waiting for a loop that has ended.
+        """
         threading.Thread(target=self._server.shutdown, daemon=True).start()
 
     def _serve(self) -> None:

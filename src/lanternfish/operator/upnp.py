@@ -8,7 +8,7 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.wire import Address
 
 DISCOVERY_MS = 2000
-LEASE_TIME = 3600  # so that a relay that was killed leaves no hole for long
+LEASE_TIME = 3600  # so that a killed relay's port is not left open for long
 RENEW_EVERY = 600  # also how long a router that restarts goes without the mapping
 
 _BY_HAND = "Forward the UDP port in the router's settings, and give its public address with --announce."
@@ -42,7 +42,7 @@ class PortMapping:
         self.address = self.renew()
 
     def renew(self) -> Address:
-        """Returns where the world reaches us now."""
+        """Renews the mapping, and returns our public address."""
         inside = self._inside or self._upnp.lanaddr
         try:
             self._upnp.addportmapping(

@@ -15,7 +15,8 @@ from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
 
-# A resting relay still follows the relay list, and cannot stop strangers from sending to it.
+# Part of the quota is held back, because a resting relay still follows the relay list, and cannot stop
+# strangers from sending to it.
 RESTING_RESERVE = 0.02
 MAX_RESERVE = 0.5
 
@@ -23,7 +24,7 @@ LEAVING_CHECK_INTERVAL = 0.2  # also time for the withdrawal to leave
 
 
 class Volunteer:
-    """A `Node`, so that its status includes the month's."""
+    """Wraps a relay as a `Node`, whose status includes the month's traffic."""
 
     def __init__(self, driver: Driver, home: Home, node: RelayNode, quota: int | None) -> None:
         self.host = node.host
@@ -80,7 +81,7 @@ class Volunteer:
 
 
 def _threshold(quota: int | None, upload: float) -> int | None:
-    """Where to start leaving, so that the circuits still moving away do not break the quota."""
+    """The traffic at which to start leaving, so that closing circuits stay within the quota."""
     if quota is None:
         return None
     reserve = 2 * upload * DRAIN_TIME + RESTING_RESERVE * quota
