@@ -9,7 +9,7 @@ from lanternfish.onion import CARRY, Circuit
 
 @dataclass(frozen=True, slots=True)
 class Connection:
-    """Its owner sends through `circuit.source` and `circuit.wake`, and ends it with `circuit.close`."""
+    """An open connection. Its owner sends with `circuit.source` and `circuit.wake`, and closes `circuit`."""
 
     circuit: Circuit
     keys: Keys

@@ -1,4 +1,4 @@
-"""What a seeder says about itself for one collection. It is signed, so anyone may pass it on."""
+"""A seeder's descriptor for one collection. It is signed, so anyone may pass it on."""
 
 import hashlib
 from collections.abc import Sequence
@@ -14,7 +14,8 @@ from lanternfish.wire import Malformed, Reader
 INTRO_CIRCUITS = 3
 INTRO_CIRCUIT_ID_SIZE = 12
 VERSION_SIZE = 6
-# Signed but not read, like the unassigned flags. Ring relays store one size only, so the room is kept now.
+# These bytes are signed but not read. Ring relays store descriptors of one size only, so room for later
+# versions is reserved now.
 RESERVED_SIZE = 4
 _INTRO_CIRCUITS_SIZE = INTRO_CIRCUITS * (ID_SIZE + INTRO_CIRCUIT_ID_SIZE)
 DESCRIPTOR_SIZE = (
@@ -27,9 +28,7 @@ _NO_RELAY = bytes(ID_SIZE)
 
 
 class Descriptor(Protocol):
-    """What the ring can carry: a `SeederDescriptor`, or anything else that is signed and has
-    `DESCRIPTOR_SIZE` bytes.
-    """
+    """What the ring can store: a `SeederDescriptor`, or anything else that is signed and has its size."""
 
     @property
     def key(self) -> bytes: ...
@@ -49,9 +48,7 @@ class IntroCircuitAddress:
 
 
 def intro_circuit_id(claim: bytes) -> bytes:
-    """An introduction circuit belongs to whoever knows its claim, which only its introduction point is
-    told.
-    """
+    """The public id for a secret claim. Only the introduction point is told the claim itself."""
     return hashlib.sha256(b"lanternfish mailbox" + claim).digest()[:INTRO_CIRCUIT_ID_SIZE]
 
 
@@ -101,7 +98,8 @@ class SeederKeys:
         self._signer = SigningKey(derive(self.secret, b"signing"))
         self.key = self._signer.public
         self.connection_key = PrivateKey(derive(self.secret, b"channel"))
-        # Versions follow the clock, so that they rise across restarts. The offset hides what it says.
+        # Versions follow the clock, so that they rise across restarts. The secret offset hides the clock's
+        # reading.
         self._offset = int.from_bytes(derive(self.secret, b"version", VERSION_SIZE - 1))
         self._version = 0
 

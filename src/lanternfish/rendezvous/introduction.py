@@ -2,8 +2,9 @@
 
     label (8) | Noise NKpsk0 first message of:  day (4) | rendezvous point (16) | cookie (16) | hello
 
-The label picks one of the collections that share an introduction circuit. Label and psk both need the
-link, so an introduction point can neither write an introduction nor tell which collection one is for.
+The label picks one of the collections that share an introduction circuit. The label and the psk are derived
+from the share URI, so an introduction point can neither write an introduction nor tell which collection one
+is for.
 """
 
 from dataclasses import dataclass, field
@@ -41,12 +42,12 @@ def respond(uri: ShareUri, peer_key: bytes, connection_key: PrivateKey, message:
 
 
 def _psk(uri: ShareUri) -> bytes:
-    """A prologue would authenticate the link, but leave it out of the keys."""
+    """The pre-shared key. A prologue would authenticate the share URI, but leave it out of the keys."""
     return derive(uri.info_hash, b"lanternfish connection psk")
 
 
 def weight(introduction: bytes) -> int:
-    """A long introduction takes the room of several short ones, and must bid for all of it."""
+    """What a bid is divided by, since a long introduction takes the room of several short ones."""
     return len(introduction) // MIN_INTRODUCTION
 
 

@@ -10,14 +10,14 @@ from lanternfish.rendezvous.proof_of_work import Price, Proof
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
 from lanternfish.wire import Malformed, Reader, sizes
 
-CLAIM_SIZE = 16  # a secret that makes a slot or an introduction circuit its owner's
-COOKIE_SIZE = 16  # a secret that the two circuits of a rendezvous point share
+CLAIM_SIZE = 16  # a secret that proves who owns a slot or an introduction circuit
+COOKIE_SIZE = 16  # a secret by which a rendezvous point matches two circuits
 
 ADMISSION_SCORE = 16  # the least work behind any announcement
-ALARM_LASTS = 20.0  # longer than the origins of a full topic leave between their announcements
+ALARM_LASTS = 20.0  # longer than the interval at which origins announce to a full topic
 DESCRIPTORS_PER_REPLY = 3
 MAX_TALLIES = 30  # in one request, which has room for no more positions
-PAGE_HEADER = 3 * 4 + 2  # three serial numbers, the heat and a count
+PAGE_HEADER = 3 * 4 + 2  # three serial numbers, the hot flag and a count
 DESCRIPTORS_PER_CELL = (sizes.PAYLOAD - PAGE_HEADER) // SEALED_SIZE
 
 
@@ -62,7 +62,7 @@ def service(host: Host, handle: Callable[[CircuitEnd, Reader, float], bytes | No
 
 
 def last_hop_failed(circuit: Circuit, why: Closed) -> bool:
-    """Whether another path to the same relay would fare no better. Being busy passes."""
+    """Whether another path to the same last hop would fail too. A busy relay may soon accept."""
     return why is Closed.REFUSED or (why is not Closed.BUSY and circuit.failed_at == len(circuit.path) - 1)
 
 
@@ -73,7 +73,7 @@ class Announcement:
     lifetime: int  # seconds
     proof: Proof  # of work on `position + claim`
     sealed: bytes = field(repr=False)
-    public: bool = False  # only a claim
+    public: bool = False  # the seeder's own word, which the relay cannot check
 
     def encode(self) -> bytes:
         head = self.position + self.claim + self.lifetime.to_bytes(2) + self.proof.encode()
@@ -93,7 +93,7 @@ class Receipt:
     stored: bool
     hot: bool
     price: Price  # a score of 0 while there is room for all
-    alarm: bool = False  # a reader has lately found nobody here that serves it
+    alarm: bool = False  # a downloader has lately reported that no seeder here serves it
 
     def encode(self) -> bytes:
         return bytes([self.stored, self.hot]) + self.price.encode() + bytes([self.alarm])
@@ -130,7 +130,7 @@ class Tally:
     """What one ring relay says of one topic."""
 
     seeders: int  # its slots, which any lookup could count
-    public: int  # those of them that claim to be
+    public: int  # those of them that claim to be public
     downloads: int  # begun in the last whole period. The noise in it can make it negative
 
     def encode(self) -> bytes:

@@ -1,8 +1,8 @@
-"""Proofs of work: what it costs to take a place that others want too.
+"""Proofs of work: the price of a slot or an introduction when there is too little room.
 
 The hash is scrypt, because nearly all of its time is spent in native code: an attacker gains little by
 leaving Python. A proof has no set difficulty. It has a score, about the number of tries that it took, and
-where room is short the lowest score gives way. A bid includes a salt that the relay changes every minute,
+where room is short the lowest score is displaced. A bid includes a salt that the relay changes every minute,
 so that nobody can save up for an attack.
 """
 
@@ -58,7 +58,7 @@ class Price:
 
 
 class Salts:
-    """A relay's side."""
+    """Issues a relay's salts, and says whether one is still good."""
 
     def __init__(self, host: Host) -> None:
         self._secret = host.random.randbytes(32)

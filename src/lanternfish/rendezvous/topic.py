@@ -1,4 +1,4 @@
-"""Where a collection is announced on a given day, and under which key. Both follow from its link."""
+"""Where a collection is announced on a given day, and under which key. Both follow from its share URI."""
 
 from dataclasses import dataclass, field
 from random import Random
@@ -23,7 +23,7 @@ HOT_REPLICAS = 32
 
 
 def day_of(uri: ShareUri, unix_time: float) -> int:
-    """Each collection has its own midnight, so that they do not all move at once."""
+    """The collection's day. Each has its own midnight, so that they do not all move at once."""
     return int(unix_time + int.from_bytes(derive(uri.info_hash, b"lanternfish midnight", 4)) % DAY) // DAY
 
 

@@ -14,10 +14,10 @@ from lanternfish.rendezvous.descriptors import SeederDescriptor
 
 MAX_BUILDING = 12
 
-# Nobody has wanted it for this long, and watching it costs its relays as much as building another.
+# A spare circuit is closed after this long, since keeping it alive costs relays as much as building another.
 MAX_IDLE_TIME = 20.0
 
-# After a failure, so that a dead network is not asked in a tight loop.
+# The wait after a failure, so that a dead network is not asked in a tight loop.
 PAUSE = 0.25
 
 # A build that takes longer is probably stuck at a relay in trouble, so another is begun beside it.
@@ -35,7 +35,7 @@ class CircuitPool:
         self._host = host
         self._circuits = circuits
         self.on_ready: Callable[[float], None] = ignore
-        self.on_failed: Callable[[RendezvousCircuit, float], None] = ignore  # one that was taken
+        self.on_failed: Callable[[RendezvousCircuit, float], None] = ignore  # for one that was taken
         self._seed_side: dict[RendezvousCircuit, bool] = {}  # every spare, ready or not
         self._ready: dict[RendezvousCircuit, float] = {}  # since when
         self._resume_at = 0.0
@@ -69,7 +69,7 @@ class CircuitPool:
                     self._seed_side[rendezvous] = seed_side
 
     def freshen(self, now: float) -> None:
-        """Gives each spare its whole shelf life again."""
+        """Restarts every spare circuit's idle time."""
         self._ready = dict.fromkeys(self._ready, now)
 
     def watch(self, interval: float, now: float) -> None:

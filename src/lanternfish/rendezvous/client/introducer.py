@@ -1,5 +1,6 @@
-"""Takes one introduction to a seeder's introduction circuits, in the CREATE of circuits that close on the
-reply.
+"""Delivers one introduction to a seeder's introduction points.
+
+It travels in the CREATE of a new circuit, which is closed as soon as the reply comes.
 """
 
 import math
@@ -16,9 +17,10 @@ from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import sized
 
 COPIES = 2  # the last leg, from the introduction point to the seeder, is one cell that nobody repeats
-ACCEPTANCE_LASTS = 2.0  # after that it was evidently lost, or pushed out
+ACCEPTANCE_LASTS = 2.0  # if the seeder has not come by then, the introduction was lost or outbid
 MIN_BID = 16
-# Under a second of one core, and more than ten cores can pay for all of an introduction circuit's turns.
+# This takes under a second of one core. Yet ten cores cannot outbid it for all that an introduction circuit
+# carries.
 MAX_BID = 2**13
 
 
@@ -35,7 +37,7 @@ class Introducer:
         self._host = host
         self._circuits = circuits
         self._introduction = introduction
-        self._on_undeliverable = on_undeliverable  # every introduction circuit is gone
+        self._on_undeliverable = on_undeliverable  # called when every introduction circuit is gone
         self._intro_circuits = host.random.sample(
             list(dict.fromkeys(descriptor.intro_circuits)), len(set(descriptor.intro_circuits))
         )
@@ -44,7 +46,7 @@ class Introducer:
         self._bid = 0
 
     def send(self, now: float, copies: int = COPIES) -> None:
-        """The introduction circuits take turns."""
+        """Sends copies of the introduction, to each of the introduction circuits in turn."""
         if self._circuits.budget.strained(now):
             copies = 0 if self._attempts else 1
         for intro_circuit in [
@@ -56,9 +58,7 @@ class Introducer:
             self._on_undeliverable(now)
 
     def follow(self, descriptor: SeederDescriptor, now: float) -> None:
-        """A newer descriptor: the seeder has other introduction circuits, or is back at those that it had
-        left.
-        """
+        """Takes a newer descriptor, in which the seeder may have other introduction circuits."""
         added = [
             intro_circuit
             for intro_circuit in dict.fromkeys(descriptor.intro_circuits)
@@ -117,8 +117,8 @@ class Introducer:
             self._outbid(intro_circuit, price, now)
 
     def _outbid(self, intro_circuit: IntroCircuitAddress, price: Price, now: float) -> None:
-        # An honest crowd fills introduction circuits too, and must not bid itself up for the sake of second
-        # copies.
+        # We bid only if no copy has been accepted or is on its way. An honest crowd fills introduction
+        # circuits too, and must not raise the price for the sake of second copies.
         if self._attempts or now < self._accepted_at + ACCEPTANCE_LASTS:
             return
         self._bid = min(MAX_BID, max(MIN_BID, 2 * price.score, 2 * self._bid))

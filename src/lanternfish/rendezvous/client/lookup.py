@@ -21,24 +21,22 @@ CALM_INTERVAL = 15.0
 CROWDED_PAUSE = 120.0  # on a crowded network, a reader that has read everything leaves for about this long
 POLLS_UNANSWERED = 4  # then the circuit is taken for dead
 UNANSWERED_AFTER = 1.5
-# A ring relay may be new, lying or flooded, so one reader roams among the others.
+# A ring relay may be new, lying or flooded, so one reader moves from relay to relay.
 ROAM_IF_EMPTY_AFTER = 5.0
 ROAM_AFTER = 20.0
 SHUN_FOR = 20.0
 RETRY_PAUSE = 0.5
 NO_PATH_PAUSE = 2.0
 
-# A hot topic's first relays are left at once, and its further relays visited briefly and seldom.
+# A hot topic's replicas are left at once. Its further relays get brief visits, with these pauses between.
 HOT_PAUSE = 20.0
 CALM_HOT_PAUSE = 80.0
 HOT_MEMORY = 300.0
 
-MAX_PEERS = 2048  # remembered, to report each descriptor once; the longest unchanged is forgotten
-# What one ring relay may tell us, so that it cannot bury the others' descriptors under its own inventions.
+MAX_PEERS = 2048  # remembered, so as to report each descriptor once; the oldest is forgotten
+# A rate limit on descriptors from one ring relay, so that it cannot bury real ones under forgeries.
 DESCRIPTOR_BURST = 80.0
-DESCRIPTORS_PER_SECOND = (
-    1.0  # twice as many during an alarm, when an origin's descriptor may be behind a whole topic's
-)
+DESCRIPTORS_PER_SECOND = 1.0  # doubled during an alarm, when an origin's descriptor may come last
 
 R = TypeVar("R", bound=Descriptor)
 
@@ -56,7 +54,7 @@ class Lookup(Generic[R]):
         decode: Callable[[bytes], R],
         on_descriptor: Callable[[R, float], object],
     ) -> None:
-        self.answered = False  # by any ring relay
+        self.answered = False  # whether any ring relay has answered
         self.crowded = False  # our connections are so slow that polling would be a large part of our traffic
         self._host = host
         self._circuits = circuits
@@ -68,9 +66,9 @@ class Lookup(Generic[R]):
         self._alarmed = False
         self._closed = False
         self._versions: dict[bytes, int] = {}
-        self._descriptors: dict[bytes, bytes] = {}  # the signers of those that need no second look
+        self._descriptors: dict[bytes, bytes] = {}  # each one seen, with its signer's key
         self._shunned_until: dict[bytes, float] = {}
-        self._buckets: dict[bytes, TokenBucket] = {}  # by ring relay, the last to speak last
+        self._buckets: dict[bytes, TokenBucket] = {}  # by ring relay, the most recent last
         self._readers = [_Reader(self, now, roams=number == 0) for number in range(READERS)]
         directory_client.listeners.append(self._list_changed)
 
@@ -88,7 +86,10 @@ class Lookup(Generic[R]):
 
     @property
     def alarmed(self) -> bool:
-        """Those whom the ring names are of no use. It tells the origins, who then bid for their places."""
+        """Whether the announced seeders fail to serve us.
+
+        The ring tells the origins, who then bid for slots.
+        """
         return self._alarmed
 
     @alarmed.setter
@@ -113,9 +114,7 @@ class Lookup(Generic[R]):
         return "the seeders that were announced do not answer" if self._versions else "nobody is seeding this"
 
     def forget(self, key: bytes) -> None:
-        """The signer's next descriptor is reported whatever its version, for its clock may have been set
-        back.
-        """
+        """Forgets a signer's version, so that its next descriptor is reported even if its clock went back."""
         if self._versions.pop(key, None) is not None:
             self._descriptors = {
                 descriptor: signer for descriptor, signer in self._descriptors.items() if signer != key
@@ -146,7 +145,7 @@ class Lookup(Generic[R]):
         )
 
     def _candidates(self, topic: Topic, hot: bool, now: float) -> list[Relay]:
-        """The best first: the replicas, those that stand in for them, and last those that failed us."""
+        """The ring relays to try, best first: the replicas, their reserves, and last those that failed us."""
         ring = self._ring(topic, HOT_REPLICAS if hot else REPLICAS + RESERVES)
         first, rest = (ring[REPLICAS:], ring[:REPLICAS]) if hot else (ring[:REPLICAS], ring[REPLICAS:])
         self._host.random.shuffle(first)
@@ -156,7 +155,7 @@ class Lookup(Generic[R]):
         return sorted(free, key=lambda relay: self._shunned_until.get(relay.id, 0))
 
     def _learn(self, topic: Topic, relay_id: bytes, sealed: bytes, now: float) -> bool:
-        """False if this relay has told us too much for now. Raises `Malformed`."""
+        """Takes one descriptor. Returns False if this relay is over its rate limit. Raises `Malformed`."""
         descriptor = topic.open(sealed)
         if descriptor in self._descriptors:
             return True
@@ -203,7 +202,7 @@ class Finder(Lookup[SeederDescriptor]):
 
 
 class _Reader:
-    """One circuit at a time, to one ring relay."""
+    """Reads descriptors from one ring relay at a time, over one circuit."""
 
     def __init__(self, lookup: Lookup[Any], now: float, roams: bool) -> None:
         self.relay_id = b""
@@ -213,10 +212,10 @@ class _Reader:
         self._circuit: Circuit | None = None
         self._cursor = 0  # we have every descriptor up to this serial number
         self._unanswered = 0
-        self._first = True  # ring relays count a download once, at the first that answers each reader
+        self._first = True  # until a relay answers, so that each download is counted once
         self._found = False
-        self._rationed = False  # the relay's allowance ran out at the cursor
-        self._visiting = False  # one of a hot topic's further relays
+        self._rationed = False  # the relay reached its rate limit at the cursor
+        self._visiting = False  # we are at one of a hot topic's further relays
         self._hot_until = self._resting_until = self._built_at = self._polled_at = self._asked_at = now
         self._timer = lookup._host.timer(self._act, now)
 
@@ -231,7 +230,7 @@ class _Reader:
             self._timer.set_by(self._polled_at)
 
     def follow_the_list(self, now: float) -> None:
-        """After days away, the stored list lacks today's shared random value, and names the wrong relays."""
+        """Moves if a new list names other relays, as it does when the stored list was days old."""
         if self._circuit is None:
             self._timer.set_by(max(now, self._resting_until))
         elif self._is_misplaced(now):
@@ -279,7 +278,7 @@ class _Reader:
             self._timer.set(now + wait + RETRY_PAUSE)
             return
         if circuits.budget.strained(now) and not self._roams:
-            self._timer.set(now + HOT_PAUSE)  # one reader has to do
+            self._timer.set(now + HOT_PAUSE)  # one reader is enough while relays are refusing us
             return
         self._topic, self._visiting = lookup._topic(now), now < self._hot_until
         for relay in lookup._candidates(self._topic, self._visiting, now):
@@ -310,7 +309,8 @@ class _Reader:
             return
         self._first = False
         lookup.answered, self._unanswered, self._polled_at = True, 0, now
-        # A short allowance goes to the oldest descriptors, or a stream of new ones would hide those for good.
+        # Under the rate limit we take the oldest descriptors first, or a stream of new ones would hide those
+        # for good.
         in_turn = page.after <= self._cursor
         whole = (in_turn or not self._rationed) and self._take(page, now)
         if self._circuit is None:
@@ -323,18 +323,19 @@ class _Reader:
         if page.hot:
             self._hot_until = now + HOT_MEMORY
         elif self._visiting and not self._found:
-            self._hot_until = now  # the seeders have not spread, so the replicas are all there is
-        # A visit lasts while there is more that we want. A hot replica is left once it has named anybody.
+            self._hot_until = now  # no seeder has announced further out, so go back to the replicas
+        # A visit to a further relay lasts while it has more that we want. A hot replica is left once it has
+        # given us any descriptor.
         done_here = not (behind and lookup.eager) if self._visiting else page.hot and self._found
         if done_here:
             self._leave((HOT_PAUSE if lookup.eager else CALM_HOT_PAUSE) * spread, now)
         elif self._found and whole and not behind and lookup._is_sparing(now):
             self._leave(CROWDED_PAUSE * spread, now)
-        elif self._should_move(now):  # a stream of pages keeps the timer from firing
+        elif self._should_move(now):  # checked here too, as a stream of pages postpones the timer
             self._move(now)
         elif behind:
             self._timer.set(now + RETRY_PAUSE / 2)  # the rest of this poll's pages may be on their way
-        elif lookup.alarmed or not whole:  # only a poll will do, so news must not put it off
+        elif lookup.alarmed or not whole:  # only a poll helps, so pages must not postpone it
             self._timer.set(max(now, self._asked_at + lookup.interval / 2))
         else:
             self._timer.set(now + lookup.interval * spread)

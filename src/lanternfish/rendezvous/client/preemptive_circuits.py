@@ -4,13 +4,13 @@ from lanternfish.host import Host
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous.client.circuit_pool import CircuitPool
 
-OF_EACH_KIND = 2  # for public seeders, and for hidden ones; more gain nothing (journal/daemon.md)
+OF_EACH_KIND = 2  # circuits for public seeders, and for hidden ones; more gain nothing (journal/daemon.md)
 REVIEW_INTERVAL = 2.0
 
 # Much longer than a download keeps its spares: every idle user of the network pays this cost.
 MAX_IDLE_TIME = 600.0
 
-# Probes are most of what an idle node sends. So they are rare, until a download relies on the circuits.
+# Pings are most of what an idle node sends. So they are rare, until a download relies on the circuits.
 WATCH_WHEN_IDLE = 30.0
 WATCH_WHEN_WANTED = 4.0
 
@@ -29,7 +29,7 @@ class PreemptiveCircuits:
         circuit_pool, self._circuit_pool = self._circuit_pool, CircuitPool(self._host, self._circuits)
         circuit_pool.freshen(now)
         circuit_pool.watch(WATCH_WHEN_WANTED, now)
-        self._timer.set(now + REVIEW_INTERVAL)  # not in the way of the download's first lookups
+        self._timer.set(now + REVIEW_INTERVAL)  # so that new builds do not delay the download's first lookups
         return circuit_pool
 
     def close(self, now: float) -> None:

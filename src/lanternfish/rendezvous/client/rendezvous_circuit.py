@@ -1,6 +1,4 @@
-"""A downloader's circuit to a rendezvous point, built ahead of need, and the invitation of one seeder
-to it.
-"""
+"""A downloader's circuit to a rendezvous point, which is built first and then invites one seeder."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -25,7 +23,7 @@ NO_PATH_PAUSE = 0.5  # so that an owner who tries again at once does not spin
 RETRY_AFTER = 3.0
 INTRODUCTION_TIMEOUT = 10.0
 
-# While relays refuse to carry the introduction, the seeder is not to blame, and this circuit is kept.
+# While relays refuse to carry the introduction, the seeder is not to blame, so we wait up to this long.
 MAX_HOLD_UP = 90.0
 
 
@@ -38,7 +36,7 @@ class _Invited:
 
 
 class RendezvousCircuit:
-    """`on_failed` comes at most once, and never after a connection has opened."""
+    """One such circuit. `on_failed` is called at most once, and never after a connection has opened."""
 
     def __init__(
         self,
@@ -51,7 +49,7 @@ class RendezvousCircuit:
         on_failed: Callable[["RendezvousCircuit", float], object],
     ) -> None:
         self._circuit: Circuit | None = None
-        self.cause = "too few relays are usable"  # of the failure, for people
+        self.cause = "too few relays are usable"  # why it failed, for people
         self.begun_at = self.invited_at = now
         self._host = host
         self._circuits = circuits
@@ -77,17 +75,21 @@ class RendezvousCircuit:
 
     @property
     def circuit(self) -> Circuit:
-        """There is one if any peer `suits`, and by the time of `on_ready`."""
+        """The circuit, which exists by the time of `on_ready`, and whenever `suits` is true."""
         assert self._circuit is not None
         return self._circuit
 
     @property
     def is_pending(self) -> bool:
-        """A peer has been invited, and may still come."""
+        """Whether a peer has been invited, and may still come."""
         return self._invited is not None and self._deadline.armed
 
     def suits(self, descriptor: SeederDescriptor) -> bool:
-        """A public seeder is next to the rendezvous point, which must be on its side, and not our guard."""
+        """Whether that peer may be invited here.
+
+        A public seeder is next to the rendezvous point, which must be on the `seed` side, and not one of our
+        own guards.
+        """
         if self._circuit is None or not descriptor.public:
             return self._circuit is not None
         point = self.circuit.path[-1]
@@ -106,9 +108,9 @@ class RendezvousCircuit:
         via: Callable[[bytes, float], object] | None = None,
         on_open: Callable[[Connection, float], object],
     ) -> None:
-        """Through the peer's introduction circuits, or `via` a connection to it.
+        """Invites a peer, through its introduction circuits or `via` a connection to it.
 
-        It may come before `on_ready`.
+        It may be called before `on_ready`.
         """
         assert self._invited is None and len(hello) <= MAX_HELLO
         if descriptor.public and not self._only_guards:
@@ -136,17 +138,12 @@ class RendezvousCircuit:
             via(introduction, now)
 
     def post(self, now: float) -> None:
-        """Sends the invitation through the introduction circuits as well, for the connection that took it may
-        be failing.
-        """
+        """Sends the invitation through the introduction circuits too, as its connection may be failing."""
         if self.is_pending:
             self._retry.set(now)
 
     def follow(self, descriptor: SeederDescriptor, now: float) -> None:
-        """The invited peer has a newer descriptor.
-
-        It may have restarted, and have other introduction circuits.
-        """
+        """Takes a newer descriptor of the invited peer, which may have other introduction circuits."""
         if self._invited is not None and self.is_pending:
             self._invited.introducer.follow(descriptor, now)
 
@@ -175,7 +172,7 @@ class RendezvousCircuit:
     def _receive(self, command: int, payload: bytes, now: float) -> None:
         invited = self._invited
         if command != Command.GREETING or invited is None:
-            return  # data that overtook the greeting is sent again
+            return  # any data that overtook the greeting will be sent again
         try:
             keys, greeting = invited.initiator.finish(Reader(payload).sized())
         except Malformed:

@@ -1,7 +1,7 @@
-"""Asks the ring how many seed, and how many want, each of many collections.
+"""Asks the ring for the numbers of seeders and downloads of many collections.
 
-Every replica is asked, since their noise then averages out and no one of them decides. One circuit asks
-a relay about all its topics, so a survey of 10,000 collections costs each of 3,000 relays about one.
+Every replica is asked, since their noise then averages out and no one of them decides. One circuit asks a
+relay about all its topics, so a survey of 10,000 collections costs each of 3,000 relays about one.
 """
 
 from collections.abc import Callable, Iterable
@@ -24,7 +24,7 @@ Question = dict[ShareUri, bytes]  # each collection with its position
 
 
 class Survey:
-    """Nothing is asked twice: a collection is simply given the tallies that came, which may be none."""
+    """One survey. Nothing is retried: a collection gets the tallies that came, which may be none."""
 
     def __init__(
         self,

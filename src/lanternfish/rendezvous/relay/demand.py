@@ -1,4 +1,4 @@
-"""How many downloads began at each topic, in a form that anybody may be told.
+"""Counts the downloads that begin at each topic, in a form that anybody may be told.
 
 An exact or a fresh count would show that one reader had come, and when. So only the last whole period is
 told, with noise added and then rounded, much as Tor's relays report on onion services. Rounding alone would
@@ -18,7 +18,10 @@ ROUNDING = 4
 
 
 def blurred(count: int, chance: float) -> int:
-    """`chance` is uniform between 0 and 1. The result may be negative, so that its mean is the count."""
+    """Adds noise to a count, and rounds it.
+
+    `chance` is uniform between 0 and 1. The result may be negative, so that its mean is the count.
+    """
     noise = NOISE * math.log(2 * chance) if chance < 0.5 else -NOISE * math.log(2 - 2 * chance)
     return ROUNDING * round((count + noise) / ROUNDING)
 
@@ -37,7 +40,10 @@ class Demand:
         self._counting[self._draw(self._number, position) % COUNTERS] += 1
 
     def tell(self, position: bytes, now: float) -> int:
-        """Asking again brings the same noise, so it cannot be averaged away."""
+        """The last whole period's count.
+
+        Asking again brings the same noise, so it cannot be averaged away.
+        """
         self._advance(now)
         counter = self._draw(self._number - 1, position) % COUNTERS
         chance = (self._draw(self._number - 1, counter.to_bytes(2)) + 0.5) / 2**48

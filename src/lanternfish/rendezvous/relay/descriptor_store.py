@@ -30,12 +30,14 @@ from lanternfish.rendezvous.topic import POSITION_SIZE
 from lanternfish.wire import Reader
 
 # At either limit, a newcomer displaces the lowest bid if it bids more, and is refused otherwise. Within a
-# topic, those who do not bid take turns, so that a reader comes to know all of a large swarm.
+# topic, seeders that do not bid displace each other in turn, so that a reader comes to know all of a large
+# swarm.
 MAX_SLOTS_PER_TOPIC = 64  # few enough for a downloader to try those of three relays within a minute
 MAX_SLOTS = budget.ANNOUNCEMENTS.entries
 SENIOR_SLOTS = 4  # a topic's longest held, which no latecomer to that topic can displace
-# Public seeders cost the relays least, so this many of them are spared their turns, and one is named in every
-# reply. Anybody can claim to be public: liars gain these slots and that one place, and nothing else.
+# Public seeders cost the relays least, so this many of their slots are the last to be displaced, and one is
+# named in every reply. Anybody can claim to be public: liars gain these slots and that one place, and nothing
+# else.
 PUBLIC_SLOTS = 8
 MAX_LIFETIME = 4 * 3600
 SWEEP_INTERVAL = 10.0
@@ -67,7 +69,7 @@ class _Slot:
 
 
 class _Board:
-    """One topic. It lasts for as long as it has slots or readers."""
+    """One topic's slots and readers. It is kept for as long as it has either."""
 
     __slots__ = ("_heat", "_heat_at", "alarm_until", "latest", "readers", "slots")
 
@@ -91,12 +93,15 @@ class _Board:
         return len(self.readers) > HOT_READERS or self._lookups_per_second(now) > HOT_LOOKUPS_PER_SECOND
 
     def price(self, same_topic: bool, now: float) -> int:
-        """Of the slots that can be had. Were seniors counted, token bids could take all the others."""
+        """The median bid among the slots that can be displaced.
+
+        If senior slots were counted, token bids could take all the others.
+        """
         slots = list(self.slots.values())[SENIOR_SLOTS if same_topic else 0 :]
         return max(1, median_low(slot.worth(now) for slot in slots))
 
     def public_slots(self) -> list[_Slot]:
-        """The newest, so that those who came first cannot shut out a new mirror."""
+        """The newest public slots, so that those who came first cannot shut out a new mirror."""
         return [slot for slot in self.slots.values() if slot.public][-PUBLIC_SLOTS:]
 
     def page(self, after: int, size: int, now: float) -> Page:
@@ -175,7 +180,7 @@ class DescriptorStore:
         public = [random.choice(public_slots).sealed] if public_slots and crowded else []
         room = DESCRIPTORS_PER_REPLY - len(public)
         if board.is_hot(now):
-            # Everybody getting the same first descriptors would send everybody to the same seeders.
+            # The sample is random, or every downloader would go to the same few seeders.
             others = [slot.sealed for slot in board.slots.values() if slot.sealed not in public]
             sample = random.sample(others, min(len(others), room))
             return Page(0, 0, board.latest, True, (*sample, *public))
@@ -196,7 +201,7 @@ class DescriptorStore:
         while True:  # the topics take turns
             position, other = next(iter(self._boards.items()))
             self._boards.move_to_end(position)
-            if other.slots and other is not board:  # its own might be all seniors
+            if other.slots and other is not board:  # not this one, whose slots may all be senior
                 return other
 
     def _displace(self, board: _Board, same_topic: bool, bid: int, now: float) -> bool:
@@ -238,7 +243,7 @@ class DescriptorStore:
             for claim in [claim for claim, slot in board.slots.items() if slot.expires_at <= now]:
                 del board.slots[claim]
                 self.slot_count -= 1
-            # A table keeps its size when its entries go.
+            # A dict does not shrink when its entries are deleted.
             board.slots, board.readers = dict(board.slots), dict(board.readers)
             self._forget_if_unused(position)
         if self.slot_count:
@@ -279,7 +284,7 @@ class _Reading:
         self._post.waiting.pop(self, None)
 
     def send_page(self, now: float) -> bool:
-        """Returns whether it has another to send."""
+        """Sends one page, and says whether another is owed."""
         page = self._board.page(self._after, DESCRIPTORS_PER_CELL, now)
         self._circuit_end.send(Command.PAGE, page.encode(), now)
         self._after, self._sent_at = page.through, now
@@ -293,7 +298,7 @@ class _Reading:
 
 
 class _Post:
-    """Sends pages to the readers in turn. However many there are, they get only so much of the uplink."""
+    """Sends pages to the readers in turn, within one rate limit for all of them."""
 
     def __init__(self, host: Host) -> None:
         self.host = host

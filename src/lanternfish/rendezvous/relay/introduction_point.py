@@ -1,9 +1,8 @@
-"""A relay's introduction circuits. It passes introductions, which it cannot read, down circuits that seeders
-hold open.
+"""An introduction point, which passes introductions down the circuits that seeders hold open.
 
-An introduction circuit may get as little as two cells a second, so introductions wait here and leave many to
-a cell. That also limits what a flood can make a seeder do. There are no more introduction circuits than
-circuits.
+It cannot read them. An introduction circuit may get as little as two cells a second, so introductions wait
+here, and many leave in each cell. That also limits what a flood can make a seeder do. The relay's limit on
+circuits bounds the number of introduction circuits.
 """
 
 from bisect import insort
@@ -24,9 +23,11 @@ CELL_BURST = 4.0
 # At either limit, a newcomer displaces the introduction circuit's lowest bid if it bids more, and is refused
 # otherwise.
 MAX_WAITING_PER_INTRO_CIRCUIT = 48
-# An introduction circuit may always hold one, or filling other introduction circuits would shut it.
+# The limit over all introduction circuits. Each may always hold one introduction, or a flood of the others
+# would block it.
 MAX_WAITING = budget.INTRODUCTIONS.entries
-SPENT_PROOFS_KEPT = budget.SPENT_PROOFS.entries  # the oldest are forgotten
+# remembered so that each bids only once; the oldest are forgotten
+SPENT_PROOFS_KEPT = budget.SPENT_PROOFS.entries
 
 
 class _IntroCircuit:
@@ -49,7 +50,7 @@ class IntroductionPoint:
         self.waiting_count = 0
 
     def listen(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
-        """A seeder often learns that its circuit broke before we do, so the newer circuit takes over."""
+        """Opens an introduction circuit, or replaces one, since a seeder may notice a break before we do."""
         id = intro_circuit_id(request.take(CLAIM_SIZE))
         if id in self._intro_circuits:
             self._intro_circuits[id].circuit_end = circuit_end

@@ -1,6 +1,6 @@
-"""A relay's rendezvous points: it joins two circuits that know the same cookie.
+"""A rendezvous point, which joins two circuits that present the same cookie.
 
-Each waiting one is a circuit.
+Each waiting cookie has a circuit, so the relay's limit on circuits bounds them.
 """
 
 from functools import partial

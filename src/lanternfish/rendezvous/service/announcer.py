@@ -4,7 +4,8 @@ Every announcement has a circuit of its own, which carries it in the CREATE and 
 relay cannot tell that two collections have the same seeder, and a seeder at rest holds nothing open there.
 
 A seeder cannot tell a crowd of honest rivals from a flood, and need not: only a downloader knows whether
-those who hold the slots serve it. So a price is no reason to bid. A reader's alarm is.
+those who hold the slots serve it. So it does not bid merely because a topic is full. It bids when a
+downloader raises the alarm.
 """
 
 import math
@@ -39,9 +40,7 @@ MAX_LIFETIME = 2**16 - 1  # what the field holds; a ring relay may grant less
 MAX_IN_FLIGHT = 32  # the rest wait their turn; each placement waits at most once
 DAY_CHECK_INTERVAL = 300.0
 
-HOT_EXTRAS = (
-    2  # how many of a hot topic's further relays each seeder adds; an origin or a public one takes all
-)
+HOT_EXTRAS = 2  # further relays of a hot topic that a seeder adds; an origin or a public seeder adds all
 CONTESTED_INTERVAL = 15.0
 BIDDING_PAUSE = CONTESTED_INTERVAL / 3
 OUTBID_PAUSE = 1.0
@@ -49,13 +48,13 @@ FIRST_RETRY = 0.25  # doubles with each failure
 TOKEN_BID = 4 * ADMISSION_SCORE
 MIN_BID = 2 * TOKEN_BID
 MAX_BID = 2**17  # some twelve seconds of one core
-# An origin that is shut out from the start, or for this long, bids its way in without an alarm. That is too
-# seldom for even hundreds of them to keep a topic's slots bid for, and so to shut each other out again.
+# An origin that is refused from the start, or for this long, bids without an alarm. This is so seldom that
+# even hundreds of origins do not keep a topic's price up, and shut each other out again.
 OUTBID_BACKOFF = 1200.0
 
 
 class Announcer:
-    """What all of a seeder's descriptors share: the way to the ring, and the budget."""
+    """Sends the announcements of all a seeder's descriptors, within one budget."""
 
     def __init__(
         self, host: Host, circuits: Circuits, directory_client: DirectoryClient, public: bool
@@ -95,7 +94,7 @@ class Announcer:
 
 
 class PublishedDescriptor:
-    """One collection's descriptor, wherever it belongs."""
+    """One collection's descriptor, kept at all the ring relays where it belongs."""
 
     def __init__(
         self,
@@ -107,7 +106,7 @@ class PublishedDescriptor:
         *,
         vigilant: bool = False,
     ) -> None:
-        """A `vigilant` origin waits for no alarm, because its readers could not tell when to raise one."""
+        """A `vigilant` origin bids without an alarm, because its readers could not tell when to raise one."""
         self.announcer = announcer
         self.secret = secret
         self.origin = origin
@@ -122,7 +121,7 @@ class PublishedDescriptor:
 
     @property
     def is_stored(self) -> bool:
-        """Widely enough for a lookup at three of the four replicas, or wherever it can be."""
+        """Whether a lookup at three of the four replicas would find it, or it is wherever it can be."""
         for topic in self._topics:
             places = [each for each in self._placements.values() if each.topic == topic]
             stored = sum(each.stored for each in places)
@@ -131,7 +130,10 @@ class PublishedDescriptor:
         return bool(self._topics)
 
     def must_bid(self, topic: Topic, now: float) -> bool:
-        """One relay's word is not enough, or any ring relay could set its seeders to work for nothing."""
+        """Whether to bid.
+
+        It takes two relays' word, or any ring relay could make its seeders work in vain.
+        """
         places = [each for each in self._placements.values() if each.topic == topic]
         if sum(each.contested for each in places) < 2:
             return False
@@ -140,13 +142,13 @@ class PublishedDescriptor:
         return self._vigilant or alarmed or (shut_out and now >= self._patient_until)
 
     def rouse(self, topic: Topic, now: float) -> None:
-        """One place has begun to bid. The others ask their prices now, as a downloader may be waiting."""
+        """Announces to the topic's other full relays now, to learn their prices without delay."""
         for each in self._placements.values():
             if each.topic == topic and each.contested and not each.bidding:
                 each.renew(now)
 
     def take_stock(self, now: float) -> None:
-        """A relay has answered, or failed to."""
+        """Called when a ring relay has answered, or has failed to."""
         self.review(now)
         if self.is_stored:
             self._patient_until = now + OUTBID_BACKOFF
@@ -209,7 +211,7 @@ class PublishedDescriptor:
 
 
 class _Placement:
-    """One topic at one ring relay. It goes round: rest, work if need be, queue, build."""
+    """One topic at one ring relay. Its cycle is: wait, find a proof if need be, queue, and announce."""
 
     def __init__(self, published: PublishedDescriptor, topic: Topic, relay: Relay, now: float) -> None:
         self.topic = topic
@@ -238,7 +240,7 @@ class _Placement:
         return self._target > TOKEN_BID
 
     def renew(self, now: float) -> None:
-        """One under way is left to finish, so that the old descriptor cannot arrive after the new."""
+        """Announces again now. One that is under way finishes first, or it could arrive after the new one."""
         if self._rest.armed:
             self._rest.set(now)
 
@@ -305,10 +307,13 @@ class _Placement:
         self._published.take_stock(now)
 
     def _take_turns(self, price: Price, now: float) -> float:
-        """A token bid spares origins their turns while they are few. Returns the pause to take."""
+        """Makes a token bid, which keeps an origin's slot while origins are few.
+
+        Returns the pause to take.
+        """
         self._target = TOKEN_BID
         if price.score > 1:  # most slots are bid for
-            if self.refused:  # all of them are, so we leave it to others
+            if self.refused:  # all of them are, so we stop bidding for a while
                 self._modest_until = now + OUTBID_BACKOFF
         elif self._salt != price.salt and (self.refused or now >= self._modest_until):
             self._salt, self._proof = price.salt, None

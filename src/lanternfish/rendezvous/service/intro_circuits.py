@@ -11,11 +11,11 @@ from lanternfish.rendezvous.messages import CLAIM_SIZE, Command, Request, last_h
 from lanternfish.wire import Malformed, Reader
 
 WATCH_INTERVAL = 5.0
-TRIES_PER_POINT = 3  # a new point has to be announced, so a new circuit to the old one comes first
-DRAWS = 8  # for a relay that is not one of our points already
-AVOIDED = 1000  # a relay of one introduction circuit counts as this many circuits against the next
+TRIES_PER_POINT = 3  # a new point must be announced, so we first retry the old one
+DRAWS = 8  # attempts to draw a relay that is not one of our points already
+AVOIDED = 1000  # in path selection, each hop of one introduction circuit counts as this many circuits
 MAX_PAUSE = 5.0
-MIN_PAUSE = 1.0  # between circuits: whoever closes one at once must not make us spin
+MIN_PAUSE = 1.0  # between builds, or a relay that closes each at once would make us spin
 
 
 class IntroCircuits:
@@ -33,13 +33,13 @@ class IntroCircuits:
         self._circuits = circuits
         self._public = public
         self._on_introduction = on_introduction
-        self._on_change = on_change  # an introduction circuit has opened or moved
+        self._on_change = on_change  # called when an introduction circuit has opened or moved
         self.spells = 0  # how often an introduction circuit has opened while no other was open
         self._members = [_OwnIntroCircuit(self, now) for _ in range(INTRO_CIRCUITS)]
 
     @property
     def current(self) -> tuple[IntroCircuitAddress, ...]:
-        """Those still being built are included, so that announcing them can go on at the same time."""
+        """The introduction circuits, with those still being built, so that announcing need not wait."""
         return tuple(
             IntroCircuitAddress(m.relay.id, intro_circuit_id(m.claim))
             for m in self._members
@@ -51,7 +51,7 @@ class IntroCircuits:
         return any(member.is_open for member in self._members)
 
     def review(self, relays: RelayList, now: float) -> None:
-        """Downloaders cannot reach a point that has left the list, however well it works for us."""
+        """Moves any introduction circuit whose point has left the list, as downloaders could not reach it."""
         for member in self._members:
             if member.relay is None or relays.get(member.relay.id) is None:
                 member.move(now)
@@ -83,14 +83,12 @@ class IntroCircuits:
         return [relay.id for member in self._members if member.circuit for relay in member.circuit.path]
 
     def _crowding(self) -> Counter[bytes]:
-        """Keeps the circuits apart, so that one relay's trouble leaves the others working."""
+        """Counts for path selection that keep these circuits apart, so that one failure leaves the others."""
         return self._circuits.busy + Counter(dict.fromkeys(self._crossed(), AVOIDED))
 
 
 class _OwnIntroCircuit:
-    """One introduction circuit as its seeder keeps it: the introduction point, the claim, and the circuit
-    to it.
-    """
+    """One introduction circuit at its seeder: the introduction point, the claim, and the circuit."""
 
     def __init__(self, owner: IntroCircuits, now: float) -> None:
         self.relay: Relay | None = None

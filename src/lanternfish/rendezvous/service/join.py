@@ -1,4 +1,4 @@
-"""A seeder's way to one rendezvous point, from the introduction until the downloader is heard there."""
+"""Builds a seeder's circuit to a rendezvous point, and repeats the greeting until the downloader is heard."""
 
 from collections.abc import Callable
 from functools import partial
@@ -18,9 +18,9 @@ BUILDS = 3
 # take seconds more, so another route is tried beside it. The rendezvous point takes whichever comes first.
 SECOND_ROUTE_AFTER = 1.5
 BUSY_PAUSE = 1.0
-BUDGET_SLACK = 0.05  # so that many which wait for the retry budget do not all wake for every circuit
-JOIN_TIMEOUT = 8.0  # the downloader will have left
-GREETING_REPEATS = 6  # then the swarm's own patience decides
+BUDGET_SLACK = 0.05  # so that the joins that wait for the retry budget do not all wake for every circuit
+JOIN_TIMEOUT = 8.0  # by then the downloader will have left
+GREETING_REPEATS = 6  # after these, the connection's own timeout applies
 MIN_GREETING_GAP = 0.5
 GREETING_GAP_GROWTH = 1.5
 

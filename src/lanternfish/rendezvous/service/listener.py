@@ -18,8 +18,8 @@ from lanternfish.rendezvous.service.join import Join
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
 
-# Collections that share introduction circuits can be seen to have one seeder, but every set costs traffic at
-# rest.
+# Collections that share introduction circuits can be seen to have one seeder, but every set of circuits costs
+# traffic while idle.
 MAX_INTRO_CIRCUIT_SETS = 4
 INTRODUCTIONS_REMEMBERED = 32_768  # against replays; the oldest are forgotten
 MAX_JOINS = 1024  # circuits still on their way to a rendezvous point; further introductions are ignored
@@ -34,7 +34,8 @@ class Listener:
         self._host = host
         self._circuits = circuits
         self._directory_client = directory_client
-        # Whoever saw a public seeder's address must not know it again when it hides.
+        # The keys differ, so that whoever saw a public seeder's address cannot recognise it when it is
+        # hidden.
         self._secret = derive(secret, b"public" if public else b"hidden")
         self._public = public
         self._announcer = Announcer(host, circuits, directory_client, public)
@@ -54,9 +55,9 @@ class Listener:
         on_open: Callable[[Connection, float], object],
         on_findable: Callable[[float], object],
     ) -> "Offer":
-        """`admit` turns a downloader's hello into our greeting, or None to ignore it.
+        """Offers a collection. `admit` turns a downloader's hello into our greeting, or None to ignore it.
 
-        A downloader that was admitted may never arrive, so `admit` should set nothing aside.
+        A downloader that was admitted may never arrive, so `admit` should reserve nothing.
         """
         if len(self._sets) < MAX_INTRO_CIRCUIT_SETS:
             intro_circuits = self._open_intro_circuits(now)
@@ -70,8 +71,8 @@ class Listener:
 
     def _open_intro_circuits(self, now: float) -> IntroCircuits:
         def deliver(introduction: bytes, now: float) -> None:
-            # Answering for a collection of other introduction circuits would show that the two have one
-            # seeder.
+            # We answer only for collections that name these circuits, or we would show that others have the
+            # same seeder.
             offer = self._offers.get(introduction[:LABEL_SIZE])
             if offer is not None and offer._intro_circuits is intro_circuits:
                 offer.introduce(introduction, now)
@@ -101,9 +102,10 @@ class Listener:
             offer._published.review(now)
 
     def _answer(self, offer: "Offer", introduction: bytes, now: float) -> str | None:
-        """Returns why not, if it does not."""
+        """Answers an introduction. Returns the reason if it is ignored."""
         message = introduction[LABEL_SIZE:]
-        # With the label, or one ephemeral key sent to two collections would show that they have one seeder.
+        # The mark includes the label. Otherwise replaying one ephemeral key to two collections would show
+        # that they have one seeder.
         mark = offer._label + message[:KEY_SIZE]
         if mark in self._seen:
             return "introduction repeated"
@@ -200,18 +202,18 @@ class Offer:
         return None if self._published.is_stored else "too few relays have taken the announcement"
 
     def introduce(self, introduction: bytes, now: float) -> None:
-        """For an introduction that came over a connection."""
+        """Answers an introduction, whether it came from an introduction point or over a connection."""
         if not self._closed and (refusal := self._listener._answer(self, introduction, now)):
             self._listener._host.drops[refusal] += 1
 
     def set_complete(self, complete: bool, now: float) -> None:
         self._complete = complete
-        self._published.origin |= complete and self._listener._public  # a mirror is worth a bid
+        self._published.origin |= complete and self._listener._public  # so a mirror may bid too
         if not self._closed:
             self._timer.set(now)
 
     def close(self, now: float) -> None:
-        """Connections that are open stay so. The announcements lapse by themselves."""
+        """Withdraws the offer. Open connections stay open, and the announcements expire by themselves."""
         if not self._closed:
             self._closed = True
             self._timer.cancel()
