@@ -23,7 +23,7 @@ Answerer = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> resul
 MAX_REQUEST = 16 << 20  # room to choose among 100,000 files
 MAX_FIXED_CIRCUITS = 64  # that a download may be told to use
 MAX_CONVERSATIONS = 64  # any more wait in the socket's backlog
-MAX_STREAMS = 32  # beside those; any more are cut at their first pause, and their commands ask again
+MAX_STREAMS = 32  # beside those; any more are cut at their first pause, and their commands reconnect
 ACCEPT_RETRY_AFTER = 0.1
 TIMEOUT = 30
 SURVEY_TIMEOUT = 5
@@ -59,7 +59,7 @@ class ControlServer:
             try:
                 channel = self._listener.accept(TIMEOUT)
                 threading.Thread(target=self._converse, args=(channel,), daemon=True).start()
-            except (OSError, RuntimeError):  # no descriptor or no thread to spare, which passes
+            except (OSError, RuntimeError):  # out of descriptors or threads, for the moment
                 self._room.release()
                 time.sleep(ACCEPT_RETRY_AFTER)
 
@@ -99,7 +99,7 @@ def _refusal(error: Exception) -> dict[str, Any]:
 
 
 def _send_stream(stream: Generator[Any, None, None], channel: Channel, may_pause: bool) -> None:
-    """The stream yields None whenever it has nothing to say, and that is sent as an empty line."""
+    """Sends a stream's events. It yields None when it has nothing to say, which is sent as an empty line."""
     with contextlib.closing(stream):
         try:
             for item in stream:
@@ -124,7 +124,7 @@ def listen(path: Path, method: str, params: dict[str, Any]) -> Generator[dict[st
 
 
 def ask(path: Path, method: str, params: dict[str, Any] | None = None, timeout: float = TIMEOUT) -> Any:
-    """Raises Refused for an answer of no, and OSError for no answer."""
+    """Calls a method. Raises Refused if it is refused, and OSError if there is no answer."""
     with contextlib.closing(connect(path, timeout)) as channel:
         channel.send(_line({"method": method, "params": params or {}}))
         line = channel.receive(sys.maxsize)

@@ -14,7 +14,7 @@ log = logging.getLogger(__name__)
 # SQLite may quote the damage in its complaint, which Python then fails to decode.
 DATABASE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
 
-# These are the machine's troubles, and may pass. Damage comes in too many forms to list.
+# These errors are the machine's, and may be transient. Any other is damage, which has too many forms to list.
 _PASSING = (
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_LOCKED,
@@ -32,7 +32,7 @@ def is_damage(error: Exception) -> bool:
 
 
 def set_aside(path: Path, consequence: str, *, in_place: bool = False) -> None:
-    """`in_place` leaves the file where it is too, so that a crash before it is rewritten loses nothing."""
+    """Renames a damaged file. With `in_place` it is copied, so a crash before the rewrite loses nothing."""
     names = (path.with_name(f"{path.name}.damaged-{number}") for number in itertools.count(1))
     aside = next(name for name in names if not os.path.lexists(name))
     with contextlib.suppress(FileNotFoundError):  # another command in this home got there first

@@ -1,4 +1,4 @@
-"""The mount points that this home has saved to, so that nothing is begun where a disk ought to be.
+"""The mount points that this home has saved to, so that no download begins on a bare mount point.
 
 A command that works alone keeps no list of its downloads, so this is all that it knows of an earlier run.
 """

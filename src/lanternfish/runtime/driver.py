@@ -27,12 +27,12 @@ T = TypeVar("T")
 
 SAVE_RETRY_AFTER = 30
 
-# How long a worker thread may keep the interpreter from the loop. The default, 5 ms, is paid again after
-# each system call, and so for each datagram.
+# How long a worker thread may keep the GIL from the loop. The default, 5 ms, is paid again after each system
+# call, and so for each datagram.
 SWITCH_INTERVAL = 0.0002
 
-# Rarer collections than the default, yet frequent enough that each is short and that closed circuits,
-# which are cycles, do not pile up.
+# Garbage collections are rarer than the default, yet frequent enough that each is short, and that closed
+# circuits, which are reference cycles, do not pile up.
 GC_THRESHOLDS = (5000, 5, 5)
 
 
@@ -58,7 +58,7 @@ class Driver:
     def post(self, callback: Callback) -> None:
         """Has the loop call `callback(now)` soon. Safe in any thread, and in a signal handler."""
         self._posted.append(callback)
-        with contextlib.suppress(OSError):  # the bell is ringing already, or the loop has ended
+        with contextlib.suppress(OSError):  # a wake-up is pending already, or the loop has ended
             self._bell_pull.send(b"\0")
 
     def call(self, function: Callable[[float], T]) -> T:
@@ -145,7 +145,7 @@ class Driver:
 
     def _empty_host(self, now: float) -> None:
         host = self.host
-        while host.events:  # a listener may cause more of anything
+        while host.events:  # a listener may cause more events, datagrams or jobs
             events = host.events.copy()
             host.events.clear()
             for event in events:

@@ -6,7 +6,7 @@ class Refused(Exception):
 
 
 def excuse(error: Exception) -> str:
-    """For an error that nobody foresaw, and that must cost no more than the work that met it."""
+    """The message for an unexpected error, which must fail only the work that met it."""
     return f"something unexpected went wrong ({type(error).__name__}: {str(error)[:200]}); please report it"
 
 

@@ -35,7 +35,7 @@ SECRET_BYTES = 32
 
 class Home:
     def __init__(self, path: Path | None = None) -> None:
-        """Makes nothing yet, so that a command that is refused leaves no trace."""
+        """Creates nothing yet, so that a command that is refused leaves no trace."""
         if path is None:
             import platformdirs
 
@@ -58,7 +58,7 @@ class Home:
         return version
 
     def stamp(self) -> None:
-        """Keeps earlier releases out. A command calls it once it can no longer be refused."""
+        """Marks the home's format, to keep earlier releases out. Called once a command cannot be refused."""
         outdated, self._stamped = self.check_format() < FORMAT, True
         if outdated:
             # No release misreads this version for want of a stamp, so a full disk need not stop us.
@@ -91,7 +91,7 @@ class Home:
         """The role's secret key, which is made on first use and never replaced."""
         path = self.path / f"{role}.key"
         if not path.exists():
-            # Linking fails if another process got there first, and then both use that one's key.
+            # Making the hard link fails if another process got there first, and then both use that one's key.
             with (
                 self._draft(os.urandom(SECRET_BYTES).hex() + "\n") as draft,
                 contextlib.suppress(FileExistsError),
@@ -113,7 +113,10 @@ class Home:
 
     @contextlib.contextmanager
     def exclusive(self, role: str) -> Iterator[None]:
-        """For roles that one home can play only once. The system frees the lock however the process ends."""
+        """Locks a role that one home can play only once.
+
+        The system frees the lock however the process ends.
+        """
         try:
             unlock = system.lock(self.folder("run") / f"{role}.lock")
         except BlockingIOError:

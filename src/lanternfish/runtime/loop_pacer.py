@@ -9,23 +9,23 @@ from lanternfish.host import Host
 
 PERIOD = 0.25
 
-# Each as on an idle machine, and as on a starved one.
+# Each pair has the value for an idle machine, and that for a starved one.
 CELLS_PER_TURN = (8, 48)
 MAX_TURN = (0.005, 0.02)
 LATENESS = (0.0004, 0.002)  # of the average wake-up
 
 MIN_TURN = 0.002
-HEAVY_CELLS_PER_S = 15_000  # above it the processor is dearer than two more milliseconds
+HEAVY_CELLS_PER_S = 15_000  # above this, saving processor time is worth two more milliseconds
 
 MAX_LATENESS = 0.01  # one long pause says little about the next wake-up
 LATENESS_MEMORY = 128  # wake-ups
 
 
 class LoopPacer:
-    """Also keeps up the host's `load` and `lag`."""
+    """Sets the length of the loop's turns, and keeps the host's `load` and `lag` up to date."""
 
     def __init__(self, host: Host, now: float) -> None:
-        self.turn = 0.0  # the least time from the start of one to the start of the next
+        self.turn = 0.0  # the least time from the start of one turn to the start of the next
         self.review_at = now + PERIOD
         self.busy = 0.0  # seconds, since the last review
         self._host = host

@@ -20,7 +20,7 @@ _TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INTEGER)"
 
 
 class SavedState:
-    """A failing disk must not stop a node, so trouble is logged, and the values wait for the next save."""
+    """The saved values. A failing disk must not stop a node, so errors are logged, and saves are retried."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
@@ -30,7 +30,10 @@ class SavedState:
         self._failing = False
 
     def load(self) -> dict[str, bytes]:
-        """What is sound in a damaged file is kept, since each new guard is a chance for an attacker."""
+        """Loads all that is sound, even from a damaged file.
+
+        Each new guard would be a chance for an attacker.
+        """
         if not self._path.exists():
             return {}
         values: dict[str, bytes] = {}
@@ -68,7 +71,10 @@ class SavedState:
             return sound and database.execute("PRAGMA integrity_check").fetchall() == [(b"ok",)]
 
     def note(self, values: dict[str, bytes]) -> None:
-        """Never blocks. A newer value replaces one that is still waiting, so a slow disk grows no queue."""
+        """Queues values for `save`, without blocking.
+
+        A newer value replaces one that waits, so the queue is bounded.
+        """
         with self._noting:
             self._unsaved.update(values)
 
@@ -100,7 +106,7 @@ class SavedState:
 
     def _connect(self) -> sqlite3.Connection:
         if not self._path.exists():
-            system.touch_private(self._path)  # it names the guards
+            system.touch_private(self._path)  # private, because it names the guards
         database = system.open_database(self._path, timeout=BUSY_TIMEOUT)
         try:
             database.execute("PRAGMA secure_delete = ON")  # or old onion keys would linger in free pages
@@ -123,5 +129,5 @@ def _has_checksums(database: sqlite3.Connection) -> bool:
 
 
 def _crc(key: bytes, value: bytes) -> int:
-    """SQLite notices no damage inside a value, where one bit could stop a directory voting for ever."""
+    """A row's checksum. SQLite misses damage inside a value, where one bit could stop an authority voting."""
     return zlib.crc32(value, zlib.crc32(key))

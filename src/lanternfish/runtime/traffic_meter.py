@@ -60,7 +60,7 @@ class TrafficMeter:
         return {"stage": "monthly limit", "cause": cause, "retry_s": round(self.renews_in(now))}
 
     def close(self) -> None:
-        """After the loop has ended."""
+        """Saves the count. Call it after the loop has ended."""
         _add(self._path, self._month, self._uncounted() * DATAGRAM_BYTES)
 
     def _uncounted(self) -> int:

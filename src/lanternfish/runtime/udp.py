@@ -71,7 +71,7 @@ class Udp:
                 batch.append(read(_READ_BYTES))
             except BlockingIOError:
                 break
-            except OSError:  # one that was too long, or word of an earlier one that did not arrive
+            except OSError:  # a datagram that was too long, or an ICMP error for an earlier one
                 continue
         self.received += len(batch)
         if sock is self._v6:
@@ -79,7 +79,7 @@ class Udp:
         return batch
 
     def send(self, outbox: list[tuple[bytes, Address]], drops: Counter[str]) -> None:
-        """A datagram that the system refuses is lost like any other: networks come and go."""
+        """Sends the datagrams. One that the system refuses counts as lost, since networks come and go."""
         if _batches and self._v4:
             self.sent += len(outbox)
             outbox = _batches.send(self._v4.fileno(), outbox, sizes.CELL)
@@ -120,7 +120,7 @@ class Udp:
 
 
 def has_route(address: Address) -> bool:
-    """Whether this machine knows a way there. Nothing is sent."""
+    """Whether this machine has a route to that address. Nothing is sent."""
     try:
         with socket.socket(
             socket.AF_INET6 if ":" in address[0] else socket.AF_INET, socket.SOCK_DGRAM

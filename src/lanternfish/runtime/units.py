@@ -7,7 +7,7 @@ _QUANTITY = re.compile(r"(\d{1,15}(?:\.\d*)?|\.\d+) ?(?:([kKMGTmgt])(i?))?(bit|b
 
 
 def parse_rate(text: str) -> float:
-    """In bytes a second. A unit is required, because bits and bytes are so easily confused."""
+    """Returns bytes a second. A unit is required, because bits and bytes are so easily confused."""
     found = _QUANTITY.fullmatch(text.strip())
     if not found or not (rate := _bytes(found)):
         raise ValueError(f"{text!r} is not a rate. Write one such as 20Mbit or 2.5MB/s.")

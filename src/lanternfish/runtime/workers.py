@@ -23,7 +23,8 @@ class Workers:
             queue = self._queues.get(job.queue)
             if queue is None:
                 queue = self._queues[job.queue] = SimpleQueue()
-                # Every job is safe to interrupt, since a power cut would. So none may delay an exit.
+                # Every job is safe to interrupt, as a power cut might. So these threads need not delay an
+                # exit.
                 threading.Thread(target=self._serve, args=(job.queue, queue), daemon=True).start()
             queue.put(job)
 
