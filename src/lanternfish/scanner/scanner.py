@@ -23,16 +23,17 @@ from lanternfish.host import Host, trim
 from lanternfish.link import Links
 from lanternfish.scanner.trial import DURATION, RAMP, Trial
 
-PACE = (0.4, 0.6)  # of the weight. It varies, so that no one rate gives a trial away
+PACE = (0.4, 0.6)  # of the weight. It varies, so that a relay cannot recognise a trial by its rate
 ENOUGH = 0.5  # of the pace, or of the control's rate: with this much a relay keeps its weight
 ATTEMPTS = 3  # the best counts, so that a hostile guard or a bad moment harms nobody
 RETRY = (2 * MINUTE, 30 * MINUTE)
 DEEPEST_CUT = 1 / 32
-RECENT_RELAYS = 31  # whose trials say what is usual; then the oldest is forgotten
-MIN_HELPERS = 12  # to draw from, so that a few relays with false weights are not the only ones
+RECENT_RELAYS = 31  # whose latest trials set the usual rate; then the oldest is forgotten
+# candidates for the other hops, so that a few relays with false weights are not the only ones
+MIN_HELPERS = 12
 
 MAX_PACE = 1 / 3  # of our own link
-BUDGET = 1 / 10  # likewise, on average. When more trials are due than that allows, they wait their turn
+BUDGET = 1 / 10  # of our own link, on average. When more trials are due than that allows, they wait
 IDLE_PAUSE = MINUTE
 
 
@@ -40,7 +41,7 @@ IDLE_PAUSE = MINUTE
 class _Scan:
     due: float
     attempts: int = 0
-    best: float = 0.0  # ratio
+    best: float = 0.0  # the best ratio so far
 
 
 class Scanner:
@@ -106,7 +107,7 @@ class Scanner:
             free = [r for r in relays if side in (r.side, None) and taken.isdisjoint(owners(r, testing))]
             if not free:
                 return None
-            # Through slow helpers, every relay would pass.
+            # We prefer fast relays, since through slow ones every relay would pass.
             free.sort(key=lambda other: -other.capacity)
             del free[max(MIN_HELPERS, sum(other.capacity >= pace for other in free)) :]
             helpers += self._host.random.choices(free, [min(other.capacity, 2 * pace) for other in free])
@@ -114,7 +115,7 @@ class Scanner:
         return helpers
 
     def _judge(self, relay: Relay, ratio: float | None, now: float) -> None:
-        """Without a ratio, the trial said nothing about this relay."""
+        """Records a trial's result. Without a ratio, the trial said nothing about this relay."""
         self._timer.set(max(now, self._free_at))
         scan = self._scans[relay.key]
         if ratio is not None:
@@ -127,6 +128,6 @@ class Scanner:
         self._scans[relay.key] = self._next_scan(now, min(factor, 1))
 
     def _next_scan(self, now: float, kept: float = 1) -> _Scan:
-        """The less of its weight a relay has kept, the sooner it is looked at again."""
+        """Schedules a relay's next trial. The less of its weight it has kept, the sooner that comes."""
         periods = self._directory_client.periods
         return _Scan(now + max(periods.scan * kept, periods.remeasure) * self._host.random.uniform(0.5, 1.5))

@@ -20,7 +20,7 @@ from lanternfish.transport.downlink import Member
 from lanternfish.wire.reader import sized
 
 RAMP = 6.0  # for the sender to find the path's rate. Only what arrives after this counts
-DURATION = (8.0, 20.0)  # after that
+DURATION = (8.0, 20.0)  # the range of a trial's length, after the ramp
 
 
 class _Limit(Downlink):
@@ -42,7 +42,10 @@ class Trial:
         now: float,
         on_done: Callable[[float, float], object],
     ) -> None:
-        """`on_done` gets the rate that arrived, which is `pace` at best. A broken circuit counts as idle."""
+        """`on_done` gets the rate that arrived, which is `pace` at best.
+
+        After a break, the rate counts as zero.
+        """
         self._host, self._links, self._on_done = host, links, on_done
         self._pace = pace / WIRE_BYTES
         self._cookie = host.random.randbytes(COOKIE_SIZE)
@@ -55,7 +58,7 @@ class Trial:
         self._build(path, bytes([Request.WAIT]) + self._cookie, self._join, now)
 
     def opened(self, circuit: Circuit, *_: object) -> None:
-        """A user learns from its circuits which relays to avoid. We must not."""
+        """Does nothing. A user learns from its circuits which relays to avoid, but a scanner must not."""
 
     ended = opened
 
