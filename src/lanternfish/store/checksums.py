@@ -1,8 +1,7 @@
 """Checksums of the verified pieces that this run has written to large files, for reading them back quickly.
 
-Each call to hash or to read makes the network loop hand over the interpreter, and for a fast download those
-handovers cost more than the work. So one checksum covers the neighbouring pieces of a commit, and one read
-covers several such stretches.
+Each call to hash or to read passes the GIL between threads, and for a fast download that costs more than the
+work. So one checksum covers the neighbouring pieces of a commit, and one read covers several such stretches.
 """
 
 import zlib
@@ -27,7 +26,7 @@ class Checksums:
         self._sums = array("I", bytes(4 * manifest.piece_count))
 
     def note(self, spans: Iterable[tuple[Span, memoryview]]) -> None:
-        """Of large files, in order."""
+        """Records the checksums of these spans, which are of large files and in order."""
         stretches: dict[int, list[memoryview]] = {}
         stretch: list[memoryview] = []
         following = None
@@ -49,7 +48,7 @@ class Checksums:
             starts.append(end)
             end += self._lengths[end]
         size = sum(map(self._manifest.piece_bytes, range(first, end)))
-        past_end = offset + size == self._manifest.files[file].size  # to show up a file that has grown
+        past_end = offset + size == self._manifest.files[file].size  # to detect a file that has grown
         content = memoryview(read_or_nothing(self._disk, self._path_of(file), offset, size + past_end))
         if len(content) != size:
             return range(0)

@@ -93,7 +93,10 @@ class Destination:
         return read_or_nothing(self._patience, self._staging / "manifest", 0, self.uri.manifest_size + 1)
 
     def open(self, manifest: Manifest, files: Collection[int] | None = None) -> PieceStore:
-        """Raises StoreError, having changed nothing, if the collection's name is taken by other data."""
+        """Opens the store.
+
+        Raises StoreError, having changed nothing, if other data has the collection's name.
+        """
         assert manifest.uri == self.uri
         disk, path = self._disk, self._staging / "manifest"
         require(disk, self._staging)
@@ -104,7 +107,8 @@ class Destination:
                 f"this link is to {manifest.name}, and not to an edition of {shown(self.replace or '')};"
                 " nothing was changed"
             )
-        # Even folders that were there already: the run that made them may have been killed just afterwards.
+        # We sync even folders that were there already: the run that made them may have been killed before its
+        # sync.
         for folder in self._staging.parents:
             try:
                 disk.sync(folder)
@@ -140,7 +144,10 @@ class Destination:
             self._unlock()
 
     def wake(self) -> None:
-        """Raises OSError while another command has the lock, and StoreError if the store is out of date."""
+        """Takes the lock again.
+
+        Raises OSError if another command has it, and StoreError if the store is stale.
+        """
         if self._rested_with is None:
             return
         with contextlib.ExitStack() as undo:
@@ -158,7 +165,7 @@ class Destination:
         self._unlock, self._rested_with = unlock, None
 
     def close(self) -> None:
-        """Call it when no job is using the store. A download that never began leaves nothing behind."""
+        """Closes it, once no job is using the store. A download that never began leaves nothing behind."""
         self._ledger.close()
         with contextlib.suppress(OSError):
             if self._fresh and self._rested_with is None and not self._disk.stat(self._staging / "manifest"):

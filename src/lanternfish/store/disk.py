@@ -24,7 +24,10 @@ class Stat(NamedTuple):
 
 
 class Disk(Protocol):
-    """A power cut may undo or tear whatever was not synced. A file's name is synced with its folder."""
+    """A disk.
+
+    A power cut may undo or tear whatever was not synced. A file's name is synced with its folder.
+    """
 
     def resolve(self, path: Path) -> Path:
         """The absolute path, with symbolic links followed. Nothing else follows a path's last link."""
@@ -35,10 +38,10 @@ class Disk(Protocol):
         """A file's inode number, and when that inode last changed. Neither can be set, as a date can."""
 
     def names(self, folder: Path) -> list[str]:
-        """In order."""
+        """The names in a folder, in order."""
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
-        """Short only at the end of the file."""
+        """Returns less than `size` only at the end of the file."""
 
     def write(self, path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
         """Makes the file if need be. A write that ends at `length` cuts off whatever lies beyond."""
@@ -46,13 +49,13 @@ class Disk(Protocol):
     def sync(self, path: Path) -> None: ...
 
     def copy_permissions(self, original: Path, copy: Path) -> None:
-        """Except that the copy's owner may always write to it."""
+        """Copies a file's permissions, except that the copy's owner may always write to it."""
 
     def make_folder(self, path: Path) -> None:
-        """One level only. It may be there already."""
+        """Makes one level of folder, which may be there already."""
 
     def rename(self, old: Path, new: Path) -> None:
-        """Atomic, and raises FileExistsError rather than replace anything."""
+        """Renames atomically, and raises FileExistsError rather than replace anything."""
 
     def link_over(self, original: Path, copy: Path, scratch: Path) -> None:
         """Atomically makes `copy` another name of the original, which becomes read-only."""
@@ -60,25 +63,28 @@ class Disk(Protocol):
     def is_same_file(self, one: Path, other: Path) -> bool: ...
 
     def remove(self, path: Path) -> None:
-        """A file or an empty folder."""
+        """Removes a file or an empty folder."""
 
     def lock(self, path: Path) -> Callable[[], None]:
-        """Returns what unlocks it, as the end of the process does. Raises BlockingIOError if it is taken."""
+        """Takes a lock until the result is called, or the process ends.
+
+        Raises BlockingIOError if it is held.
+        """
 
     def connect(self, path: Path) -> sqlite3.Connection:
-        """To a database whose commits are durable."""
+        """Opens a database whose commits are durable."""
 
     def peek(self, path: Path) -> sqlite3.Connection:
-        """To a database as it was last closed. It takes no lock, and writes nothing."""
+        """Opens a database as it was last closed, without locking or writing."""
 
 
 def below(root: Path, *names: str) -> Path:
-    """Where a file or folder is that has these names in a manifest. A disk may not be able to hold them."""
+    """The path on disk for these names in a manifest. Names that the system cannot hold are escaped."""
     return root.joinpath(*map(system.to_disk, names))
 
 
 def named(parts: Iterable[str]) -> tuple[str, ...]:
-    """The names in a manifest of what has these names on a disk."""
+    """The names in a manifest for these names on a disk. It undoes `below`."""
     return tuple(map(system.from_disk, parts))
 
 

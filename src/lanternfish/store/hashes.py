@@ -16,7 +16,7 @@ from lanternfish.store.source import StoreError, hash_pieces, read_or_nothing
 class Hashed(NamedTuple):
     size: int
     modified: int
-    tops: bytes  # of its pieces
+    tops: bytes  # the Merkle hash over each of its pieces
     identity: tuple[int, int] | None = None  # early versions did not note it
 
 
@@ -24,7 +24,10 @@ Hashes = dict[str, Hashed]  # by the file's path
 
 
 def record_of(cache: Path, root: Path, suffix: str = "") -> Path:
-    """With no suffix, it is where early versions kept the hashes. That one is only ever read."""
+    """Where a shared path's hashes are kept.
+
+    Without a suffix it is early versions' place, which is only read.
+    """
     return cache / (hashlib.sha256(bytes(root)).hexdigest()[:32] + suffix)
 
 
@@ -34,7 +37,7 @@ def recall(disk: Disk, cache: Path, root: Path) -> Hashes:
 
 
 def hash_files(disk: Disk, root: Path, entries: Mapping[tuple[str, ...], Stat], cache: Path | None) -> Hashes:
-    """A file that was edited or replaced gets new hashes. One that has rotted keeps those that it had."""
+    """Hashes the files that are new, edited or replaced. One that has rotted keeps the hashes that it had."""
     known = recall(disk, cache, root) if cache else {}
     familiar = {old.tops for old in known.values()}
     hashes: Hashes = {}
@@ -54,7 +57,11 @@ def hash_files(disk: Disk, root: Path, entries: Mapping[tuple[str, ...], Stat], 
 
 
 def _is_another_file(old: Hashed, identity: tuple[int, int]) -> bool:
-    """Both must differ: exFAT numbers its inodes afresh at each mount, and chmod changes an inode."""
+    """Whether the file was replaced.
+
+    Both numbers must differ: exFAT numbers its inodes afresh at each mount, and chmod changes an inode's
+    time.
+    """
     return old.identity is not None and old.identity[0] != identity[0] and old.identity[1] != identity[1]
 
 
@@ -68,7 +75,7 @@ def _hash(disk: Disk, path: Path, entry: Stat) -> bytes:
 def load(disk: Disk, path: Path, kind: Any) -> Any:
     entry = disk.stat(path)
     stored = read_or_nothing(disk, path, 0, entry.size) if entry else b""
-    # A torn or rotted record must not change the link, so it is ignored.
+    # A torn or rotted record must not change the share URI, so it is ignored.
     if stored[:HASH] != hashlib.sha256(stored[HASH:]).digest():
         return None
     return msgspec.msgpack.decode(stored[HASH:], type=kind)
@@ -76,7 +83,7 @@ def load(disk: Disk, path: Path, kind: Any) -> Any:
 
 def save(disk: Disk, path: Path, record: object) -> None:
     body = msgspec.msgpack.encode(record)
-    # A full home costs only the hashing at the next start.
+    # If the home's disk is full, we lose only the time to hash again at the next start.
     with contextlib.suppress(OSError):
         for folder in reversed(path.parents):
             if not disk.stat(folder):

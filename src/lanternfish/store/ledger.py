@@ -47,7 +47,10 @@ class Ledger:
             database.executemany("DELETE FROM pieces WHERE piece = ?", [(piece,) for piece in pieces])
 
     def rest(self) -> None:
-        """Until it is next loaded or changed, it keeps no file open, and proofs are read without a lock."""
+        """Closes the database until it is next loaded or changed.
+
+        Meanwhile proofs are read without a lock.
+        """
         with self._lock:
             self._resting = True
             self._disconnect()
@@ -58,7 +61,10 @@ class Ledger:
             self._disconnect()
 
     def _peek(self, piece: int) -> bytes:
-        """Another command may be writing. At worst the proof is missing or wrong, and fails its check."""
+        """Reads a proof without the lock.
+
+        If another command is writing, at worst the proof fails its check.
+        """
         try:
             with contextlib.closing(self._disk.peek(self._path)) as database:
                 return _proof(database, piece)
@@ -78,7 +84,7 @@ class Ledger:
                 yield self._database
                 self._database.commit()
             except (OSError, sqlite3.DatabaseError) as error:
-                # When the disk is back, an old descriptor may lead nowhere.
+                # When the disk is back, an old file descriptor may lead nowhere.
                 self._disconnect()
                 if isinstance(error, OSError):
                     raise
@@ -87,7 +93,8 @@ class Ledger:
 
     def _connect(self) -> sqlite3.Connection:
         if self._disk.stat(self._path) and not self._sound():
-            # SQLite calls a read error corruption, so it is asked again once the files have been read.
+            # SQLite reports a read error as corruption. So we read the files ourselves, and then ask it
+            # again.
             for path in self._files():
                 offset = 0
                 while read_or_nothing(self._patience, path, offset, PIECE):

@@ -17,7 +17,7 @@ def mount_point(path: Path) -> str:
 
 
 def _listed() -> set[str]:
-    """Linux's list, since `ismount` cannot see a bind mount within one file system."""
+    """The mount points that Linux lists, since `ismount` cannot see a bind mount within one file system."""
     try:
         points = [line.split(b" ")[1] for line in _MOUNTS.read_bytes().splitlines()]
     except FileNotFoundError:

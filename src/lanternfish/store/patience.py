@@ -1,4 +1,4 @@
-"""Tells a read error that passes, such as a loose cable's, from a bad sector.
+"""Tells a transient read error, such as a loose cable's, from a bad sector.
 
 Taking the first for damage would drop good pieces, of which ours may be the last copy. Waiting for the second
 would hold a download up for ever.

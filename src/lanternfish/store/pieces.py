@@ -1,9 +1,9 @@
-"""The pieces of one download.
+"""The verified pieces of one download, on disk.
 
-The order of writes is the whole argument for crash safety: a piece's bytes and its files' names are synced,
-then the ledger records it, and only then is it reported. So the ledger never claims too much, and a restart
-believes it at once. What it cannot know is what has happened to the disk since, so no piece is published
-until this run has audited it: read it back, and checked it again.
+Crash safety rests on the order of writes: a piece's bytes and its files' names are synced, then the ledger
+records it, and only then is it reported. So the ledger never claims too much, and a restart believes it at
+once. What it cannot know is what has happened to the disk since, so no piece is published until this run has
+audited it: read it back, and checked it again.
 """
 
 import itertools
@@ -23,7 +23,10 @@ from lanternfish.store.update import Update
 
 
 class PieceStore:
-    """Made by `Destination.open`. `read` may run in any thread; the other calls run one at a time."""
+    """A download's store, made by `Destination.open`.
+
+    `read` may run in any thread. The other calls run one at a time.
+    """
 
     def __init__(
         self,
@@ -37,7 +40,7 @@ class PieceStore:
     ) -> None:
         self.manifest = manifest
         self.path = places.final
-        self.set_aside = places.set_aside  # where saved files are that had changed; it only grows
+        self.set_aside = places.set_aside  # the saved files that had changed, at their new places
         self.replaced: Path | None = None  # what is left of an earlier edition, once this one is saved
         self._update = update
         self._disk = disk
@@ -55,7 +58,7 @@ class PieceStore:
             self._held = PieceSet()
         self._unaudited = self._held.copy()
         self._checksums = Checksums(disk, manifest, places.path_of)
-        self._as_left: dict[int, Stat | None] = {}  # large files, to notice anybody else's writing
+        self._as_left: dict[int, Stat | None] = {}  # large files as we left them, to notice other writers
         drafts = self._take_stock()
         self._note(file for file in [*drafts, *places.in_view] if manifest.files[file].size > PIECE)
 
@@ -89,7 +92,8 @@ class PieceStore:
         spans = [part for piece in pieces for part in self.manifest.unpack(piece, parcels[piece])]
         drafts = {s.file: places.path_of(s.file) for s, _ in spans if s.file not in places.in_view}
         large = [file for file in drafts if files[file].size > PIECE]
-        # If somebody deleted one or cut it short, we are about to give it the right size, and holes.
+        # If somebody deleted or truncated one, our write would hide that, by giving it the right size with
+        # holes.
         self._doubt_changed(large)
         unnamed = [file for file in drafts if file not in self._named]
         folders = places.prepare(places.draft, unnamed) if unnamed else []
@@ -111,7 +115,10 @@ class PieceStore:
         self._doubt_large(self._held)
 
     def _doubt_large(self, pieces: Iterable[int]) -> None:
-        """Small files are left to `publish`. They can be too many to watch for other writers until then."""
+        """Marks pieces of large files for another audit.
+
+        Small files are left to `publish`, since they can be too many to watch for other writers until then.
+        """
         self._unaudited.update(filter(self.manifest.proof_size, pieces))
 
     def audit(self, pieces: Iterable[int]) -> list[int]:
@@ -127,7 +134,7 @@ class PieceStore:
         return damaged
 
     def forget(self, *suspects: int) -> list[int]:
-        """Forgets and returns those that fail a second reading. Their files leave view, to be mended."""
+        """Forgets and returns the pieces that fail a second reading. Their files go back to staging."""
         if not suspects:
             return []
         # The disk may have been away for the first reading, and be back by now.
@@ -142,7 +149,7 @@ class PieceStore:
             leaving = [f for f in sorted(files & self._places.in_view) if not self._small_and_sound(f)]
             # The draft will be a copy, which nobody has read back.
             self._as_left.update(dict.fromkeys(f for f in leaving if self.manifest.files[f].size > PIECE))
-            # First, because a file in view that the ledger does not vouch for is taken for somebody else's.
+            # This comes first: a published file that the ledger does not list is taken for somebody else's.
             self._places.take_back(leaving)
         # One that was saved earlier and is not chosen now returns too, if its pieces are fetched anyway.
         if unchosen := [file for file in leaving if file not in self._files]:
@@ -160,13 +167,16 @@ class PieceStore:
         return bool(self._update and self._update.earlier())
 
     def _refuse_if_superseded(self) -> None:
-        """What looks like damage to our files may be another edition, saved under the same name since."""
+        """Refuses to mend files that differ because another edition was saved under the same name."""
         latest = saved_at(self.path, self._disk) if self._disk.stat(self.path) else None
         if latest and latest.manifest.uri != self.manifest.uri and not self._update:
             raise self._places.occupied(self.path)
 
     def _small_and_sound(self, index: int) -> bool:
-        """Files that merely share a piece with a damaged one stay where they are."""
+        """Whether a small file is intact.
+
+        One that merely shares a piece with a damaged file stays in place.
+        """
         _, size, root = self.manifest.files[index]
         if size > PIECE:
             return False
@@ -187,7 +197,7 @@ class PieceStore:
         self._unaudited.update(self._held.among(self.manifest.pieces_of(file)))
 
     def publish(self) -> Path:
-        """Brings the chosen files into view. Raises Damaged, naming them, if pieces must be fetched again."""
+        """Gives the chosen files their final names. Raises Damaged if pieces must be fetched again."""
         require(self._disk, self._staging)
         places, files = self._places, self.manifest.files
         with self._moving:

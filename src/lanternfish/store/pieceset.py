@@ -36,7 +36,7 @@ class PieceSet(Set[int]):
         return twin
 
     def among(self, pieces: Iterable[int]) -> list[int]:
-        """Those of them that are in this set."""
+        """Those of these pieces that are in this set."""
         return [piece for piece in pieces if piece in self]
 
     def update(self, pieces: Iterable[int]) -> None:

@@ -1,8 +1,8 @@
 """Where each file of a download is: in the staging folder while it is unfinished, or under its own name.
 
-A file that has been in view is never written to again: it may be open in an editor, or have another name
-elsewhere. It gets there by a rename once it is whole and synced. If it is found damaged, which may be
-somebody's edit, the file itself is set aside, and a copy of it becomes the draft.
+A file under its own name is "in view". One that has been in view is never written to again: it may be open in
+an editor, or have another name elsewhere. It gets there by a rename once it is whole and synced. If it is
+found damaged, which may be somebody's edit, the file itself is set aside, and a copy of it becomes the draft.
 """
 
 import contextlib
@@ -17,7 +17,7 @@ from lanternfish.store.patience import Patience
 from lanternfish.store.saved import saved_at
 from lanternfish.store.source import REPLACED, StoreError, read_or_nothing
 
-# With a file's number, this names a marker: while that file is still in view, its draft is only a copy.
+# The prefix of a marker's name. While the marked file is still in view, its draft is only a copy.
 _LEAVING = "leaving-"
 
 
@@ -71,7 +71,7 @@ class Places:
         return StoreError(f"{shown(path)} holds other data; move it away, or choose another folder{advice}")
 
     def prepare(self, root: Path, files: Iterable[int]) -> list[Path]:
-        """Makes the folders that these files need, and returns all those whose sync secures their names."""
+        """Makes the folders that these files need. Returns those to sync to make their names durable."""
         folders = self.folders(root, files)
         for folder in folders[1:]:
             self._disk.make_folder(folder)
@@ -119,7 +119,10 @@ class Places:
             self.settle()
 
     def settle(self) -> None:
-        """Ends a taking back: it is undone if the file is still in view, and otherwise made durable."""
+        """Finishes an interrupted `take_back`.
+
+        It is undone if the file is still in view, and otherwise made durable.
+        """
         disk, staging = self._disk, self.draft.parent
         for name in disk.names(staging):
             if not (marker := re.fullmatch(f"{_LEAVING}([0-9]+)", name)):
@@ -154,7 +157,7 @@ class Places:
             raise
 
     def _roots_aside(self, file: int) -> list[Path]:
-        """Those under which versions of this file have been set aside, and then the first that is free."""
+        """The folders that hold earlier versions of this file, and then the first that is free."""
         staging = self.draft.parent
         roots: list[Path] = []
         while not roots or self._disk.stat(self.under(roots[-1], file)):

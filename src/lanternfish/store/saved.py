@@ -29,7 +29,7 @@ class Holding:
 
 
 def staging_name(uri: ShareUri) -> str:
-    # Paths turn up in error messages, so this must not give the link away.
+    # Paths turn up in error messages, so this must not reveal the share URI.
     return hashlib.sha256(b"lanternfish workshop" + uri.info_hash).hexdigest()[:32]
 
 
@@ -38,7 +38,7 @@ def stored_format(disk: Disk, staging: Path) -> int:
 
 
 def check_format(disk: Disk, staging: Path) -> None:
-    """A later release's ledger would look damaged to us, and be begun again."""
+    """Refuses a later release's staging folder, whose ledger we would mistake for a damaged one."""
     if stored_format(disk, staging) > FORMAT:
         raise StoreError(
             f"a download in {shown(staging.parent.parent)} was last used by a newer Lanternfish, and has been"
@@ -47,7 +47,7 @@ def check_format(disk: Disk, staging: Path) -> None:
 
 
 def note_saved(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[int]) -> None:
-    """One byte for each file. They only ever turn from 0 to 1, so a torn write does no harm."""
+    """Records the saved files, one byte each. They only turn from 0 to 1, so a torn write does no harm."""
     path, count = staging / "saved", len(manifest.files)
     marks = bytearray(map(bool, read_or_nothing(disk, path, 0, count).ljust(count, b"\0")))
     for file in files:
@@ -63,7 +63,7 @@ def saved_at(path: Path, disk: Disk = LOCAL, *, since: int = 0) -> Holding | Non
 
 
 def saved_in(folder: Path, disk: Disk = LOCAL, since: int = 0) -> Iterator[Holding]:
-    """The latest first."""
+    """The downloads that were saved in a folder, the latest first."""
     for record in records_in(folder, disk):
         if not record.saved or record.saved <= since or stored_format(disk, record.path) > FORMAT:
             continue
@@ -83,7 +83,7 @@ class Record:
     saved: int | None  # when, in ns
 
     def manifest(self) -> Manifest | None:
-        """The folder is named after the link, so this is checked against the link."""
+        """The stored manifest, if it matches the folder's name, which comes from the share URI."""
         encoded = read_or_nothing(self.disk, self.path / "manifest", 0, MAX_MANIFEST)
         return Manifest(encoded) if staging_name(ShareUri.of(encoded)) == self.path.name else None
 
@@ -92,7 +92,7 @@ class Record:
 
 
 def records_in(folder: Path, disk: Disk = LOCAL) -> list[Record]:
-    """The latest to be saved first, and last those that never were."""
+    """A folder's download records: the latest to be saved first, and last those that never were."""
     parent, records = folder / STAGING, []
     entry = disk.stat(parent)
     for name in disk.names(parent) if entry and entry.kind is not Kind.FILE else []:

@@ -23,7 +23,7 @@ MAX_NAMED = 1000  # in a refusal; the rest are counted
 
 @dataclass(frozen=True, slots=True)
 class Rules:
-    """An owner's choices for one path. None keeps to the last choice, so a forgotten flag leaks nothing."""
+    """An owner's choices for one path. None keeps the last choice, so a forgotten flag leaks nothing."""
 
     hidden: bool | None = None
     exclude: tuple[str, ...] | None = None
@@ -34,7 +34,7 @@ class Rules:
         return Rules(*(old if new is None else new for new, old in pairs))
 
     def excludes(self, parts: Parts) -> bool:
-        """A pattern is tried, in any case, on each name in the path and on the path to each of them."""
+        """Whether a pattern matches, ignoring case, any name in the path or the path to any of them."""
         patterns = [likeness(one.removeprefix("./").strip("/")) for one in self.exclude or () if one]
         return any(
             fnmatchcase(text, pattern) or text == pattern
@@ -68,7 +68,7 @@ def remember_rules(disk: Disk, cache: Path, root: Path, rules: Rules) -> None:
 
 @dataclass(slots=True)
 class Selection:
-    """A folder that is left out is named once, and not looked into."""
+    """The files to share, and those left out. A folder that is left out is named once, and not entered."""
 
     files: dict[Parts, Stat] = field(default_factory=dict)
     hidden: list[Parts] = field(default_factory=list)
@@ -101,7 +101,8 @@ def select(disk: Disk, root: Path, rules: Rules) -> Selection:
         if entry.kind is Kind.FILE:
             selection.files[parts] = entry
         elif entry.kind is Kind.OTHER:
-            # Following a link could publish something private, and skipping it unasked would lose something.
+            # Following a symbolic link could publish something private, and skipping it unasked would lose
+            # something.
             selection.unacceptable[parts] = "is a link or a device"
         else:
             taken: dict[str, str] = {}

@@ -29,7 +29,7 @@ class Changes:
 
 class SharedPath:
     def __init__(self, disk: Disk, root: Path, name: str, hashes: Hashes) -> None:
-        """Reads nothing."""
+        """Takes hashes that are known already, and reads nothing."""
         self.path = root
         self.left_out = Selection()
         self._disk = disk
@@ -63,7 +63,7 @@ class SharedPath:
         # Bad names are refused now, and not after hours of hashing.
         _describe(root, name, [File(parts or (name,), 0, b"") for parts in entries], () not in entries)
         hashes = hash_files(disk, root, entries, cache)
-        del entries  # with 100,000 files, it would otherwise set the peak of memory
+        del entries  # with 100,000 files, keeping it would raise the peak of memory
         shared_path = cls(disk, root, name, hashes)
         shared_path.left_out = selection
         return shared_path
@@ -94,7 +94,10 @@ class SharedPath:
         return parcel
 
     def changes(self) -> Changes:
-        """Reads only files whose dates have changed, and those once. Rot shows when a piece is asked for."""
+        """Finds changed files, reading only those whose dates differ.
+
+        Rot is found when a piece is asked for.
+        """
         self._require_disk()
         missing, edited = [], []
         for index, file in enumerate(self.manifest.files):

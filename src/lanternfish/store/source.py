@@ -11,7 +11,7 @@ from lanternfish.store.patience import Patience
 
 # Unfinished downloads and their records live in a folder of this name, beside the finished ones.
 STAGING = ".lanternfish"
-REPLACED = "replaced"  # in that one: saved files as they were found, before they were mended
+REPLACED = "replaced"  # inside it: saved files as they were found, before they were mended
 
 # These say that one file is gone or unreadable. Any other error is the machine's, and may pass.
 DAMAGE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.EIO, errno.EBADMSG})
@@ -34,10 +34,10 @@ class Source(Protocol):
     def manifest(self) -> Manifest: ...
 
     def pieces(self) -> Set[int]:
-        """Those that are held."""
+        """The pieces that are held."""
 
     def read(self, piece: int) -> bytes:
-        """A parcel that has just been checked. Raises Damaged. Several threads may read at once."""
+        """Reads a parcel and checks it. Raises Damaged. Several threads may read at once."""
 
 
 def read_parcel(
@@ -45,7 +45,7 @@ def read_parcel(
 ) -> bytes | None:
     contents = []
     for file, offset, size in manifest.spans(piece):
-        # Asking for a byte past the end shows up a file that has grown.
+        # Asking for a byte past the end detects a file that has grown.
         past_end = offset + size == manifest.files[file].size
         contents.append(read_or_nothing(disk, path_of(file), offset, size + past_end))
     return manifest.pack(piece, proof, contents)
@@ -88,6 +88,6 @@ def read_exactly(disk: Disk, path: Path, offset: int, size: int) -> bytes:
 
 
 def require(disk: Disk, landmark: Path) -> None:
-    """Tells a disk that has gone, which is waited for, from files that have gone, which are damage."""
+    """Raises if the disk has gone. A missing disk is waited for, while missing files are damage."""
     if not disk.stat(landmark):
         raise OSError(errno.ENODEV, "the folder or its disk has gone", str(landmark))
