@@ -1,4 +1,4 @@
-"""Jobs that must get done although the disk may be full or away for a while."""
+"""Runs jobs that must get done, although the disk may be full or away for a while."""
 
 import errno
 from collections.abc import Callable
@@ -41,7 +41,7 @@ class DiskQueue:
                 return
             if isinstance(error, StoreError):
                 self._on_refused(str(error), now)
-            elif not isinstance(error, OSError):  # a fault of ours, which must cost no other download
+            elif not isinstance(error, OSError):  # a bug of ours, which must fail only this download
                 self._on_refused(f"Storing this collection failed unexpectedly: {error!r:.200}", now)
             else:
                 advice = _ADVICE.get(error.errno or 0, "make room or reconnect the disk")

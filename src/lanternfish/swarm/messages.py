@@ -103,7 +103,7 @@ def coarse(fair_rate: float) -> int:
 
 @dataclass(frozen=True, slots=True)
 class Hello:
-    """Rides in the introduction, so that the seeder can start without waiting a round trip."""
+    """Sent in the introduction, so that the seeder can start without waiting a round trip."""
 
     token: bytes  # the same on one download's connections to one seeder, and unrelated to any other
     fair_rate: int  # the most that the downloader expects of this connection, in cells a second
@@ -128,14 +128,17 @@ EVERYTHING = -1  # the set of all numbers
 
 
 def write_greeting(held: int, manifest: bytes = b"") -> bytes:
-    """Always of one length, since the rendezvous point sees that. A tiny manifest replaces the padding."""
+    """Encodes a greeting.
+
+    It always has one length, since the rendezvous point sees that. A tiny manifest replaces the padding.
+    """
     enclosure = manifest if len(manifest) < GREETING_SIZE else b""
     greeting = b"\1" + enclosure if held == EVERYTHING else b"\0" + write_set(held, WORDS_IN_GREETING)[0]
     return greeting.ljust(GREETING_SIZE, b"\0")
 
 
 def read_enclosure(greeting: bytes, uri: ShareUri) -> bytes:
-    """Only the link's hash can tell whether this is the manifest."""
+    """The bytes of a greeting that may be the manifest. Only the info hash can tell whether they are."""
     return greeting[1 : 1 + uri.manifest_size]
 
 

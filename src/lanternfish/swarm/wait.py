@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 @dataclass(frozen=True, slots=True)
 class Wait:
-    """Two are equal if they give the same reason, which is then not reported again."""
+    """The reason for a wait. Two are equal if they give the same reason, which is then reported once."""
 
     stage: str
     cause: str

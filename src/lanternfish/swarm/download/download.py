@@ -1,4 +1,4 @@
-"""One download, from a link to files on disk: what has been kept, what is still to fetch, and what to say."""
+"""One download, from a share URI to files on disk: what is stored, what is missing, and what to report."""
 
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import asdict
@@ -47,15 +47,15 @@ class Download:
         files: Collection[int] | None,
     ) -> None:
         self.uri = uri
-        self.labels: dict[str, str] = {}  # added to each report, since a node may fetch one link twice
+        self.labels: dict[str, str] = {}  # added to each report, since a node may fetch one collection twice
         self.manifest: Manifest | None = None
         self.store: PieceStore | None = None
         self.seeding: Seeding | None = None
         self.held = PieceSet()
         self.saved: Path | None = None
         self.closed = False
-        self.bell: Timer | None = None  # its owner's, which is set off whenever there is news
-        self.active_at = now  # when it was last seen to wait for anything but seeders
+        self.bell: Timer | None = None  # the owner's timer, which is fired whenever there is news
+        self.active_at = now  # when it last progressed, or waited for anything but seeders
         self.verified_bytes = self.total_bytes = 0
         self._host = host
         self._destination = destination
@@ -85,18 +85,18 @@ class Download:
         self._disk_queue.run(destination.stored_manifest, self._on_stored_manifest)
 
     def choose(self, files: Collection[int] | None, now: float) -> None:
-        """Goes on from the manifest, in a download that began with no files."""
+        """Chooses the files, in a download that began with none and has its manifest."""
         assert self.manifest and self._files is not None and not self._files
         self._files, self._moved_at = files, now
         self._disk_queue.run(partial(self._open, self.manifest), self._on_open)
 
     def prefer(self, pieces: Iterable[int], now: float) -> None:
-        """These are fetched before any others, in order."""
+        """Has these pieces fetched before any others, in order."""
         if self.fetch:
             self.fetch.prefer(pieces)
 
     def is_throttled(self, now: float) -> bool:
-        """The user's own limit is why nothing more is being asked for."""
+        """Whether the user's own limit is why nothing more is being asked for."""
         return self._throttle.left(now) <= 0
 
     def status(self, now: float) -> dict[str, Any]:
@@ -138,7 +138,7 @@ class Download:
             try:
                 return Manifest.parse(encoded, self.uri)
             except BadManifest as error:
-                # It matches the link, so every seeder would send the same.
+                # It matches the share URI, so every seeder would send the same.
                 raise StoreError(f"This collection is refused: {error}") from error
 
         self._disk_queue.run(parse, self._on_manifest)
@@ -216,7 +216,7 @@ class Download:
             self.seeding.lose(bits.of(pieces))
 
     def on_sound(self, pieces: list[int], now: float) -> None:
-        """They could not be served, and yet have passed a second reading."""
+        """Called for pieces that failed while being served, and then passed a second reading."""
         if self.seeding:
             self.seeding.gain(bits.of(pieces), now)
 
@@ -260,7 +260,7 @@ class Download:
         self._rate += ((chunks - self._chunks_seen) * CHUNK / WATCH_INTERVAL - self._rate) / 2
         if chunks != self._chunks_seen:
             self._chunks_seen, self._moved_at = chunks, now
-        # Chunks count, since on a thin line a manifest or a piece can take minutes to become whole.
+        # Chunks count as progress, since on a slow line a manifest or a piece can take minutes to arrive.
         all_here = self.store is not None and self.verified_bytes == self.total_bytes
         if self._moved_at == now or all_here or self.is_throttled(now):
             self.active_at = now

@@ -1,4 +1,4 @@
-"""The two times at which waiting costs more than asking twice: the end of a download, and a player's jump."""
+"""Duplicate requests, for when waiting would cost more: in the endgame, and when a player seeks."""
 
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection
@@ -20,9 +20,9 @@ RUSH_TIME = 1.5
 
 
 def end_game(table: RequestTable, connections: list[DownloadConnection], copies: bool, now: float) -> None:
-    """Everything has been started.
+    """Rebalances the work once every parcel has been started, so that the last chunk arrives soonest.
 
-    What matters now is when the last chunk arrives. Fastest connection first.
+    `connections` has the fastest first.
     """
     missing = sum(partial_piece.missing.bit_count() for partial_piece in table.open.values())
     last_gasp = missing <= LAST_GASP_CHUNKS + LAST_GASP * sum(connection.rate for connection in connections)
@@ -61,7 +61,10 @@ def _help(
 
 
 def rush(table: RequestTable, connections: list[DownloadConnection], awaited: list[int], now: float) -> None:
-    """Acts only after a jump: in steady play, what the player needs next was started long ago."""
+    """Asks for a player's next parcels several times over.
+
+    It acts only after a seek: in steady play, those parcels were started long ago.
+    """
     if table.throttle.rate is not None:
         return  # the copies would use up what the limit allows
     room = {

@@ -1,6 +1,6 @@
-"""Gets parcels from the swarm: joins a connection pool to a schedule, and has what arrives checked.
+"""Gets parcels from the swarm: joins a connection pool to a scheduler, and has what arrives verified.
 
-Nothing leaves here unless it matches the link.
+Nothing leaves here unless it matches the share URI.
 """
 
 import hashlib
@@ -26,7 +26,8 @@ REVIEW_INTERVAL = 0.3
 # A manifest this small is asked for in every invitation, which saves a round trip.
 SMALL_MANIFEST = 16 * CHUNK
 
-# When a manifest from several seeders is wrong, they get turns alone: this long, and then twice as long.
+# When a manifest from several seeders is wrong, each in turn is asked for all of it. A turn lasts this long,
+# and doubles whenever it runs out.
 FIRST_TURN = 20.0
 
 
@@ -134,7 +135,8 @@ class Fetch:
             self.pool.review(self.table.parcels_left * MAX_PARCEL // CHUNK, now)
         if self._turn and self._manifest_parts is not None:
             self._give_turns(now)
-        # Every connection brings a small manifest anyway, and more copies would use up its relays' credit.
+        # Every connection brings a small manifest anyway, and more copies would use up its credit in the
+        # relays' fair queues.
         self._scheduler.endgame_allowed = not self.wants_manifest() and self.pool.affords_copies(now)
         self._scheduler.assign(self.pool.connections, now)
 
@@ -182,7 +184,7 @@ class Fetch:
         if encoded is not None:
             self._on_manifest(encoded, now)
             return
-        # A manifest has one hash, so a wrong one names its sender only if it had just one.
+        # A manifest has one hash, so a wrong one identifies the liar only if it had just one sender.
         self._host.drops["wrong manifest"] += 1
         senders = list(dict.fromkeys(sender for part in parts for sender in part.senders if sender))
         if len(senders) == 1:

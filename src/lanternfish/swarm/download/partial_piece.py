@@ -5,7 +5,7 @@ from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.messages import chunk_count
 from lanternfish.wire.sizes import CHUNK
 
-# Chunks kept as evidence from failed checks. Beyond this the oldest are forgotten.
+# Chunks kept as evidence from failed checks, to find a liar. Beyond this the oldest are forgotten.
 MAX_SUSPECTS = 512
 
 
@@ -30,13 +30,13 @@ class PartialPiece:
         self.senders: list[PeerState | None] = [None] * count
         self.missing = bits.first(count)
         self.free = self.missing  # missing, and not expected from anyone
-        self.connections: list[DownloadConnection] = []  # that have been asked for some of it
+        self.connections: list[DownloadConnection] = []  # those that were asked for some of it
         self.tainted = False
         self.suspects: list[tuple[int, PeerState, bytes]] = []
 
     @property
     def untouched(self) -> bool:
-        """Nothing has arrived, and nothing is expected."""
+        """Whether nothing has arrived, and nothing is expected."""
         asked = any(self.number in connection.asked for connection in self.connections)
         return not asked and not self.tainted and self.free == bits.first(len(self.chunks))
 
@@ -63,5 +63,5 @@ class PartialPiece:
         return guilty
 
     def liars(self) -> list[PeerState]:
-        """Once the parcel has passed its check: who sent something else before."""
+        """The peers whose earlier chunks differed, once the parcel has been verified."""
         return [sender for i, sender, chunk in self.suspects if chunk != self.chunks[i]]

@@ -8,7 +8,8 @@ from lanternfish.swarm.download.connection import PeerState
 # At the limit, a new peer takes the place of the unused one that failed most.
 MAX_PEERS = 256
 
-# After failing to answer, a peer is left alone for twice as long each time, unless we have nobody else.
+# After failing to answer, a peer is left alone for twice as long each time, and only briefly if we have
+# nobody else.
 MAX_REST = 60.0
 MAX_REST_WHEN_STRANDED = 3.0
 MAX_FAILURES = 6  # more are not counted, since the rest is then at its longest
@@ -17,7 +18,7 @@ LATELY = 1.0  # a peer that delivered this recently is alive
 
 class PeerList:
     def __init__(self, on_forgotten: Callable[[bytes], None]) -> None:
-        """`on_forgotten` gets the key of a peer that had to make way before it was tried."""
+        """`on_forgotten` gets the key of a peer that was evicted before it had been tried."""
         self._on_forgotten = on_forgotten
         self.peers: dict[bytes, PeerState] = {}
         self.own_key = b""
@@ -42,14 +43,15 @@ class PeerList:
         return self.peers.setdefault(descriptor.key, PeerState(descriptor))
 
     def unanswered(self, peer: PeerState, now: float) -> None:
-        # Invitations that went out together fail together. And if it still delivers, the path failed.
+        # Invitations that went out together count as one failure. If the peer still delivers, the path failed
+        # and not the peer.
         alive = any(connection.silence(now) < LATELY for connection in peer.connections)
         if now >= peer.rest_until and not alive:
             peer.failures = min(peer.failures + 1, MAX_FAILURES)
             peer.rest_until = now + min(MAX_REST, 2**peer.failures - 1)
 
     def available(self, stranded: bool, now: float) -> list[PeerState]:
-        """Those that may be sent an invitation. A `stranded` download has no connection to anybody."""
+        """The peers that may be sent an invitation. A `stranded` download has no connection to anybody."""
         return [peer for peer in self.peers.values() if _is_available(peer, stranded, now)]
 
 

@@ -1,4 +1,4 @@
-"""Which parcel to start next."""
+"""The piece picker: a player's pieces first, then the rarest, or in order if there is no swarm."""
 
 from collections.abc import Iterable
 from functools import reduce
@@ -15,7 +15,7 @@ class Picker:
     def __init__(self, random: Random, seeding: bool) -> None:
         self.unstarted = 0
         self.preferred = 0
-        self.in_swarm = 0  # held by a peer that is still downloading
+        self.in_swarm = 0  # the parcels that are held by a peer which is still downloading
         self._random = random
         self._seeding = seeding
         self._held_by_more_than = [0] * RARITY_LEVELS
@@ -24,7 +24,7 @@ class Picker:
         """Counts the holders of every piece at once: each level is one bit of a unary counter."""
         levels = [0] * RARITY_LEVELS
         for has in holdings:
-            if self.unstarted & ~has:  # whoever has all that we need makes nothing rarer than the rest
+            if self.unstarted & ~has:  # a peer that has all we need makes no piece rarer than another
                 carry = has
                 for level in range(RARITY_LEVELS):
                     levels[level], carry = levels[level] | carry, levels[level] & carry
@@ -42,7 +42,7 @@ class Picker:
         if urgent := candidates & self.preferred:
             return bits.lowest(urgent)
         if not self._seeding and not self._held_by_more_than[0]:
-            return bits.lowest(candidates)  # no swarm to keep diverse, and disks like order
+            return bits.lowest(candidates)  # no swarm needs variety, and disks write faster in order
         for common in self._held_by_more_than:
             if rare := candidates & ~common:
                 return bits.any_of(rare, self._random)

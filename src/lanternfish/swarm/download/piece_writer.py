@@ -1,4 +1,4 @@
-"""A download's dealings with its store, off the network loop: commit, audit, publish.
+"""Commits, audits and publishes a download's pieces, off the network loop.
 
 It does one thing at a time. When the disk fails it keeps what it was given, says so, and tries again.
 """
@@ -22,10 +22,10 @@ MAX_COMMIT = 24
 # Pieces are read back between commits, this many at a time.
 AUDIT_BATCH = 64
 
-# Reading back begins when a disk this slow would finish together with the download. Pieces a second.
+# The audit begins when a disk this slow, in pieces a second, would finish together with the download.
 SLOW_DISK = 400
 
-# If the download then outlasts the reading by this much, and twice that disk's time, all is read again.
+# The audit is repeated if the download outlasts it by this long, plus twice that slow disk's reading time.
 FRESH_FOR = 5.0
 
 
@@ -62,7 +62,7 @@ class PieceWriter:
         self._checked: dict[int, bytes] = {}  # bounded by the request table, which counts these as in memory
         self._suspected: list[int] = []
         self._audited = False
-        self._fresh_until = -math.inf  # of the last reading back; infinite while that is under way
+        self._fresh_until = -math.inf  # when the last audit expires; infinite while one is under way
         self._fetched = 0  # pieces, in this run
         self._began_at = math.inf
         self._saved = False
@@ -80,7 +80,7 @@ class PieceWriter:
         self._timer.set_by(now)
 
     def forget(self, piece: int, now: float) -> None:
-        """The piece was found damaged while it was being served."""
+        """Notes that a piece was found damaged while it was being served."""
         self._suspected.append(piece)
         self._timer.set_by(now)
 
@@ -125,7 +125,7 @@ class PieceWriter:
 
     def _on_committed(self, pieces: list[int], _: None, now: float) -> None:
         self._fetched += len(pieces)
-        self._audited &= now > self._fresh_until  # once reading back has begun, it keeps up
+        self._audited &= now > self._fresh_until  # once the audit has begun, new pieces are audited too
         self._lacking.difference_update(pieces)
         self._owner.on_durable(pieces, now)
         self.proceed(now)

@@ -1,4 +1,4 @@
-"""Echoes single cells off a seeder, to show what a quiet circuit experiences."""
+"""Echoes single cells off a seeder, to measure a quiet circuit's round trip."""
 
 from dataclasses import asdict
 

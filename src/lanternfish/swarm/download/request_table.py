@@ -1,7 +1,7 @@
 """The parcels that are under way, and who has been asked for which of their chunks.
 
-It keeps the books and makes no choices. Every chunk that a connection has been asked for belongs to an open
-parcel.
+It only keeps records: the scheduler makes the choices. Every chunk that a connection has been asked for
+belongs to an open parcel.
 """
 
 from collections.abc import Callable
@@ -21,7 +21,7 @@ class RequestTable:
     def __init__(self, picker: Picker, throttle: Throttle, size_of: Callable[[int], int]) -> None:
         self.picker = picker
         self.throttle = throttle
-        self.only: PeerState | None = None  # if set, nobody else is asked or heard
+        self.only: PeerState | None = None  # if set, only this peer is asked, or believed
         self.open: dict[int, PartialPiece] = {}  # oldest first
         self.with_free: dict[int, PartialPiece] = {}
         self.received_chunks = 0
@@ -57,7 +57,10 @@ class RequestTable:
     def receive(
         self, connection: DownloadConnection, number: int, index: int, chunk: bytes
     ) -> PartialPiece | None:
-        """Returns the parcel if it is now whole. Once it has been checked, `finish` or `reopen` it."""
+        """Takes a chunk, and returns its parcel if that is now whole.
+
+        Once the parcel has been verified, the caller must `finish` or `reopen` it.
+        """
         bit = 1 << index
         if (asked_at := connection.asked_at.get(number, 0)) > connection.served_up_to:
             connection.served_up_to = asked_at
@@ -66,7 +69,7 @@ class RequestTable:
         if partial_piece is None or not partial_piece.missing & bit:
             self.wasted_chunks += 1
             return None
-        # A chunk that crossed its cancellation is welcome, except where we are hunting a liar.
+        # A chunk that was cancelled too late is still used, except while we are looking for a liar.
         if not asked and (partial_piece.tainted or self.only):
             return None
         connection.delivered += 1
@@ -87,14 +90,14 @@ class RequestTable:
         return partial_piece
 
     def finish(self, count: int = 1) -> None:
-        """That many whole parcels have left memory."""
+        """Notes that this many whole parcels have left memory."""
         self._in_memory -= count
 
     def reopen(self, partial_piece: PartialPiece) -> None:
         self.open[partial_piece.number] = self.with_free[partial_piece.number] = partial_piece
 
     def cover_for(self, connection: DownloadConnection) -> None:
-        """The connection may yet deliver, but nothing waits for it any longer."""
+        """Lets others be asked for a silent connection's chunks, without cancelling them there."""
         for number, chunks in connection.asked.items():
             self._set_free(self.open[number], chunks, connection)
 
@@ -103,7 +106,7 @@ class RequestTable:
         connection.cancel(number, chunks)
         self._set_free(partial_piece, chunks, connection)
         if partial_piece.untouched:
-            # By the time somebody has room for it, it may no longer be the rarest.
+            # It goes back to the picker, since it may not be the rarest by the time a connection has room.
             del self.open[number], self.with_free[number]
             self._in_memory -= 1
             self.picker.unstarted |= 1 << number

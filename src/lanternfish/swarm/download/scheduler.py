@@ -24,8 +24,8 @@ YOUTH_DEPTH = 2.0
 OVERLOADED = 3.0
 OVERDUE = 3.0
 
-# A slow connection acknowledges only every several seconds, and repairs a loss no sooner. That is too long to
-# wait for the last few chunks of a parcel.
+# A slow connection acknowledges only every several seconds, and repairs a loss no sooner. So it acknowledges
+# early when a parcel lacks only this many chunks.
 STRAGGLERS = 6
 
 
@@ -33,20 +33,20 @@ class Scheduler:
     def __init__(self, table: RequestTable) -> None:
         self.endgame_allowed = True
         self.thrifty = False  # nothing is asked for twice merely to save time
-        self.awaited: list[int] = []  # by a player, in the order of its need
+        self.awaited: list[int] = []  # the parcels that a player waits for, in order
         self._table = table
 
     def assign(self, connections: list[DownloadConnection], now: float) -> None:
-        """Brings every connection's work up or down to what suits it now."""
+        """Brings every connection's outstanding requests up or down to its depth."""
         healthy = []
         for connection in connections:
             if connection.outstanding and connection.silence(now) > 1:
                 self._table.cover_for(connection)
-                connection.fed_at = now  # it lacks no work, and must not keep others to its peer away
+                connection.fed_at = now  # it is silent but not starved, so its peer may get other connections
             elif self._table.only in (None, connection.peer):
                 healthy.append(connection)
         if healthy:
-            # Until a connection has delivered something, its rate is only a hope.
+            # Until a connection has delivered something, its rate is only a guess, so it comes last.
             self._share_out(
                 sorted(healthy, key=lambda connection: (not connection.delivered, -connection.rate)), now
             )
@@ -87,7 +87,8 @@ class Scheduler:
                     return  # its peer has nothing that we need
                 break
             chunks = partial_piece.free & ~connection.asked.get(partial_piece.number, 0)
-            # A tainted one goes to one connection, so that a second failure names it.
+            # A parcel that failed its check goes to one connection, so that a second failure identifies the
+            # liar.
             if not partial_piece.tainted:
                 bite = max(MIN_BITE, depth - connection.outstanding, connection.rate * BITE_TIME)
                 bite = min(bite, connection.max_outstanding - connection.outstanding)
@@ -98,7 +99,7 @@ class Scheduler:
     def _work_for(self, connection: DownloadConnection) -> PartialPiece | None:
         table, picker, has = self._table, self._table.picker, connection.peer.has
         if connection.peer.irreplaceable and (rarities := has & ~picker.in_swarm) & picker.unstarted:
-            has = rarities | has & picker.preferred  # its time is too precious for what others have
+            has = rarities | has & picker.preferred  # ask it only for what no other peer has
         begun = [
             partial_piece
             for number, partial_piece in table.with_free.items()
@@ -109,16 +110,14 @@ class Scheduler:
                 return min(urgent, key=lambda partial_piece: partial_piece.number)
             if preferred & picker.unstarted and table.has_room:
                 begun = []
-        if begun:  # the nearest to done, or many would be half done for a long time and none whole
+        if begun:  # the nearest to done first, so that pieces get finished
             return min(begun, key=lambda partial_piece: partial_piece.free.bit_count())
         if table.has_room and (picked := picker.choose(has)) is not None:
             return table.start(picked)
         return None
 
     def _try_out(self, connection: DownloadConnection, now: float) -> None:
-        """Lets a new connection show that it delivers, even if others that have not done so hold all the
-        work.
-        """
+        """Gives a new connection a few chunks, even if other unproven connections hold all the work."""
         if connection.delivered or connection.outstanding:
             return
         for number, partial_piece in self._table.open.items():
@@ -138,7 +137,11 @@ class Scheduler:
 
 
 def _depth(connection: DownloadConnection, now: float, slack: float = 1) -> float:
-    """Only the part that grows with the rate gets slack: the rest is ten seconds' work in a crowd."""
+    """How many chunks a connection should have outstanding.
+
+    `slack` applies only to the part that grows with the rate. On a crowded network the rest is already ten
+    seconds' work.
+    """
     young = now < connection.opened_at + YOUTH_IN_ROUND_TRIPS * connection.receiver.rtt
     in_transit = connection.rate * connection.horizon - CHUNKS_PER_ACK
     return in_transit * slack * (YOUTH_DEPTH if young else 1) + CHUNKS_PER_ACK

@@ -1,6 +1,6 @@
 """Finds out whether somebody else really has a collection, by fetching a few pieces drawn at random.
 
-Descriptors and greetings can be invented by anybody with the link. Pieces cannot.
+Anybody with the share URI can forge descriptors and greetings, but not pieces.
 """
 
 from collections.abc import Callable
@@ -13,7 +13,7 @@ from lanternfish.swarm.download.fetch import Fetch
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.messages import manifest_parts
 
-SAMPLE = 16  # pieces: 4 MB at most, which a liar who has half of them passes once in 65,000 tries
+SAMPLE = 16  # pieces, or 4 MB at most. A liar who has half of them passes once in 65,000 tries
 PATIENCE = 120.0
 REVIEW_INTERVAL = 0.5
 

@@ -15,15 +15,15 @@ from lanternfish.transport import Sender
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.sizes import CHUNK
 
-# An honest downloader has far fewer requests open; one that goes beyond loses the connection.
+# An honest downloader has requests open for far fewer parcels; one that goes beyond loses the connection.
 MAX_WANTED_PARCELS = 1024
 
 # Chunks are cut this far ahead of the pace, so that the sender never waits for the disk.
 READ_AHEAD = 0.15
 MIN_READ_AHEAD = 24
 
-# News of holdings takes a cell from content on every relay of the path. A downloader that has work for
-# us can wait for it; one that has none is waiting for exactly this.
+# Each HAVE takes a cell from content at every relay of the path, so they are batched. A downloader with
+# requests open can wait longer. One without is waiting for exactly this news.
 NEWS_WHEN_IDLE = 0.7
 NEWS_WHEN_BUSY = 3.0
 
@@ -55,7 +55,7 @@ class UploadConnection:
         self._on_close = on_close
         self._wanted: dict[int, int] = {}  # chunks not yet cut, by parcel, oldest request first
         self._ready: deque[bytes] = deque()
-        self._cancelled: dict[int, int] = {}  # in this turn
+        self._cancelled: dict[int, int] = {}  # since the last purge
         self._purge_timer = host.timer(self._purge)
         self._low = MIN_READ_AHEAD
         self._loading = False
@@ -107,7 +107,7 @@ class UploadConnection:
         return self._sender.missed_acks(now)
 
     def waited_for_uplink(self) -> bool:
-        """Since the last call, it had a cell ready at nearly every turn: its path was not the limit."""
+        """Whether it had a cell ready at nearly every turn since the last call: our uplink limits it."""
         turns, passed, self._turns, self._turns_passed = self._turns, self._turns_passed, 0, 0
         return passed < turns * HARDLY_EVER
 
@@ -151,7 +151,8 @@ class UploadConnection:
                 case Up.WATCH if not self._watched:
                     self._watched = self._news_due = True
                 case Up.WATCH if not self._news_due:
-                    self._told &= ~self._piece_reader.held  # other connections may have said otherwise
+                    # send it all again: other connections may have said otherwise
+                    self._told &= ~self._piece_reader.held
                 case Up.ENDGAME:
                     self._sender.copies = ENDGAME_COPIES
                 case Up.INTRODUCE:
@@ -181,7 +182,7 @@ class UploadConnection:
         self._purge_timer.set_by(now)
 
     def _purge(self, now: float) -> None:
-        """Once for all the cancellations in a cell, since it looks at everything in flight."""
+        """Drops cancelled chunks. It looks at everything in flight, so it runs once for all in a cell."""
         cancelled, self._cancelled = self._cancelled, {}
 
         def unwanted(message: bytes) -> bool:
@@ -204,7 +205,7 @@ class UploadConnection:
             number = next(iter(self._wanted))
             if not self._piece_reader.held >> number & 1:
                 del self._wanted[number]
-                self._told |= 1 << number  # it evidently believes so, and must hear otherwise
+                self._told |= 1 << number  # the downloader believes that we have it, so send LACK
                 self._news_due = True
             elif (parcel := self._piece_reader.at_hand(number)) is not None:
                 self._cut(number, parcel)
@@ -222,10 +223,11 @@ class UploadConnection:
 
     def _cut(self, number: int, parcel: bytes) -> None:
         real = bits.first(messages.chunk_count(len(parcel)))
-        # A slow connection takes only a little, or hundreds of them would each pin a whole parcel.
+        # A slow connection cuts only a few chunks at a time, or hundreds of them would each hold a whole
+        # parcel.
         chunks = bits.head(self._wanted.get(number, 0) & real, 4 * self._low)
         self._strike(number, chunks | ~real)
-        if self._seeds:  # not when it is asked for: a new connection cancels most of its first requests
+        if self._seeds:  # marked when cut, since a new connection cancels most of its first requests
             self._piece_reader.taken |= 1 << number
             self._knows_taken |= 1 << number
         self._ready.extend(messages.chunk_messages(number, parcel, chunks))
@@ -266,7 +268,10 @@ class UploadConnection:
         return None
 
     def _newly_taken(self) -> int:
-        """Until the first copy is out, the swarm waits on the origin, which should send nothing twice."""
+        """The parcels to announce as TAKEN.
+
+        Until a first copy is out, the swarm waits on the origin, which should send nothing twice.
+        """
         piece_reader = self._piece_reader
         first_copy = (
             self._watched

@@ -10,15 +10,16 @@ from lanternfish.swarm import bits
 from lanternfish.swarm.messages import manifest_parts
 from lanternfish.wire.sizes import MAX_PARCEL
 
-# Slow connections take a parcel a few chunks at a time, and a swarm asks for the same new ones.
-# The least recently used goes first. One cache serves all of a node's collections.
+# Parcels are cached, because slow connections take a parcel a few chunks at a time, and a swarm asks for the
+# same new ones. The least recently used goes first. One cache serves all of a node's collections.
 MAX_CACHED_PARCELS = 96
 
 # An unreadable disk may come back, so its pieces are offered again after this long.
 UNREADABLE_RETRY = 30.0
 
-# So may a damaged piece: its file is mended, or its disk was only unmounted. Such pieces are read again, and
-# offered if they pass. Each that fails puts the next round off by this long, which spares the disk.
+# A damaged piece may come back too, if its file is mended or its disk was only unmounted. Such pieces are
+# read again, and offered if they pass. Each that fails puts the next round off by this long, which spares the
+# disk.
 RECHECK_PAUSE = 1.0
 
 Cache = OrderedDict[tuple[bytes, int], bytes]
@@ -59,7 +60,7 @@ class PieceReader:
         self._unreadable &= ~(pieces << self.parts)
 
     def recheck(self, now: float) -> None:
-        """Gives whatever could not be served another chance."""
+        """Tries again every piece that could not be served."""
         self._offer_unreadable(now)
         self._unchecked = self._damaged
         if not self._rechecking:
@@ -74,7 +75,7 @@ class PieceReader:
         return parcel
 
     def load(self, number: int, then: Loaded) -> None:
-        """Reads a parcel that is not at hand. `then` gets None if it cannot be served after all."""
+        """Reads a parcel that is not in the cache. `then` gets None if it cannot be served after all."""
         if number not in self._waiting:
             self._waiting[number] = []
             read = partial(self._source.read, number - self.parts)
@@ -95,7 +96,7 @@ class PieceReader:
 
     def _failed(self, number: int, error: Exception, now: float) -> None:
         if not isinstance(error, Damaged | OSError):
-            self._host.drops["unexpected read error"] += 1  # a fault of ours must cost no other collection
+            self._host.drops["unexpected read error"] += 1  # a bug of ours must not stop other collections
         if not self._closed and self.held >> number & 1:
             self.held &= ~(1 << number)
             if isinstance(error, Damaged):
@@ -133,7 +134,7 @@ class PieceReader:
         self._recheck_next(now)
 
     def _start_scrub(self, now: float) -> None:
-        """Rot seldom comes alone, and each damaged piece that stays on offer costs someone a round trip."""
+        """Checks every piece. Damage seldom comes alone, and each bad piece on offer costs a round trip."""
         if not self._scrubbed:
             self._scrubbed = True
             self._scrub(self.parts, None, now)

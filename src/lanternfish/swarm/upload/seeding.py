@@ -20,26 +20,27 @@ from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK
 
 # Over all of a node's collections. At the limit, a newcomer takes the place of an idle connection or of one
-# of the greediest downloader's; failing that it is refused.
+# of the downloader that has most. Failing that it is refused.
 MAX_CONNECTIONS = 512
 IDLE_ENOUGH_TO_EVICT = 20.0
 
-# Chunks kept for repeating: 100 MB, or 400 Mbit/s for two seconds. Beyond it the fullest connection is
-# closed.
+# Chunks kept for retransmission: 100 MB, or 400 Mbit/s for two seconds. Beyond it the connection with most in
+# flight is closed.
 MAX_IN_FLIGHT = 80_000
 
-# Copies of what is in flight come after chunks that have not been sent at all.
+# The weight of a connection that sends only endgame copies, which come after new chunks.
 COPY_WEIGHT = 0.3
 
-# A lost cell has used our uplink for nothing, so a downloader's share goes to those of its connections
-# that deliver nearly as well as its best. Not to the best alone: its path may be slow, and what it leaves
-# goes to strangers. Below that, a connection's weight falls with this power of the chance that its cells
-# arrive.
+# A lost cell has used our uplink for nothing. So a downloader's part of the uplink goes to those of its
+# connections that lose nearly as little as its best. The best alone would not do: its path may be slow, and
+# what it left unused would go to other downloaders. Below GOOD_ENOUGH, a connection's weight falls with this
+# power of the chance that its cells arrive.
 GOOD_ENOUGH = 0.97
 CHOOSINESS = 16
 MIN_MERIT = 0.2  # with less it would seem broken, and could never show that it has recovered
 
-# A connection whose acknowledgements stop is probably dead. A false alarm only lends out its turns.
+# A connection whose acknowledgements stop is probably dead. So its weight falls once this many are missing. A
+# false alarm costs it only some turns.
 ACKS_EXCUSED = 1.2
 ACKS_EXCUSED_BY_LOSS = 10  # times the loss on the best path, since acknowledgements are lost as often
 MISSED_ACK = 0.02  # what one more leaves of its weight
@@ -53,7 +54,7 @@ WATCH_INTERVAL = 5.0  # trouble that is seen twice in a row is reported
 
 
 class Seeder:
-    """What a node's seedings have in common."""
+    """What all of a node's seedings share: the limit on connections, the cache, and the uplink."""
 
     def __init__(self, host: Host, uplink: Uplink) -> None:
         self.host = host
@@ -107,7 +108,7 @@ class Seeder:
             self._timer.set(now + REVIEW_INTERVAL)
 
     def _weigh(self, now: float) -> None:
-        """The uplink is fair between flow queues. Weights make it fair between downloaders instead."""
+        """Sets weights that make the uplink fair between downloaders, instead of between circuits."""
         by_token: dict[bytes, list[UploadConnection]] = {}
         for connection in self._connections:
             by_token.setdefault(connection.token, []).append(connection)
@@ -146,7 +147,7 @@ class Seeding:
         self.manifest = source.manifest
         self.findable = False
         self.closed = False
-        self.quiet = False  # an earlier link to a folder is served without being talked about
+        self.quiet = False  # no events are reported for a folder's earlier share URI
         self._seeder = seeder
         self._host = seeder.host
         self._on_damage = on_damage
@@ -157,7 +158,7 @@ class Seeding:
         self._damage_report = self._host.timer(self._report_damage)
         self._trouble: str | None = None
         self._waiting: Wait | None = None
-        # A download that seeds has a more pressing wait to explain.
+        # While a download is incomplete, it reports its own waits instead.
         self._watch_timer = self._host.timer(self._watch, now + WATCH_INTERVAL if self._complete else None)
         self._offer = listener.offer(
             self.manifest.uri,
@@ -170,7 +171,7 @@ class Seeding:
 
     @property
     def key(self) -> bytes:
-        """What its record is signed with."""
+        """The public key that signs its descriptor."""
         return self._offer.key
 
     def gain(self, pieces: int, now: float) -> None:
