@@ -23,7 +23,7 @@ Command = list[str] | None
 
 
 def browse(url: str, private_folder: Path) -> bool:
-    """Keeps the address, which holds a key, from other users. False if no browser started."""
+    """Opens the URL without showing it, and so its key, to other users. False if no browser started."""
     if sys.platform in ("win32", "darwin"):
         return webbrowser.open(url)
     # Here anybody can read a browser's arguments, so it is sent to a file that only we can read.
@@ -69,7 +69,7 @@ elif sys.platform == "darwin":
     _LSREGISTER += "/Support/lsregister"
 
     def handle_links(command: Command) -> None:
-        """Links go only to applications, and as events, so this makes the smallest one that can take them."""
+        """Registers a minimal application, because macOS delivers links only to applications, as events."""
         application = Path.home() / "Applications/Lanternfish Links.app"
         shutil.rmtree(application, ignore_errors=True)
         if not command:
@@ -112,7 +112,7 @@ else:
         return os.fsencode("\n".join(lines) + "\n")
 
     def _line(command: list[str]) -> str:
-        """As the Desktop Entry Specification has it: quoted as arguments, and then escaped as a value."""
+        """A command line as the Desktop Entry Specification wants it: quoted, and then escaped as a value."""
         words = (
             word if re.fullmatch(r"[\w/.-]+", word) else '"' + re.sub(r'(["`$\\])', r"\\\1", word) + '"'
             for word in command

@@ -126,7 +126,7 @@ def _open(name: str, deadline: float) -> int:
 
 
 def _cancel(operation: Any) -> None:
-    """The system may write to an operation's buffer until it has ended."""
+    """Cancels an operation and waits for it, since the system may write to its buffer until it has ended."""
     operation.cancel()
     with contextlib.suppress(OSError):
         operation.GetOverlappedResult(True)

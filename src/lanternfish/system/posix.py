@@ -81,7 +81,7 @@ def sync(path: Path) -> None:
 
 
 def rename(old: Path, new: Path) -> None:
-    """Atomic, and raises FileExistsError rather than replace anything."""
+    """Renames atomically, and raises FileExistsError rather than replace anything."""
     if hasattr(_LIBC, "renameat2"):
         if not _LIBC.renameat2(_AT_FDCWD, bytes(old), _AT_FDCWD, bytes(new), _RENAME_NOREPLACE):
             return
@@ -94,7 +94,7 @@ def rename(old: Path, new: Path) -> None:
 
 
 def replace(old: Path, new: Path) -> None:
-    """Atomic too."""
+    """Renames atomically, replacing any file of that name."""
     os.replace(old, new)
 
 
@@ -104,12 +104,12 @@ def link(draft: Path, path: Path) -> None:
 
 
 def remove(path: Path) -> None:
-    """A file or an empty folder."""
+    """Removes a file or an empty folder."""
     (os.rmdir if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink)(path)
 
 
 def lock(path: Path) -> Callable[[], None]:
-    """Returns what unlocks it, as the end of the process does. Raises BlockingIOError if it is taken."""
+    """Takes a lock until the result is called, or the process ends. Raises BlockingIOError if it is held."""
     with contextlib.ExitStack() as held:
         file = held.enter_context(open(path, "ab"))
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -119,17 +119,17 @@ def lock(path: Path) -> Callable[[], None]:
 
 
 def database_uri(path: Path) -> str:
-    """For SQLite. More parameters may follow an `&`."""
+    """The URI of a database, for SQLite. More parameters may follow an `&`."""
     return f"{path.absolute().as_uri()}?vfs=unix"
 
 
 def create_private(path: Path) -> None:
-    """An empty file that nobody else could ever open. Raises FileExistsError if there is one."""
+    """Creates an empty file that nobody else could ever open. Raises FileExistsError if there is one."""
     os.close(os.open(path, os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600))
 
 
 def make_private_folder(path: Path) -> None:
-    """One that is there already is left as it is."""
+    """Creates a folder that only we can enter. One that is there already is left as it is."""
     path.mkdir(0o700, parents=True, exist_ok=True)
 
 
@@ -146,7 +146,7 @@ def how_to_make_private(folder: Path) -> str:
 
 
 def prepare_process() -> None:
-    """Before a command does anything else."""
+    """Sets up the process. It is called before a command does anything else."""
     if sys.getfilesystemencoding() != "utf-8":
         # Names are UTF-8 everywhere, or the same files would get another link in another locale.
         os.execv(sys.executable, [sys.executable, "-X", "utf8", *sys.orig_argv[1:]])
@@ -156,7 +156,7 @@ def prepare_process() -> None:
 
 
 def resident_bytes() -> int:
-    """Where the system tells only the most that the process has ever weighed, that serves."""
+    """The process's resident size, or its peak where the system tells only that."""
     try:
         return int(Path("/proc/self/statm").read_bytes().split()[1]) * resource.getpagesize()
     except OSError:

@@ -18,7 +18,7 @@ monotonic = time.perf_counter if sys.platform == "win32" else time.monotonic
 
 
 def waiter(descriptors: Sequence[int]) -> Callable[[int], list[tuple[int, int]]]:
-    """What waits so many milliseconds for any of these sockets to be readable, and answers as `poll` does."""
+    """Returns a function that waits so many milliseconds for a socket to be readable, like `poll`."""
     if sys.platform != "linux":
         return lambda wait_ms: [(one, 0) for one in select.select(descriptors, (), (), wait_ms / 1000)[0]]
     poller = select.poll()

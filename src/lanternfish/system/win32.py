@@ -91,7 +91,7 @@ def working_set() -> int:
 
 @functools.cache
 def only_us() -> SecurityAttributes:
-    """Ours, and closed to others whatever the folder above allows. What is made in it inherits that."""
+    """Permissions for us alone, whatever the folder above allows. What is made inside inherits them."""
     token, user, sid, descriptor = HANDLE(), (LPVOID * 32)(), LPWSTR(), LPVOID()
     _OpenProcessToken(_THIS_PROCESS, _TOKEN_QUERY, byref(token))
     with closing(token):
@@ -107,7 +107,7 @@ def close_to_others(path: str) -> None:
 
 
 def is_closed_to_others(path: str) -> bool:
-    """The system and its administrators do not count, since nothing keeps them out."""
+    """Whether only we have access. The system and its administrators do not count: nothing stops them."""
     descriptor = ctypes.create_string_buffer(_MAX_DESCRIPTOR)
     _GetFileSecurity(path, _DACL, descriptor, len(descriptor), byref(DWORD()))
     admitted = set(re.findall(r"\(A;[^)]*;([^;)]+)\)", _text(descriptor, _DACL)))

@@ -59,7 +59,7 @@ resident_bytes = win32.working_set
 
 
 def native(path: Path) -> Path:
-    """Without this prefix a path ends at 260 characters."""
+    """Adds the prefix without which a path is limited to 260 characters."""
     whole = os.path.abspath(path)
     if whole.startswith(("\\\\?\\", "\\\\.\\")):
         return Path(whole)
@@ -67,7 +67,7 @@ def native(path: Path) -> Path:
 
 
 def is_link(path: Path, found: os.stat_result) -> bool:
-    """A junction leads elsewhere just as a link does. A mounted disk has the same tag, and is a folder."""
+    """Whether it is a symbolic link or a junction. A mounted disk has a junction's tag, but is a folder."""
     is_junction = found.st_reparse_tag == stat.IO_REPARSE_TAG_MOUNT_POINT
     return stat.S_ISLNK(found.st_mode) or (is_junction and "\\Volume{" not in os.readlink(native(path)))
 
@@ -208,7 +208,7 @@ def _open(path: Path, access: int, how: int = _OPEN_EXISTING, flags: int = 0, se
 
 
 def _plain_size(path: Path) -> int:
-    """Refuses links. The flag that would do so also bypasses cloud folders and deduplicated files."""
+    """A file's size, refusing links. The flag that would do so also bypasses cloud and deduplicated files."""
     found = os.lstat(native(path))
     if is_link(path, found):
         raise OSError(errno.ELOOP, "it is a link", str(path))
