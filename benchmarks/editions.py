@@ -23,7 +23,7 @@ CHANGE = 1_000_000
 HEADERS = 28
 
 
-def measure(root: Path, total: int, files: int, seed: int, worst: bool) -> str:
+def measure(root: Path, total: int, files: int, seed: int) -> str:
     random, size, shelf, out = Random(seed), total // files, root / "shelf/tapes", root / "out"
     shelf.mkdir(parents=True)
     paths = [shelf / f"{number:06}.wav" for number in range(files)]
@@ -35,8 +35,7 @@ def measure(root: Path, total: int, files: int, seed: int, worst: bool) -> str:
     with contextlib.closing(Destination(old.uri, out)) as destination:
         destination.open(old).publish()
 
-    # The dearest place is across the middle of a file's tree.
-    start = (1 << (size - 1).bit_length() - 1) - CHANGE // 2 if worst else random.randrange(total - CHANGE)
+    start = random.randrange(total - CHANGE)
     for at in range(start - start % size, start + CHANGE, size):
         with open(paths[at // size], "r+b") as file:
             file.seek(max(0, start - at))
@@ -70,12 +69,11 @@ def main() -> None:
     parser.add_argument("--gigabytes", type=float, default=2)
     parser.add_argument("--files", type=int, nargs="+", default=[1, 2000, 20000])
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--worst", action="store_true", help="the dearest place in a large file")
     options = parser.parse_args()
     for files in options.files:
         with tempfile.TemporaryDirectory() as root:
             total = int(options.gigabytes * 1e9)
-            print(measure(Path(root), total, files, options.seed, options.worst), flush=True)
+            print(measure(Path(root), total, files, options.seed), flush=True)
 
 
 if __name__ == "__main__":

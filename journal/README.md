@@ -46,6 +46,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [manifests](manifests.md) | How can a piece be checked with nothing but the manifest? |
 | [store](store.md) | Which order of writes survives a power cut? |
 | [archives](archives.md) | How are catalogues kept current, and damaged files repaired? |
+| [editions](editions.md) | How does a new edition cost only what has changed, and safely replace the old? |
 | [cheaper-bytes](cheaper-bytes.md) | Mirrors, shorter paths or caches: how can a byte cost the relays less? |
 | [mirrors](mirrors.md) | What should a mirror with a small disk hold, and how can it know? |
 | **On a person's machine** | |
