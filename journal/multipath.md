@@ -1,1 +1,83 @@
 # One controller for a download's connections
+
+## The problem
+
+At the target's peak the relays are the limit. There the slowest downloads took 3.3-3.9 times the ideal, where a fluid model with nothing
+wasted gives 2.0. [The rules for a fleet's size](fleet-size.md) had grown one at a time, and a fixed two circuits beat them all. They also
+leant on each hop's report of its fair rate, with which a stranger could find a seeder's guards ([side-channels.md](side-channels.md)).
+
+## Do we need reports of load at all?
+
+We expected to, and spent some time on how to make them coarse and old enough to be safe. Then we tried a flow model: max-min fair flows
+over the judge's own cast, with guards, lasting middles, sides and faults. It ran in a second, where the simulator needs an hour for
+`peak.json`. It was a sketch, and we did not keep it. Means of four seeds:
+
+| connections | reports | `peak`: ratio, p50 / p95 | relays busy | seconds to refill a large relay | `peak-mirrored`, p95 |
+|---|---|---|---|---|---|
+| 2, kept | none | 2.11 / 2.82 | 78% | never | 2.35 |
+| 4, kept | none | 2.00 / 2.60 | 82% | never | 2.04 |
+| 8, kept | none | 1.98 / 2.58 | 82% | never | 2.00 |
+| 4, kept | exact | 1.95 / 2.51 | 84% | never | 1.95 |
+| **4, the worst replaced every 5 s** | **none** | **1.77 / 2.11** | **95%** | **18** | **1.68** |
+| the same | exact | 1.78 / 2.13 | 94% | 16 | 1.67 |
+| the same | coarse, 20 s old | 1.80 / 2.21 | 91% | 70 | 1.70 |
+| as many as bring four fair shares | coarse, 20 s old | 1.54 / 2.25 | 94% | 57 | 1.74 |
+
+Replacing the worst connection does everything that reports did, and more. Old reports are worse than none, since everybody follows them
+together. So CREATED no longer carries one, and the code that weighed them is gone.
+
+[path-weights.md](path-weights.md) says that moving channels to an idle relay failed. That rule moved whenever some hop *looked* idle, which
+one nearly always does. This one moves at a fixed, slow pace, and judges by what arrives.
+
+## How many?
+
+Relays are fair to circuits, so the number of connections is a download's weight. It must fall on a crowded network, where each connection
+costs acknowledgements, and rise on a quiet one. A power of the download's own rate does both, with no signal from anybody else.
+In the model, `ratio_p95`, with the worst replaced every 5 s:
+
+| connections go with | peak | peak-mirrored | steady-arrivals | slow-relays | brown-outs |
+|---|---|---|---|---|---|
+| nothing: 6, and never replaced | 2.54 | 1.93 | 6.29 | 4.16 | 2.94 |
+| nothing: 6 | 2.17 | 1.74 | 4.97 | 4.02 | 2.71 |
+| the cube root of the rate | 2.13 | 1.74 | 4.93 | 3.80 | 2.69 |
+| 1 / the square root of what is left | 1.89 | 1.61 | 4.73 | 3.87 | 2.31 |
+| the cube root of the rate over what is left | 1.93 | 1.65 | 4.39 | 3.48 | 2.17 |
+| **the square root of the rate, over the fourth root of what is left** | 1.92 | 1.62 | 4.27 | 3.64 | 2.37 |
+
+The last two are alike. We took the last because the other leaves a lone download of 20 GB two connections, and later made the fourth root
+0.3. Steeper was better still on `peak`, but worse where sizes differ most, and those are like real collections. **The price** is that on full
+relays the largest downloads get a single connection until they near their end, perhaps half the mean rate. The budget for a swarm is gone.
+That costs `swarm.json` about 0.15, since its ideal expects the crowd to be slow.
+
+## Which seeder?
+
+A connection is worth its rate over what it costs the relays. In the model, that alone took `peak-mirrored` from 1.99 to 1.74. But a
+discount that never ends kept readers queueing at one full archive while hidden seeders idled, and `swarm` went from 1.26 to 1.86. A full
+seeder has no more cheap bytes to give, so the discount ends when it says FULL. A seeder that lies about being public can hold a download
+only while it gives half of what others do.
+
+## What the packets taught us
+
+- **A new connection was told to expect less than its siblings got**, because the hint was rounded down and then halved. It looked the worst,
+  and was the next to go. The hint is now rounded up.
+- **A fault shrank the pool** just when it needed replacements. The typical rate now falls slowly. That made pools overshoot when a crowd
+  arrived on an empty network, so the first few seconds do not count.
+- **At the end of a download every connection looked starved**, so each was replaced: a tenth of all connections at the peak delivered nothing.
+- **Eight tail probes a round trip** were most of the duplicates on connections that retire. There are now two, except in the endgame.
+- **FULL was said by chance**, and kept archives at 80% of their uplinks. It now needs the uplink to have been 95% used.
+- Without hints, a download's first connections start blind. Slow start costs a lone download about half a second.
+
+## After a guard dies
+
+The aim is 0.8 of full speed 2.5 s later. No new connection can deliver that soon, so the survivors must. Of 128 seeds of
+`tests/swarm/download/test_trouble.py` (112-136 in some rows), these missed it:
+
+| each adds to the one above | missed |
+|---|---|
+| the controller, with six connections to a full seeder | 34% |
+| eight, and middles spread | 28% |
+| the seeder counts missed acknowledgements from a connection's start | 3% |
+| (FULL comes later, and the first spurt is measured sooner) | 6-12% |
+| acknowledgements every 16 cells where relays have room; survivors are asked for more at once; spares are waited for to spread guards | **2%** |
+
+In those that remain, the dead relay was on nearly every path, in one half or the other.
