@@ -20,7 +20,7 @@ from lanternfish.directory.messages import Ask, Part
 from lanternfish.directory.records import decode_relay, encode_relay
 from lanternfish.link import handshake
 from lanternfish.link.meters import DelayMeter
-from lanternfish.manifest import BadManifest, Manifest, ShareUri
+from lanternfish.manifest import BadManifest, Manifest, ShareUri, verify_piece
 from lanternfish.manifest.encoding import File, encode
 from lanternfish.manifest.names import shown
 from lanternfish.onion import handshake as onion
@@ -260,4 +260,4 @@ def manifest(script: Script) -> None:
         piece = script.number(3) % parsed.piece_count
         assert parsed.parcel_size(piece) <= sizes.MAX_PARCEL
         assert sum(span.size for span in parsed.spans(piece)) == parsed.piece_bytes(piece)
-        assert parsed.check(piece, bytes(parsed.parcel_size(piece))), "a forged parcel passed"
+        assert verify_piece(parsed, piece, bytes(parsed.parcel_size(piece))), "a forged parcel passed"

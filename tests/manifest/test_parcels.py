@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from lab.memory_disk import MemoryDisk
-from lanternfish.manifest import BLOCK, MAX_MANIFEST, PIECE, File, Manifest, ShareUri
+from lanternfish.manifest import BLOCK, MAX_MANIFEST, PIECE, File, Manifest, ShareUri, verify_piece
 from lanternfish.store import SharedPath
 from lanternfish.wire.sizes import MAX_PARCEL
 
@@ -35,7 +35,7 @@ def test_the_pieces_cover_every_byte_once():
     for piece in range(manifest.piece_count):
         parcel = shared_path.read(piece)
         assert len(parcel) == manifest.parcel_size(piece)
-        assert manifest.check(piece, parcel) == []
+        assert verify_piece(manifest, piece, parcel) == []
         assert sum(span.size for span in manifest.spans(piece)) == manifest.piece_bytes(piece)
         for file, offset, size in manifest.spans(piece):
             assert offset == covered[file]
@@ -51,7 +51,7 @@ def test_any_wrong_byte_is_placed_within_a_block():
         parcel = shared_path.read(piece)
         hashes = len(parcel) - shared_path.manifest.piece_bytes(piece)
         for at in [*range(0, hashes + 1, 32), len(parcel) - 1, *random.choices(range(len(parcel)), k=10)]:
-            [wrong] = shared_path.manifest.check(piece, flipped(parcel, at))
+            [wrong] = verify_piece(shared_path.manifest, piece, flipped(parcel, at))
             assert at in wrong
             assert len(wrong) <= BLOCK
             assert (wrong.stop <= hashes) == (at < hashes)
@@ -61,7 +61,9 @@ def test_each_bad_block_is_named():
     shared_path = sample(1)
     piece = shared_path.manifest.pieces_of(9)[2]
     start = shared_path.manifest.parcel_size(piece) - PIECE
-    wrong = shared_path.manifest.check(piece, flipped(shared_path.read(piece), start, start + 7 * BLOCK))
+    wrong = verify_piece(
+        shared_path.manifest, piece, flipped(shared_path.read(piece), start, start + 7 * BLOCK)
+    )
     assert wrong == [range(start, start + BLOCK), range(start + 7 * BLOCK, start + 8 * BLOCK)]
 
 
@@ -71,7 +73,7 @@ def test_a_parcel_is_good_only_in_its_own_place_and_at_its_own_length():
         parcel = ours.read(piece)
         others = [ours.read(other) for other in ours.pieces() - {piece}]
         for impostor in theirs.read(piece), parcel[:-1], parcel + b"\0", b"", *others:
-            assert ours.manifest.check(piece, impostor)
+            assert verify_piece(ours.manifest, piece, impostor)
 
 
 @pytest.mark.parametrize("sizes", [[2**38], [BLOCK + 1] * 40, [1] * 1000, [PIECE] * 3])

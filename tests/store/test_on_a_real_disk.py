@@ -10,7 +10,7 @@ from random import Random
 
 import pytest
 
-from lanternfish.manifest import PIECE
+from lanternfish.manifest import PIECE, verify_piece
 from lanternfish.store import (
     STAGING,
     Damaged,
@@ -322,7 +322,7 @@ def test_a_rotted_shared_path_keeps_its_link_and_serves_the_rest(fetch, tmp_path
     with pytest.raises(Damaged):
         shared_path.read(2)
     assert all(
-        shared_path.manifest.check(piece, shared_path.read(piece)) == []
+        verify_piece(shared_path.manifest, piece, shared_path.read(piece)) == []
         for piece in shared_path.pieces() - {2}
     )
     (root / "b/large").chmod(0o644)

@@ -5,6 +5,7 @@ from lanternfish.manifest.manifest import Manifest, Span
 from lanternfish.manifest.merkle import BLOCK, HASH, PIECE, Tree
 from lanternfish.manifest.names import shown
 from lanternfish.manifest.share_uri import MAX_MANIFEST, ShareUri
+from lanternfish.manifest.verify import verified_parcel, verify_head, verify_piece
 
 __all__ = [
     "BLOCK",
@@ -18,4 +19,7 @@ __all__ = [
     "Span",
     "Tree",
     "shown",
+    "verified_parcel",
+    "verify_head",
+    "verify_piece",
 ]

@@ -1,7 +1,6 @@
-"""A collection's files, how they are cut into pieces, and how a parcel proves its piece.
+"""A collection's files, how they are cut into pieces, and the layout of each piece's parcel.
 
-A parcel is a proof, then leaf hashes, then content. It needs nothing but the manifest to be checked, so data
-flows as soon as the list of files has arrived, and a wrong block can be told from its good neighbours.
+A parcel is a proof, then leaf hashes, then content. `verify.py` checks one against the manifest.
 """
 
 from array import array
@@ -77,7 +76,7 @@ class Manifest:
                     raise BadManifest(f"it is larger than {MAX_PIECES * PIECE >> 30} GiB")
             self._content[-1] += size
             if size <= PIECE:
-                self._leaves[-1] += _leaves_size(size, size)
+                self._leaves[-1] += leaves_size(size, size)
 
     def _run_of(self, piece: int) -> int:
         if not 0 <= piece < self.piece_count:
@@ -117,62 +116,17 @@ class Manifest:
             index += 1
         return spans
 
-    def pack(self, piece: int, proof: bytes, contents: Sequence[bytes]) -> bytes | None:
-        """The parcel for the contents of a piece's spans, or None if they are not what the manifest says."""
-        rows = []
-        for span, content in zip(self.spans(piece), contents, strict=True):
-            row = merkle.leaves(content)
-            if len(content) != span.size or not self._proves(span, row, proof):
-                return None
-            if self.files[span.file].size > BLOCK:
-                rows.append(row)
-        return b"".join([proof, *rows, *contents])
-
     def unpack(self, piece: int, parcel: bytes) -> Iterator[tuple[Span, memoryview]]:
         at = len(parcel) - self.piece_bytes(piece)
         for span in self.spans(piece):
             yield span, memoryview(parcel)[at : at + span.size]
             at += span.size
 
-    def check(self, piece: int, parcel: bytes) -> list[range]:
-        """Verifies a parcel, and returns the ranges of it that are wrong.
-
-        Those are hashes that prove nothing, and blocks that differ from proven hashes. Blocks under wrong
-        hashes are not judged, so a mended parcel must be checked again.
-        """
-        if len(parcel) != self.parcel_size(piece):
-            return [range(self.parcel_size(piece))]
-        proof = bytes(parcel[: self.proof_size(piece)])
-        row_at, content_at = len(proof), len(parcel) - self.piece_bytes(piece)
-        wrong = []
-        for span, content in self.unpack(piece, parcel):
-            file = self.files[span.file]
-            row_end = row_at + _leaves_size(span.size, file.size)
-            row = bytes(parcel[row_at:row_end]) or file.root
-            if not self._proves(span, row, proof):
-                wrong.append(range(row_at - len(proof), row_end))
-            elif (found := merkle.leaves(content)) != row:
-                for block, at in enumerate(range(0, span.size, BLOCK)):
-                    leaf = slice(block * HASH, (block + 1) * HASH)
-                    if found[leaf] != row[leaf]:
-                        wrong.append(range(content_at + at, content_at + min(at + BLOCK, span.size)))
-            row_at, content_at = row_end, content_at + span.size
-        return wrong
-
     def head_size(self, piece: int) -> int:
-        """Of the hashes with which its parcel begins."""
+        """The size of the hashes with which the piece's parcel begins."""
         return self.parcel_size(piece) - self.piece_bytes(piece)
 
-    def check_head(self, piece: int, head: bytes) -> list[range]:
-        """Like `check`, for a piece of a large file, and without its content."""
-        [span], at, size = self.spans(piece), self.proof_size(piece), self.head_size(piece)
-        return [] if len(head) == size and self._proves(span, head[at:], head[:at]) else [range(size)]
 
-    def _proves(self, span: Span, row: bytes, proof: bytes) -> bool:
-        file = self.files[span.file]
-        return merkle.climb(merkle.top(row, file.size), span.offset // PIECE, proof) == file.root
-
-
-def _leaves_size(span_size: int, file_size: int) -> int:
-    # The only leaf of a file of one block is its root, which the manifest has.
+def leaves_size(span_size: int, file_size: int) -> int:
+    """The bytes of leaf hashes for a span. A file of one block has none: its root is its only leaf."""
     return HASH * count(span_size, BLOCK) if file_size > BLOCK else 0

@@ -85,7 +85,7 @@ class PieceStore:
         return read_parcel(self._places.patience, self.manifest, piece, proof, self._places.path_of)
 
     def commit(self, parcels: Mapping[int, bytes]) -> None:
-        """Stores parcels that `Manifest.check` has passed. They are durable when this returns."""
+        """Stores parcels that `verify_piece` has passed. They are durable when this returns."""
         require(self._disk, self._staging)
         places, files = self._places, self.manifest.files
         pieces = sorted(piece for piece in parcels if piece not in self._held)

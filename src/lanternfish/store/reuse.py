@@ -14,7 +14,7 @@ import itertools
 from collections import deque
 from typing import NamedTuple
 
-from lanternfish.manifest import HASH, PIECE, Tree, merkle
+from lanternfish.manifest import HASH, PIECE, Tree, merkle, verified_parcel
 from lanternfish.store.disk import Disk, Kind
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.saved import Holding
@@ -68,7 +68,7 @@ class Reuse:
         return bool(self._copies or self._subtrees or self._heads)
 
     def hear(self, piece: int, head: bytes) -> None:
-        """One that `Manifest.check_head` has passed. Safe while another thread is in `step`."""
+        """Takes a head that `verify_head` has passed. Safe while another thread is in `step`."""
         self._heads.append((piece, head))
 
     def step(self) -> Step:
@@ -129,7 +129,7 @@ class Reuse:
                 return None
             if subtree and (tree := self._tree(file)):
                 proof = tree.proof(offset // PIECE)[: subtree.level * HASH] + subtree.proof
-        return self._manifest.pack(piece, proof, contents)
+        return verified_parcel(self._manifest, piece, proof, contents)
 
     def _source(self, file: int) -> int | None:
         path, size, root = self._manifest.files[file]

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Set
 from pathlib import Path
 from typing import Protocol
 
-from lanternfish.manifest import PIECE, Manifest, Tree, merkle
+from lanternfish.manifest import PIECE, Manifest, Tree, merkle, verified_parcel
 from lanternfish.store.disk import Disk, Kind
 from lanternfish.store.patience import Patience
 
@@ -48,7 +48,7 @@ def read_parcel(
         # Asking for a byte past the end detects a file that has grown.
         past_end = offset + size == manifest.files[file].size
         contents.append(read_or_nothing(disk, path_of(file), offset, size + past_end))
-    return manifest.pack(piece, proof, contents)
+    return verified_parcel(manifest, piece, proof, contents)
 
 
 def read_or_nothing(disk: Disk | Patience, path: Path, offset: int, size: int) -> bytes:

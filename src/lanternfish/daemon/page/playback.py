@@ -16,7 +16,7 @@ from aiohttp import web
 from lanternfish.client.transfers import Get, Transfer
 from lanternfish.daemon.page.threads import off_loop
 from lanternfish.daemon.views import media_type
-from lanternfish.manifest import PIECE, Manifest
+from lanternfish.manifest import PIECE, Manifest, verify_piece
 from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import Damaged, StoreError
@@ -114,7 +114,7 @@ class Playback:
 
 
 def _checked(manifest: Manifest, read: Callable[[int], bytes], piece: int) -> bytes:
-    if manifest.check(piece, parcel := read(piece)):
+    if verify_piece(manifest, piece, parcel := read(piece)):
         raise Damaged([piece])
     return parcel
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from lanternfish.host import Host
-from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.manifest import Manifest, ShareUri, verify_head, verify_piece
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
@@ -154,8 +154,8 @@ class Fetch:
 
     def _check(self, manifest: Manifest, partial_piece: PartialPiece) -> tuple[bytes, list[range]]:
         parcel = partial_piece.parcel()
-        check = manifest.check_head if partial_piece.number in self._heads else manifest.check
-        return parcel, check(partial_piece.number - self._parts, parcel)
+        verify = verify_head if partial_piece.number in self._heads else verify_piece
+        return parcel, verify(manifest, partial_piece.number - self._parts, parcel)
 
     def _on_checked(self, partial_piece: PartialPiece, result: tuple[bytes, list[range]], now: float) -> None:
         if self._closed:

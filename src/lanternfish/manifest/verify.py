@@ -1,0 +1,60 @@
+"""Verifies pieces against the manifest, whether they come from a peer or from our own disk.
+
+A parcel needs nothing but the manifest to be verified, so data flows as soon as the list of files has
+arrived. Each block is judged against its own leaf, so a wrong one can be told from its good neighbours.
+"""
+
+from collections.abc import Sequence
+
+from lanternfish.manifest import merkle
+from lanternfish.manifest.manifest import Manifest, Span, leaves_size
+from lanternfish.manifest.merkle import BLOCK, HASH, PIECE
+
+
+def verify_piece(manifest: Manifest, piece: int, parcel: bytes) -> list[range]:
+    """Verifies a parcel, and returns the ranges of it that are wrong.
+
+    Those are hashes that prove nothing, and blocks that differ from proven hashes. Blocks under wrong
+    hashes are not judged, so a mended parcel must be checked again.
+    """
+    if len(parcel) != manifest.parcel_size(piece):
+        return [range(manifest.parcel_size(piece))]
+    proof = bytes(parcel[: manifest.proof_size(piece)])
+    row_at, content_at = len(proof), len(parcel) - manifest.piece_bytes(piece)
+    wrong = []
+    for span, content in manifest.unpack(piece, parcel):
+        file = manifest.files[span.file]
+        row_end = row_at + leaves_size(span.size, file.size)
+        row = bytes(parcel[row_at:row_end]) or file.root
+        if not _proves(manifest, span, row, proof):
+            wrong.append(range(row_at - len(proof), row_end))
+        elif (found := merkle.leaves(content)) != row:
+            for block, at in enumerate(range(0, span.size, BLOCK)):
+                leaf = slice(block * HASH, (block + 1) * HASH)
+                if found[leaf] != row[leaf]:
+                    wrong.append(range(content_at + at, content_at + min(at + BLOCK, span.size)))
+        row_at, content_at = row_end, content_at + span.size
+    return wrong
+
+
+def verify_head(manifest: Manifest, piece: int, head: bytes) -> list[range]:
+    """Like `verify_piece`, for a piece of a large file, and without its content."""
+    [span], at, size = manifest.spans(piece), manifest.proof_size(piece), manifest.head_size(piece)
+    return [] if len(head) == size and _proves(manifest, span, head[at:], head[:at]) else [range(size)]
+
+
+def verified_parcel(manifest: Manifest, piece: int, proof: bytes, contents: Sequence[bytes]) -> bytes | None:
+    """The parcel for the contents of a piece's spans, or None if they are not what the manifest says."""
+    rows = []
+    for span, content in zip(manifest.spans(piece), contents, strict=True):
+        row = merkle.leaves(content)
+        if len(content) != span.size or not _proves(manifest, span, row, proof):
+            return None
+        if manifest.files[span.file].size > BLOCK:
+            rows.append(row)
+    return b"".join([proof, *rows, *contents])
+
+
+def _proves(manifest: Manifest, span: Span, row: bytes, proof: bytes) -> bool:
+    file = manifest.files[span.file]
+    return merkle.climb(merkle.top(row, file.size), span.offset // PIECE, proof) == file.root
