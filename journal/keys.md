@@ -37,7 +37,7 @@ bytes. It helps only for links that are secret: not those in a public catalogue,
 
 A hop could send any pattern of forgeries to the user, who dropped them in silence: a free signal to a colluding guard or an observer.
 Now the first closes the circuit. The worry was that somebody else could close circuits that way. But every link authenticates
-its cells, circuit ids belong to one link, and the last hop seals whatever a peer sends. `tests/relay/test_forwarder.py` tries
+its cells, circuit ids belong to one link, and the last hop seals whatever a peer sends. `tests/relay/test_circuit_table.py` tries
 as a peer, as a stranger at each hop, and on the wire. A hop on the path could always send DESTROY.
 
 Replays close it too, or they would be the signal instead. So does an honest cell that 1,024 others of its circuit have overtaken,

@@ -97,7 +97,7 @@ class Peak:
             totals["sent"] += machine.up.bytes
             totals["overflowed"] += machine.overflowed
             if machine.running:
-                status = machine.node.forwarder.status()
+                status = machine.node.circuit_table.status()
                 totals["admitted"] += status["circuits_admitted"]
                 totals["refused"] += sum(status["circuits_refused"].values())
                 totals.update({f"refused: {why}": n for why, n in status["circuits_refused"].items()})

@@ -229,7 +229,7 @@ class Attacker:
             )
             return page(3)
 
-        ring_of(self.world, 1, TALK.uri)[0].node.forwarder._services[Request.LOOK_UP] = look_up
+        ring_of(self.world, 1, TALK.uri)[0].node.circuit_table._services[Request.LOOK_UP] = look_up
 
 
 def real_seeder(world: World) -> User:

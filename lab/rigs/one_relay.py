@@ -93,7 +93,7 @@ class Market:
             relay.wipe() if chance < 0.2 else relay.kill()
             self.sim.after(self.random.uniform(0, 15), partial(self._restart, relay))
         elif relay.running:
-            for hop in list(relay.node.forwarder._admission.hops):
+            for hop in list(relay.node.circuit_table._admission.hops):
                 if self.random.random() < 0.5:
                     hop.destroy(self.sim.now)
 

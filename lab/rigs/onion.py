@@ -12,7 +12,7 @@ from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.onion import Circuit, CircuitEnd, Circuits, Closed
-from lanternfish.relay import Forwarder
+from lanternfish.relay import CircuitTable
 
 ECHO, REFUSE, ONCE, MEET = b"\1", b"\2", b"\3", b"\4"
 SAY = 16
@@ -42,7 +42,7 @@ class BareRelay:
         self.ends_closed = 0
         self._waiting: dict[bytes, CircuitEnd] = {}
         services = {ECHO[0]: self._echo, REFUSE[0]: lambda *_: None, ONCE[0]: self._once, MEET[0]: self._meet}
-        self.forwarder = Forwarder(host, self.links, [identity], directory_client, services)
+        self.circuit_table = CircuitTable(host, self.links, [identity], directory_client, services)
 
     def _echo(self, circuit_end: CircuitEnd, request: bytes, now: float) -> bytes:
         def echo(command: int, payload: bytes, now: float) -> None:
@@ -140,7 +140,7 @@ class Bed:
 
     @property
     def held(self) -> list[int]:
-        return [machine.node.forwarder.circuit_count for machine in self.machines if machine.running]
+        return [machine.node.circuit_table.circuit_count for machine in self.machines if machine.running]
 
     def add_user(self, name: str) -> BareUser:
         return self.sim.machine(name, nat=True).start(BareUser)

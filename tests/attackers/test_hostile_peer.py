@@ -137,7 +137,7 @@ def test_breaking_circuits_does_not_walk_a_downloader_to_new_guards(scene):
         downloader.meet(descriptor)
         scene.sim.run(0.25)
         hostile.is_cut = n % 20 > 5
-        for hop in list(hostile.node.forwarder._admission.hops):
+        for hop in list(hostile.node.circuit_table._admission.hops):
             hop.destroy(scene.sim.now)
         while seeder.connections:
             seeder.connections.pop().circuit.close(scene.sim.now)

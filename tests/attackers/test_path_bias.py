@@ -10,7 +10,7 @@ from lab.world import World
 from lanternfish.directory.client import path_bias
 from lanternfish.host import ignore
 from lanternfish.onion.handshake import Verdict
-from lanternfish.relay.forwarder import Forwarder
+from lanternfish.relay.circuit_table import CircuitTable
 from lanternfish.rendezvous.client import RendezvousCircuit
 
 ATTEMPTS = 240
@@ -22,16 +22,18 @@ def attack(monkeypatch: pytest.MonkeyPatch, seed: int) -> tuple[float, set, list
     user = Downloader(world)
     world.sim.run_until(lambda: user.circuits.paths.guards(world.sim.now))
     hostile = user.circuits.paths.guards(world.sim.now)[0]
-    forwarder = next(relay for relay in world.relays if relay.address == hostile.address).node.forwarder
-    extend = Forwarder._extend
+    circuit_table = next(
+        relay for relay in world.relays if relay.address == hostile.address
+    ).node.circuit_table
+    extend = CircuitTable._extend
 
     def picky(self, transit, relay_id, user_address, now):
-        if self is forwarder and user_address and world.sim.random.random() < 0.9:
+        if self is circuit_table and user_address and world.sim.random.random() < 0.9:
             transit.give_up(Verdict.NEXT_UNREACHABLE, now)
         else:
             extend(self, transit, relay_id, user_address, now)
 
-    monkeypatch.setattr(Forwarder, "_extend", picky)
+    monkeypatch.setattr(CircuitTable, "_extend", picky)
     first_hops, held = [], []
     for _ in range(ATTEMPTS):
         held.append(

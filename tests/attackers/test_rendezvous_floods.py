@@ -34,7 +34,7 @@ def test_a_newcomer_gets_the_collection_within_a_minute(attack):
 def test_one_ring_relay_cannot_set_a_seeder_to_work():
     with modelled_work():
         world = World(1, ROUGH_WITHOUT_JITTER, relays=8)
-        services = ring_of(world, 1)[0].node.forwarder._services
+        services = ring_of(world, 1)[0].node.circuit_table._services
         prices = (Price(n.to_bytes(8), 10**9) for n in count(1))
         services[Request.ANNOUNCE] = lambda *_: Receipt(False, False, next(prices)).encode()
         seeder = Seeder(world)

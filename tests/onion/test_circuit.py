@@ -8,9 +8,9 @@ from lanternfish.directory import RelayList
 from lanternfish.link import Kind
 from lanternfish.onion import MAX_REQUEST, Closed
 from lanternfish.onion.handshake import Progress
+from lanternfish.relay.forwarding import Transit
 from lanternfish.relay.hop import IDLE_LIMIT
 from lanternfish.relay.last_hop import LastHop
-from lanternfish.relay.transit import Transit
 from lanternfish.wire import sizes
 
 
@@ -115,7 +115,7 @@ def test_a_hostile_hop_cannot_get_a_guard_blamed(monkeypatch, position, misdeed)
     """Not the circuit's own guard, nor another of the user's guards that comes later in the path."""
     bed = Bed()
     bed.user.paths.in_use = [bed.relays[0], bed.relays[2]]
-    culprit = bed.machines[position].node.forwarder
+    culprit = bed.machines[position].node.circuit_table
     for cls, method in (Transit, "_repeat"), (LastHop, "_repeat"), (LastHop, "serve"):
         honest = getattr(cls, method)
         monkeypatch.setattr(
@@ -172,7 +172,7 @@ def test_a_lost_destroy_is_made_up_for():
     attempt = bed.build()
     bed.sim.run(1)
     bed.machines[1].cut()
-    for hop in list(bed.machines[1].node.forwarder._admission.hops):
+    for hop in list(bed.machines[1].node.circuit_table._admission.hops):
         hop.destroy(bed.sim.now)
     bed.sim.run(0.2)
     bed.machines[1].heal()

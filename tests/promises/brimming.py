@@ -61,7 +61,7 @@ def serve(pipe: Connection, listed: list[Relay]) -> None:
             "peak_mib": int(re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0]) // 1024,
             "links": node.links.status(now)["links"],
             "half_open": len(node.links._gate.half_open),
-            "circuits": node.forwarder.circuit_count,
+            "circuits": node.circuit_table.circuit_count,
             "announcements": ring.slot_count,
             "queued": node.links.uplink.queued,
         }

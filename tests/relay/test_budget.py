@@ -25,7 +25,7 @@ from lanternfish.link.meters import DelayMeter
 from lanternfish.node.relay import RelayNode
 from lanternfish.operator import memory_usage
 from lanternfish.relay import admission
-from tests.relay.test_forwarder import many, still_open
+from tests.relay.test_circuit_table import many, still_open
 
 
 def left_behind(action) -> int:
@@ -127,7 +127,7 @@ def test_with_less_room_the_largest_holder_gives_way_and_cannot_grow_back(monkey
     relay = bed.machines[0].node
     hog, modest = many(bed, 30), many(bed, 5, bed.add_user("modest"))
     relay.host.room = 0.5
-    relay.forwarder.fit(bed.sim.now)
+    relay.circuit_table.fit(bed.sim.now)
     assert not still_open(many(bed, 5))
     assert (still_open(hog[:15]), still_open(hog[15:]), still_open(modest)) == (15, 0, 5)
     relay.host.room = 1

@@ -15,10 +15,11 @@ def test_a_download_carries_on_while_its_busiest_relay_leaves():
     world.seeder(original, up=1.5 * MBIT)
     reader = world.downloader(original)
     world.sim.run_until(lambda: reader.verified)
-    leaver = max(world.relays[1:], key=lambda machine: machine.node.forwarder.circuit_count)
+    leaver = max(world.relays[1:], key=lambda machine: machine.node.circuit_table.circuit_count)
     leaver.node.leave(world.sim.now)
     world.sim.run(DRAIN_TIME + 0.5)
-    assert (leaver.node.forwarder.circuit_count, listed(world, leaver), reader.saved_at) == (0, False, None)
+    assert leaver.node.circuit_table.circuit_count == 0
+    assert (listed(world, leaver), reader.saved_at) == (False, None)
     leaver.kill()
     world.sim.run_until(lambda: reader.saved_at, timeout=20)
 

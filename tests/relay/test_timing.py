@@ -68,7 +68,7 @@ def test_a_full_delay_line_lets_cells_go_early_and_loses_none(monkeypatch):
     monkeypatch.setattr(padding, "MAX_DELAYED_CELLS", 10)
     bed = bed_with(0.02, Side.SEED)
     attempt, held = bed.build(ECHO), []
-    bed.sim.taps.append(lambda *_: held.append(len(bed.machines[0].node.forwarder._delay_line)))
+    bed.sim.taps.append(lambda *_: held.append(len(bed.machines[0].node.circuit_table._delay_line)))
     for number in range(50):
         attempt.circuit.send(SAY, b"%d" % number, bed.sim.now)
     bed.sim.run(2)

@@ -3,7 +3,7 @@
 from lab import MBIT
 from lab.rigs.directory import Federation, key_of, listing, move_calendars, saturate
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, REAL
-from lanternfish.relay.transit import Transit
+from lanternfish.relay.forwarding import Transit
 from lanternfish.scanner import scanner
 
 
@@ -41,7 +41,7 @@ def test_the_relay_on_trial_gets_the_circuit_from_a_relay_and_extends_it_to_anot
     relay, *others = federation.relays
 
     def forward(hop, inner, now):
-        if hop._table is relay.node.forwarder:
+        if hop._table is relay.node.circuit_table:
             neighbours.update({hop._link.address, hop._next_link.address})
         honest(hop, inner, now)
 
@@ -65,7 +65,7 @@ def test_a_trial_through_helpers_that_refuse_is_held_against_nobody(monkeypatch)
     relay, *others = federation.relays
     monkeypatch.setattr(scanner, "ATTEMPTS", 1)
     for other in others:
-        other.node.forwarder.drain(federation.sim.now)
+        other.node.circuit_table.drain(federation.sim.now)
     federation.a.node.scanner._scans[key_of(relay)].due = 0
     federation.sim.run(10 * MINUTE)
     assert not federation.a.node.authority.reachability.history[key_of(relay)].sustained

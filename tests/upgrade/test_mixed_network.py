@@ -98,7 +98,7 @@ def test_no_circuit_goes_through_a_relay_with_no_protocol_in_common():
     world.sim.run_until(lambda: reader.saved_at, 120)
     records = directory_client(reader.machine).consensus.records
     assert all(any(record.startswith(key_of(relay)) for record in records) for relay in strangers)
-    assert [relay.node.forwarder._admitted for relay in strangers] == [0] * 4
+    assert [relay.node.circuit_table._admitted for relay in strangers] == [0] * 4
 
 
 def test_a_seeder_with_no_protocol_in_common_is_passed_over_and_the_reader_is_told(monkeypatch):

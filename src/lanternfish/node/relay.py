@@ -9,7 +9,7 @@ from lanternfish.directory.periods import periods
 from lanternfish.directory.relay import DirectoryCache, RelayPublisher
 from lanternfish.host import Host, budget
 from lanternfish.link import WIRE_BYTES, Links
-from lanternfish.relay import Forwarder
+from lanternfish.relay import CircuitTable
 from lanternfish.rendezvous.relay import services
 from lanternfish.wire import Address
 
@@ -42,28 +42,30 @@ class RelayNode:
             host, self.links, self.directory_client, identity, address, side, upload, family, now, address6
         )
         served = services(host, periods(network).demand)
-        self.forwarder = Forwarder(host, self.links, self.publisher.onion_keys, self.directory_client, served)
+        self.circuit_table = CircuitTable(
+            host, self.links, self.publisher.onion_keys, self.directory_client, served
+        )
 
     def leave(self, now: float) -> None:
         """Asks to be delisted, refuses new circuits, and closes the others a few at a time."""
         self.publisher.withdraw(now)
-        self.forwarder.drain(now)
+        self.circuit_table.drain(now)
 
     def rejoin(self, now: float) -> None:
         self.publisher.resume(now)
-        self.forwarder.resume()
+        self.circuit_table.resume()
 
     def weighed(self, resident: int, now: float) -> None:
         """Takes the process's size in bytes, and as a last resort sheds load to stay within the budget."""
         if (room := budget.room(resident)) != self.host.room:
             self.host.room = room
-            self.forwarder.fit(now)  # first, because closing circuits leaves links idle
+            self.circuit_table.fit(now)  # first, because closing circuits leaves links idle
             self.links.fit(now)
 
     def status(self, now: float) -> dict[str, Any]:
         return {
             "role": "relay",
-            **self.forwarder.status(),
+            **self.circuit_table.status(),
             "memory_room": self.host.room,
             "upload": self.upload,
             "share": round(self.links.uplink.fair_rate(now) * WIRE_BYTES),

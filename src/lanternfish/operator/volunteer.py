@@ -54,14 +54,14 @@ class Volunteer:
         """Calls `then` once every circuit has been told to move."""
 
         def check(now: float) -> None:
-            if self._node.forwarder.circuit_count:
+            if self._node.circuit_table.circuit_count:
                 timer.set(now + LEAVING_CHECK_INTERVAL)
             else:
                 then(now)
 
         self._stopping = True
         self._node.leave(now)
-        if circuits := self._node.forwarder.circuit_count:
+        if circuits := self._node.circuit_table.circuit_count:
             message = f"Letting circuits move away, for up to {DRAIN_TIME:.0f} s. Ctrl-C stops at once."
             self.host.report("leaving", circuits=circuits, message=message)
         timer = self.host.timer(check, now + LEAVING_CHECK_INTERVAL)

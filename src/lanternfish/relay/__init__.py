@@ -3,6 +3,6 @@
 A relay never retransmits, acknowledges or reorders. Its queues belong to `link`.
 """
 
-from lanternfish.relay.forwarder import DRAIN_TIME, Forwarder
+from lanternfish.relay.circuit_table import DRAIN_TIME, CircuitTable
 
-__all__ = ["DRAIN_TIME", "Forwarder"]
+__all__ = ["DRAIN_TIME", "CircuitTable"]

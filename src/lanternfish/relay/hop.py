@@ -1,6 +1,6 @@
 """A circuit's place at one relay: what is common to every position in a path.
 
-A hop has no timer. It acts on the originator's repeats, and `Forwarder` sweeps away the abandoned.
+A hop has no timer. It acts on the originator's repeats, and `CircuitTable` sweeps away the abandoned.
 """
 
 from typing import Protocol

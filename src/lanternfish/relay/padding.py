@@ -12,8 +12,8 @@ from collections.abc import Callable
 from lanternfish.host import Host, budget
 from lanternfish.link import Kind, Link
 from lanternfish.onion.handshake import Proposed
+from lanternfish.relay.forwarding import Transit
 from lanternfish.relay.hop import Table
-from lanternfish.relay.transit import Transit
 
 PADDED_RTT = 0.3  # the longest link that we design for. A longer one shows by how much it is longer
 MAX_DELAYED_CELLS = budget.DELAYED_CELLS.entries  # beyond it, the cell that is due next leaves early

@@ -116,7 +116,7 @@ def test_a_hot_topic_sends_readers_on_and_its_origin_follows(monkeypatch):
     monkeypatch.setattr(descriptor_store, "HOT_READERS", -1)
     world.sim.run(45)
     further = ring_of(world, 16)[4:]
-    stores = [machine.node.forwarder._services[Request.LOOK_UP] for machine in further]
+    stores = [machine.node.circuit_table._services[Request.LOOK_UP] for machine in further]
     pages = [Page.read(Reader(look_up(End(), topic_of(world).position, world.sim.now))) for look_up in stores]
     assert all(
         SeederDescriptor.decode(topic_of(world).open(page.descriptors[0])) == offer.descriptor
@@ -140,7 +140,7 @@ def test_relays_that_answer_with_noise_harm_nobody(monkeypatch):
         return noise()
 
     for relay in world.relays:
-        relay.node.forwarder._services.update(dict.fromkeys(Request, rave))
+        relay.node.circuit_table._services.update(dict.fromkeys(Request, rave))
     seeder, downloader = Seeder(world), Downloader(world).search()
     offer = seeder.offer(complete=False)
     world.sim.run(3)

@@ -9,9 +9,9 @@ from lanternfish.link import Kind
 from lanternfish.onion import Closed
 from lanternfish.onion.layers import core
 from lanternfish.relay import admission, replays
-from lanternfish.relay.forwarder import DRAIN_TIME
+from lanternfish.relay.circuit_table import DRAIN_TIME
+from lanternfish.relay.forwarding import Transit
 from lanternfish.relay.hop import IDLE_LIMIT, Hop
-from lanternfish.relay.transit import Transit
 
 
 def many(bed, count, user=None, path=(0,)):
@@ -83,7 +83,7 @@ def test_abandoned_circuits_are_forgotten():
 def test_a_draining_relay_closes_circuits_gradually_and_takes_no_more():
     bed = Bed()
     attempts = many(bed, 40, path=(0, 1, 2))
-    bed.machines[1].node.forwarder.drain(bed.sim.now)
+    bed.machines[1].node.circuit_table.drain(bed.sim.now)
     assert bed.build().why is Closed.BUSY
     bed.sim.run(DRAIN_TIME / 4)
     assert 15 <= still_open(attempts) <= 35
@@ -104,7 +104,7 @@ def test_what_a_hostile_guard_alters_replays_or_injects_dies_at_the_middle(monke
     bed = Bed()
     attempt = bed.build()
     bed.sim.run(1)
-    guard, honest = bed.machines[0].node.forwarder, Transit._forward
+    guard, honest = bed.machines[0].node.circuit_table, Transit._forward
     passed_on = []
 
     def forward(hop, inner, now):
@@ -123,7 +123,7 @@ def test_what_a_hostile_guard_alters_replays_or_injects_dies_at_the_middle(monke
 def test_what_a_hostile_middle_sends_back_never_reaches_the_user_and_ends_the_circuit():
     bed = Bed()
     attempt = bed.build()
-    (hop,) = bed.machines[1].node.forwarder._admission.hops
+    (hop,) = bed.machines[1].node.circuit_table._admission.hops
     bed.say(attempt, b"real")
     hop._backward(Kind.DATA, core(SAY, b"forged").ljust(2000, b"\0"), bed.sim.now)
     bed.sim.run(1.5)
@@ -135,8 +135,8 @@ def test_what_a_hostile_middle_sends_back_never_reaches_the_user_and_ends_the_ci
 def test_a_cell_that_a_hop_sends_back_twice_ends_the_circuit():
     bed = Bed()
     attempt = bed.build()
-    (hop,) = bed.machines[1].node.forwarder._admission.hops
-    (last,) = bed.machines[2].node.forwarder._admission.hops
+    (hop,) = bed.machines[1].node.circuit_table._admission.hops
+    (last,) = bed.machines[2].node.circuit_table._admission.hops
     cell = last._sealer.seal(core(SAY, b"once"))
     for _ in range(2):
         hop._backward(Kind.DATA, cell, bed.sim.now)
@@ -149,7 +149,7 @@ def test_nobody_off_the_path_can_end_a_circuit_with_a_forged_cell():
     bed = Bed(relays=4)
     ours, peer = bed.build(MEET + b"c"), bed.build(MEET + b"c", (3, 1, 2), bed.add_user("peer"))
     stranger, random = bed.add_user("stranger"), bed.sim.random
-    hops = [hop for machine in bed.machines for hop in machine.node.forwarder._admission.hops]
+    hops = [hop for machine in bed.machines for hop in machine.node.circuit_table._admission.hops]
     at = {machine.address: machine for machine in bed.machines}
 
     def meddle(sender, to, datagram, now):
@@ -179,7 +179,7 @@ def test_a_replayed_create_is_not_acted_on_again():
     link.flow_queue(77).push(Kind.CREATE, create, bed.sim.now)
     bed.sim.run(1)
     assert bed.held == [0, 0, 0]
-    assert bed.machines[0].node.forwarder.status()["circuits_admitted"] == 1
+    assert bed.machines[0].node.circuit_table.status()["circuits_admitted"] == 1
 
 
 def test_the_memory_of_creates_is_bounded(monkeypatch):
@@ -215,8 +215,8 @@ def test_a_closed_circuit_is_freed_without_waiting_for_the_collector(closer, req
         return b""
 
     bed = Bed()
-    forwarder = bed.machines[2].node.forwarder
-    forwarder._services[9] = serve
+    circuit_table = bed.machines[2].node.circuit_table
+    circuit_table._services[9] = serve
     gc.disable()
     request.addfinalizer(gc.enable)
     attempt = bed.build(b"\x09")
@@ -224,4 +224,4 @@ def test_a_closed_circuit_is_freed_without_waiting_for_the_collector(closer, req
         attempt.circuit.close(bed.sim.now)
     bed.say(attempt, b"bye")
     assert bed.held == [0, 0, 0]
-    assert not [each for each in gc.get_objects() if isinstance(each, Hop) and each._table is forwarder]
+    assert not [each for each in gc.get_objects() if isinstance(each, Hop) and each._table is circuit_table]

@@ -14,12 +14,12 @@ from lanternfish.onion import Service
 from lanternfish.onion.handshake import DEEPEST, Progress, Proposed, Verdict
 from lanternfish.onion.unknown_circuits import UnknownCircuits
 from lanternfish.relay.admission import Admission, Refusal
+from lanternfish.relay.forwarding import Transit
 from lanternfish.relay.hop import Hop
 from lanternfish.relay.last_hop import LastHop
 from lanternfish.relay.next_hops import NextHops
 from lanternfish.relay.padding import DelayLine, PaddedTransit
 from lanternfish.relay.replays import Replays
-from lanternfish.relay.transit import Transit
 from lanternfish.wire import Address, Malformed
 
 SWEEP_EVERY = 3.0
@@ -29,7 +29,7 @@ DRAIN_TIME = 20.0
 DRAIN_STEP = 0.25
 
 
-class Forwarder:
+class CircuitTable:
     def __init__(
         self,
         host: Host,
