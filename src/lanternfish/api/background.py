@@ -39,7 +39,7 @@ class Background:
         self._thread.start()
 
     def ring(self, now: float) -> None:
-        """On the loop: something that a thread is waiting for may have happened."""
+        """Wakes waiting threads, since what they wait for may have happened. Call it on the loop."""
         with self._changed:
             self._rings += 1
             self._changed.notify_all()

@@ -52,7 +52,7 @@ class RemoteFile(io.RawIOBase):
         return self._position
 
     def readinto(self, buffer: "WriteableBuffer") -> int:
-        """Short only at the end of the file. If it raises, the position stays where it was."""
+        """Reads less than asked only at the end of the file. If it raises, the position is unchanged."""
         self._require_open()
         target, start = memoryview(buffer).cast("B"), self._position
         at, stop = start, min(self.size, start + len(target))
