@@ -61,7 +61,10 @@ class Copies:
         return Destination(uri, place, disk=disk, earlier=earlier)
 
     def scan(self, offered: Mapping[ShareUri, int]) -> dict[ShareUri, Copy]:
-        """Ours, and anybody's of what is offered, unless they are empty. It also ends any deletion."""
+        """Finds our copies, and anybody's of what is offered, unless they are empty.
+
+        It also finishes deletions.
+        """
         disk, found = self._disk, {}
         listed = {self.place(uri): uri for uri in offered}
         for name in disk.names(self._folder) if disk.stat(self._folder) else []:
@@ -86,7 +89,10 @@ class Copies:
         return self._manifest(self.place(uri))
 
     def erase(self, uri: ShareUri) -> None:
-        """Raises, having deleted nothing, if the copy is not ours or another command is using it."""
+        """Deletes a copy.
+
+        Raises, having deleted nothing, if it is not ours or another command is using it.
+        """
         place = self.place(uri)
         Destination(uri, place, disk=self._disk, begin=False).close()
         self._disk.rename(self._mark(place), self._leaving(place))
@@ -109,7 +115,10 @@ class Copies:
         disk.remove(self._leaving(place))
 
     def _remove_files(self, holding: Holding) -> None:
-        """Whatever a person has added, or has changed the length of, stays. No symbolic link is followed."""
+        """Removes a copy's files, but not what a person has added or resized.
+
+        No symbolic link is followed.
+        """
         sizes = {holding.path_of(file): holding.manifest.files[file].size for file in holding.files}
         for parts, entry in reversed(list(walk(self._disk, holding.path))):
             path = holding.path.joinpath(*parts)

@@ -1,8 +1,8 @@
 """Keeps a mirror within its disk: once a period it surveys the ring, asks the policy, and makes room.
 
-It acts by its own clock, and on the ring's old and blurred figures, so no fetch answers to any one reader.
+It acts by its own clock, and on the ring's old and blurred figures, so no fetch can be traced to one reader.
 A copy is withdrawn first, and deleted only when another seeder has then served a sample of it. So of two
-mirrors that give up one collection together, neither takes the other for its witness.
+mirrors that give up one collection together, neither relies on the other's copy.
 """
 
 import math
@@ -66,7 +66,7 @@ class Curator:
         self._timer = user.host.timer(self._begin)
 
     def offer(self, items: dict[ShareUri, Item], now: float) -> None:
-        """What the newest edition lists. Nothing else is fetched or seeded."""
+        """Takes what the newest edition lists. Nothing else is fetched or seeded."""
         self._offered = {uri: footprint(uri, item.files, item.bytes) for uri, item in items.items()}
         if self._began_at is None:
             self._begin(now)
@@ -169,7 +169,10 @@ class Curator:
         self._drop_next(now)
 
     def _instruct(self, now: float) -> None:
-        """What is whole goes first, so that it is soon served again after a restart."""
+        """Tells the holder what to hold.
+
+        Whole copies go first, so that they are soon served after a restart.
+        """
         wanted = sorted(self._held, key=lambda uri: not self._held[uri].whole)
         wanted = [uri for uri in wanted if uri in self._offered and uri not in self._to_drop[:1]]
         self._holder.hold([*wanted, *self._fitting()], now)

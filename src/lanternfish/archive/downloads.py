@@ -16,7 +16,7 @@ from lanternfish.store.source import read_or_nothing
 
 
 def spelled(path: Path) -> Path:
-    """As its folders list it. A disk that ignores case or the form of accents answers to other spellings."""
+    """A path as its folders spell it. A disk that ignores case or accents accepts other spellings."""
     found = Path(path.anchor)
     for part in path.parts[1:]:
         listed = part
@@ -32,7 +32,7 @@ def _folded(name: str) -> str:
 
 
 def download_at(path: Path, *, since: int = 0) -> Holding | None:
-    """The one that was last saved under this path, unless that was before `since` (in ns)."""
+    """The download that was last saved under this path, unless that was before `since` (in ns)."""
     damaged = []
     for record in records_in(path.parent):
         manifest = record.manifest() if (record.saved or 1) > since else None
@@ -70,7 +70,7 @@ def _was_shown(record: Record, path: Path) -> bool:
 
 
 def _holding(path: Path, record: Record, manifest: Manifest) -> Holding:
-    """Whatever is there is checked. The marks only tell a lost file from one that was never chosen."""
+    """The files to check: all that are there, and those that were saved and are now missing."""
     check_format(LOCAL, record.path)
     every, marks = Holding(path, manifest, range(len(manifest.files))), record.marks(manifest)
     files = [f for f in every.files if any(marks[f : f + 1]) or LOCAL.stat(every.path_of(f))]
@@ -82,7 +82,7 @@ def _holding(path: Path, record: Record, manifest: Manifest) -> Holding:
 
 
 def refuse_near_downloads(path: Path) -> None:
-    """For a path that is not itself known as a download."""
+    """Refuses a path that is not itself known as a download, but may be part of one or hold one."""
     for place in path, *path.parents:
         with contextlib.suppress(PermissionError):
             if saved_at(place):

@@ -33,7 +33,10 @@ class Editions:
         return saved_at(below(self._disk.resolve(self._folder / place.decode()), name), self._disk)
 
     def add(self, path: Path) -> None:
-        """Once a copy is saved there. On a disk without hard links, each edition keeps its own files."""
+        """Records a copy that has been saved.
+
+        On a disk without hard links, each edition keeps its own files.
+        """
         disk = self._disk
         if not (new := saved_at(path, disk)):
             return

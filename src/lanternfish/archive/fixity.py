@@ -68,19 +68,19 @@ def expected_at(
 
 
 def is_known(path: Path, baselines: Path) -> bool:
-    """If not, a first check has nothing to go by but the link from sharing it, if there is one."""
+    """Whether a path has been checked or downloaded. If not, a first check has at most its link to go by."""
     return bool(LOCAL.stat(_baseline(path, baselines)) or download_at(spelled(path)))
 
 
 def _baseline(path: Path, baselines: Path) -> Path:
-    """Early versions went by the path as it was typed."""
+    """Where a path's baseline is kept. Early versions went by the path as it was typed."""
     proper, typed = (baselines / hashlib.sha256(bytes(p)).hexdigest()[:32] for p in (spelled(path), path))
     is_stray = LOCAL.stat(typed) and not LOCAL.stat(proper) and not saved_at(spelled(path))
     return typed if is_stray else proper
 
 
 def check(holding: Holding) -> Findings:
-    """Reads every byte."""
+    """Checks a collection, reading every byte."""
     manifest = holding.manifest
     # We would not share a folder of that name, but another program might.
     entries = walk(LOCAL, holding.path, None if any(STAGING in f.path for f in manifest.files) else STAGING)

@@ -1,7 +1,7 @@
 """Which collections a mirror with a limited disk should hold. Nothing here does I/O or reads a clock.
 
 A copy's worth is how often the collection is downloaded, which is also the bytes wanted for each byte of
-disk. It falls steeply for each other public seeder, so strangers divide the work without a word. A mirror
+disk. It falls steeply for each other public seeder, so mirrors divide the work without coordinating. A mirror
 wishes first for what has too few seeders, up to a part of its disk; then for what is worth most, until its
 disk or its uplink would be full; then for the rest of what has too few seeders. It deletes only to make room
 for a wish, and only so much a period, whatever anybody tells it.
@@ -41,7 +41,7 @@ class Estimate:
     usual_seeders: float | None = None
 
     def update(self, tallies: Sequence[Tally], *, seeding: bool, public: bool) -> None:
-        """Once a period, with what each replica said."""
+        """Takes what each replica said. It is called once a period."""
         if not tallies:
             return
         limit = 2 * max(0.0, self.demand) + MAX_SURPRISE
@@ -53,7 +53,10 @@ class Estimate:
         self.usual_seeders = usual + (self.seeders - usual) / MEMORY
 
     def is_scarce(self, held: bool) -> bool:
-        """Seeders come and go, so it takes both the last count and the usual one to change our mind."""
+        """Whether it has too few seeders.
+
+        They come and go, so the last count and the usual one must agree on a change.
+        """
         few = self.seeders < ENOUGH_SEEDERS, round(self.usual_seeders or 0) < ENOUGH_SEEDERS
         return any(few) if held else all(few)
 

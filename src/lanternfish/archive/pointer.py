@@ -62,7 +62,7 @@ class CatalogueUri:
 
     @property
     def topic(self) -> ShareUri:
-        """The collection, which does not exist, among whose announcements the pointers are kept."""
+        """The made-up collection under whose topic the catalogue's pointers are announced."""
         return ShareUri(derive(self.key, _CONTEXT), 0)
 
 
@@ -96,9 +96,12 @@ class Pointer:
         return cls(uri.key, version, edition, record[: len(record) - reader.remaining])
 
     def with_deed(self, uri: CatalogueUri, deed: bytes) -> "Pointer":
-        """For one that a working key has signed. Raises `Malformed` unless the deed entitles it to."""
+        """Adds the deed to a pointer that a working key signed.
+
+        Raises `Malformed` unless the deed allows that.
+        """
         return self.decode(uri, self._signed + deed)
 
     def encode(self) -> bytes:
-        """As long as a seeder's record, so that a ring relay cannot tell them apart."""
+        """Encodes it at a descriptor's length, so that a ring relay cannot tell the two apart."""
         return self._signed.ljust(DESCRIPTOR_SIZE, b"\0")

@@ -43,7 +43,7 @@ def issue(
 
 
 class CataloguePublisher:
-    """It announces through the seeding side's relays, and bids for its places whenever they are short."""
+    """Announces a pointer through the seeding side's relays, and bids whenever slots are scarce."""
 
     def __init__(
         self, user: UserNode, pointer: Pointer, now: float, on_findable: Callable[[float], object]

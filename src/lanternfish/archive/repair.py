@@ -55,7 +55,10 @@ class Repair:
         return Destination(self._uri, self.scratch)
 
     def finish(self, label: str) -> Path:
-        """Once they are saved there. Returns the folder, named by `label`, that holds what was replaced."""
+        """Swaps in the downloaded files.
+
+        Returns the folder, named by `label`, that holds what was replaced.
+        """
         manifest, kept = self._holding.manifest, self._staging / REPLACED / label
         mended = Holding(below(self.scratch, manifest.name), manifest, self._files)
         replaced = Holding(below(kept, manifest.name), manifest, self._files)

@@ -44,7 +44,7 @@ class Index:
         self._database.commit()
 
     def search(self, query: str) -> list[Hit]:
-        """Those in which each word of the query begins a word, whatever its case and accents. Best first."""
+        """The hits, best first. Each word of the query must begin a word, whatever its case and accents."""
         if not (words := _words(query)):
             return [] if query.strip() else self.hits
         rows = self._database.execute(

@@ -45,7 +45,7 @@ def rules_for(path: Path, cache: Path, asked: Rules = AS_BEFORE) -> Rules:
 
 
 def resume(path: Path, cache: Path, uri: str, public: bool, rules: Rules = AS_BEFORE) -> Offering:
-    """Keeps to the link that was being served, whatever has happened to the files or their disk."""
+    """Resumes the link that was being served, whatever has happened to the files or their disk."""
     given = _given(path, cache)
     shared_path = next((one.shared_path for one in given if str(one.shared_path.manifest.uri) == uri), None)
     if shared_path is None:
@@ -111,7 +111,7 @@ def withdraw(path: Path, cache: Path) -> None:
 
 
 def _given(path: Path, cache: Path) -> list[Given]:
-    """The latest first."""
+    """The links that were given out for a path, the latest first."""
     root = LOCAL.resolve(path)
     folder = record_of(cache, root, ".links")
     if not LOCAL.stat(folder):
@@ -126,7 +126,7 @@ def _given(path: Path, cache: Path) -> list[Given]:
 
 
 def _remember(given: list[Given], folder: Path) -> None:
-    """A sound record is never written again, so no crash can cost a link."""
+    """Saves the links. A sound record is never written again, so no crash can cost a link."""
     names = [staging_name(one.shared_path.manifest.uri) + PUBLIC * one.public for one in given]
     for name, one in zip(names, given, strict=True):
         if not load(LOCAL, folder / name, _Record):

@@ -34,7 +34,10 @@ class Signer:
 
     @classmethod
     def appoint(cls, lasting: bytes, secret: bytes, after: int, unix_time: float) -> "Signer":
-        """Generations count minutes, so that they rise even on a machine that knows of no earlier one."""
+        """Makes a signer with a working key.
+
+        Generations count minutes, so that they rise even on a machine that knows of no earlier one.
+        """
         generation, public = max(int(unix_time // 60), after + 1), SigningKey(secret).public
         deed = public + SigningKey(lasting).sign(deed_statement(generation, public))
         return cls(CatalogueUri.of(lasting), secret, generation, deed)

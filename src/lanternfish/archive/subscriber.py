@@ -56,7 +56,7 @@ class Subscriber:
         )
 
     def is_settled(self, now: float) -> bool:
-        """Whether the ring has spoken, and nothing newer is on its way."""
+        """Whether the ring has answered, and nothing newer is on its way."""
         if not self.heard or not self.subscription or now < self._heard_at + SETTLING:
             return False
         done = self.subscription.up_to_date or self.refusal is not None
