@@ -28,7 +28,10 @@ def printable(text: str) -> str:
 
 
 def _spells(character: str) -> bool:
-    """French, Japanese and Persian, among others, need spaces and joiners that Python will not print."""
+    """Whether a character is needed for spelling.
+
+    French and Persian, for two, need some that Python will not print.
+    """
     return unicodedata.category(character) == "Zs" or character in "\u200c\u200d"
 
 

@@ -93,7 +93,7 @@ def relay(
 
 
 def _side(host: Host, asked: str | None, neighbourhood: bytes) -> Side:
-    """A subnet has one side, so neighbours who leave the choice to us must all get the same."""
+    """The relay's side. A subnet has only one, so neighbours who leave the choice to us must get the same."""
     kept = next((side for side in Side if side.value.encode() == host.recall("side")), None)
     side = Side(asked or kept or list(Side)[hashlib.sha256(neighbourhood).digest()[0] % 2])
     host.remember("side", side.value.encode())
