@@ -249,7 +249,10 @@ class Mirror(Transfer):
         self._saved = {str(uri): str(path) for uri, path in mirror.saved.items()}
 
     def recap(self) -> list[Event]:
-        """The rest is about single collections, of which the latest would be a random one."""
+        """Only the catalogue's own events.
+
+        The latest event of another kind would be about a random collection.
+        """
         kept = NewEdition | Holdings | (Mirrored if self._complete else Waiting)
         return [event for event in super().recap() if self.error or isinstance(event, kept)]
 

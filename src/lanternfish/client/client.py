@@ -76,7 +76,10 @@ class Client:
             self._admit(resume_data)
 
     def add(self, resume_data: ResumeData, now: float) -> Transfer:
-        """Asking again for what is there already resumes it, and widens it if more is asked for."""
+        """Adds a transfer.
+
+        Asking again for one that exists resumes it, and widens it if more is asked for.
+        """
         old = self._same_as(resume_data)
         for other in self.transfers.values():
             if {resume_data.visibility, other.resume_data.visibility} == {"public", "hidden"}:
@@ -100,7 +103,7 @@ class Client:
         return old
 
     def begin(self, request: Request, now: float) -> Errand:
-        """The errand is kept until it is removed, even once it has ended."""
+        """Begins an errand, which is kept until it is removed, even once it has ended."""
         errand = Errand.of(request, self, self._unused(new_id()))
         self.errands[errand.id] = errand
         self.changed(now)
@@ -180,7 +183,7 @@ class Client:
             listener(event, tasks, now)
 
     def changed(self, now: float) -> None:
-        """Starts and stops whatever should be."""
+        """Starts the tasks that should be running, and stops the others."""
         if self._closed:
             return
         tasks: list[Task] = [*self.transfers.values(), *self.errands.values()]
@@ -201,7 +204,7 @@ class Client:
         self.on_change(now)
 
     def advanced(self, now: float) -> None:
-        """`changed`, for news that nobody is waiting to have saved."""
+        """Like `changed`, for news that nobody is waiting to have saved."""
         if delay := len(self.transfers) // 100 * GATHERING_TIME:
             self._timer.set_by(now + delay)
         else:
@@ -254,7 +257,10 @@ class Client:
                     task.report(wait)
 
     def _choose_sides(self, tasks: list[Task], downloading: bool, now: float) -> None:
-        """A guard can time its users' links, so a seeder must not be among those of a download-side guard."""
+        """Chooses the sides to keep links to.
+
+        A guard can time its users' links, so a user that only seeds must have none to a download-side guard.
+        """
         if downloading or self._downloading:
             self._stand_by_until = now + self._stand_by
         self._downloading = downloading

@@ -21,7 +21,10 @@ class DownloadQueue(Generic[T]):
         self._line: dict[T, float] = {}  # each with when it was last seen not to be stuck
 
     def must_wait(self, downloads: list[T], now: float) -> set[T]:
-        """Is given all that would like to run, every few seconds at least."""
+        """Returns those that must wait.
+
+        It is given all that would like to run, every few seconds at least.
+        """
         asking = dict.fromkeys(downloads, now)
         line = {each: since for each, since in self._line.items() if each in asking}
         line |= {each: now for each in asking if each not in line}

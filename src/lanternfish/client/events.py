@@ -9,7 +9,7 @@ from lanternfish.host import Event as Report
 
 class _Event(msgspec.Struct, frozen=True, tag_field="event", omit_defaults=True):
     def __repr__(self) -> str:
-        """Links and names stay out of logs."""
+        """Leaves out links and names, which must stay out of logs."""
         return f"<{type(self).__name__}>"
 
 

@@ -59,11 +59,11 @@ class Task(ABC):
     @property
     @abstractmethod
     def finished(self) -> bool:
-        """There is nothing left to run for."""
+        """Whether there is nothing left to run for."""
 
     @property
     def settled(self) -> bool:
-        """It has done what was asked, though it may go on seeding."""
+        """Whether it has done what was asked, though it may go on seeding."""
         return self.finished
 
     @property
@@ -98,7 +98,7 @@ class Task(ABC):
         self._attempt = None
 
     def concerns(self, event: Event, link: str) -> bool:
-        """Whether this is its news. Asked of events that name a link, and no task."""
+        """Whether this event is about it. Asked of events that name a link, and no task."""
         return False
 
     def hear(self, event: Event, now: float) -> None:
@@ -117,7 +117,7 @@ class Task(ABC):
         ]
 
     def report(self, event: Event) -> None:
-        """It joins the node's own reports, so that all are heard in the order in which they happened."""
+        """Reports an event among the node's own, so that all are heard in their true order."""
         self._host.events.append(to_json(event) | {"task": self.id})
 
     def fail(self, message: str, now: float) -> None:
@@ -141,7 +141,7 @@ class Task(ABC):
 
     @abstractmethod
     def _begin(self, now: float) -> None:
-        """Once it has its roles."""
+        """Starts the work, once the task has claimed its roles."""
 
     def _run(self, queue: str, work: Callable[[], T], done: Callable[[T, float], object]) -> None:
         attempt = self._attempt

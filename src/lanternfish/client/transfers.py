@@ -1,4 +1,4 @@
-"""The tasks that a daemon keeps across restarts, and the two that are one collection: a download, a share."""
+"""The tasks that a daemon keeps across restarts, and the two simplest of them: a download and a share."""
 
 from abc import abstractmethod
 from collections.abc import Callable, Collection, Iterable
@@ -183,7 +183,7 @@ class Share(Transfer):
 
     def _begin(self, now: float) -> None:
         self.report(events.Reading(f"Reading {self.resume_data.path}"))
-        self._run("hashing", self._open, self._on_open)  # one queue, since disks dislike being hurried
+        self._run("hashing", self._open, self._on_open)  # one queue, as a disk reads fastest in order
 
     def stop(self, now: float) -> None:
         super().stop(now)
@@ -323,18 +323,21 @@ class Get(Transfer):
 
     @property
     def needs_checking(self) -> bool:
-        """It was saved, and has not been read back since it last started. An absent disk needs no turn."""
+        """Whether it was saved, and has not been read back since it last started.
+
+        An absent disk needs no turn.
+        """
         return bool(
             self.resume_data.saved and not self._absence and not (self._download and self._download.saved)
         )
 
     def is_stuck(self, now: float) -> bool:
-        """For want of a seeder or of its disk."""
+        """Whether it is stuck for want of a seeder, or of its disk."""
         waiting = self._download.status(now)["waiting"] if self._download else self._absence
         return waiting is not None and waiting["stage"] != "checking"
 
     def insist(self, now: float) -> None:
-        """Somebody has asked for it again, so if its folder has been emptied it may begin afresh."""
+        """Notes that it was asked for again, so if its folder has been emptied it may begin afresh."""
 
         def looked(staged: bool, now: float) -> None:
             if not staged:
