@@ -258,7 +258,7 @@ class Api:
                     bookmark.point(home, None)
 
     def find(self, which: str) -> Transfer:
-        """On the loop."""
+        """Finds a transfer by its id, name or link. Call it on the loop."""
         transfers = self._client.transfers
         if which in transfers:
             return transfers[which]

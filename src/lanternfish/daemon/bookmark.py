@@ -18,7 +18,7 @@ def exists(home: Home) -> bool:
 
 
 def point(home: Home, url: str | None) -> Path:
-    """None is for when there is no page."""
+    """Points the bookmark at the page, or with None says that there is no page."""
     if url:
         home.write(NAME, f'{_HEAD}<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n')
     else:

@@ -95,7 +95,10 @@ class Catalogues:
         return {"matches": len(hits), "collections": found}
 
     def count_seeders(self, uri: CatalogueUri | None) -> None:
-        """Of a whole catalogue, or of what this home seeds. To count a search's results would betray it."""
+        """Counts the seeders of a whole catalogue, or of what this home seeds.
+
+        Counting only a search's results would reveal the search.
+        """
 
         def begin(now: float) -> None:
             seeded = (link for one in self._client.transfers.values() for link in one.seeded)

@@ -65,7 +65,7 @@ class Checks:
         threading.Thread(target=self._work, daemon=True).start()
 
     def order(self, paths: Sequence[str], terms: Terms, every: float | None) -> None:
-        """With no `every` they are checked now, and keep their schedules. 0 ends those."""
+        """Schedules checks. Without `every` they are made now, and keep their schedules. 0 ends those."""
         if every != 0:
             try:
                 open_log(self._home, terms)

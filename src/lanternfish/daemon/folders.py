@@ -1,4 +1,4 @@
-"""The page cannot learn a real path from the browser's own file dialogue, so it looks through these."""
+"""Lists folders for the page, which cannot learn a real path from the browser's own file dialogue."""
 
 import heapq
 import os

@@ -33,7 +33,7 @@ class Followers:
         library.watchers.append(self._on_change)
 
     def stream(self, find: Callable[[float], Task]) -> Iterator[dict[str, Any] | None]:
-        """Off the loop. None is a heartbeat. An errand ends with its stream, and a transfer goes on."""
+        """Yields a task's events, off the loop, with None as a heartbeat. An errand ends with its stream."""
         driver = self._library.session.driver
         follower = driver.call(lambda now: self._join(find(now), now))
         try:
@@ -63,7 +63,7 @@ class Followers:
 
     def _take(self, follower: _Follower, now: float) -> tuple[list[Event], str | None, bool]:
         task = follower.task
-        if self._client.host.events and (task.settled or task.error):  # its last words may be among them
+        if self._client.host.events and (task.settled or task.error):  # its final events may be among them
             follower.bell.set()
             return [], None, False
         events = list(follower.backlog)

@@ -32,8 +32,10 @@ class Library:
         self._transfer_list.save()
 
     def tell(self, describe: Callable[[float], T]) -> T:
-        """Off the loop. What `describe` saw on the loop is on disk before it is returned, so that no figure
-        that somebody was shown is taken back by a crash."""
+        """Runs `describe` on the loop, and returns its result once that is on disk. Call it off the loop.
+
+        So no figure that somebody was shown is taken back by a crash.
+        """
 
         def look(now: float) -> T:
             self._transfer_list.note_progress(one.resume_data for one in self._client.transfers.values())
@@ -45,7 +47,7 @@ class Library:
         return description
 
     def close(self) -> None:
-        """After the loop has ended."""
+        """Closes it, after the loop has ended."""
         self._note()
         self.save()
 
