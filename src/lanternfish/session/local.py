@@ -16,7 +16,7 @@ from lanternfish.store.selection import select
 
 
 def vet(resume_data: ResumeData, home: Home) -> None:
-    """Blocks. Raises Refused for a transfer that must not be added."""
+    """Raises Refused for a transfer that must not be added. It blocks."""
     for path in [resume_data.path] if resume_data.kind == "share" else resume_data.paths:
         home.refuse_to_share(Path(path))
     if strays := sorted({*resume_data.descriptions, *resume_data.choices} - {*resume_data.paths}):
@@ -65,7 +65,7 @@ class LocalSession:
                 self._follow_meter(now)
 
     def close(self) -> None:
-        """After the loop has ended."""
+        """Closes it, after the loop has ended."""
         if self.meter:
             self.meter.close()
 

@@ -27,7 +27,7 @@ def read_network(home: Home, named: Path | None) -> Network:
 
 
 def reaches_by_ipv4(network: Network) -> bool:
-    """With no route of either kind we are merely offline, and IPv4 is the likelier to come back."""
+    """Whether to use IPv4. With no route of either kind we are offline, and IPv4 is likelier to return."""
     return not any(
         member.address6 and has_route(member.address6) and not has_route(member.address)
         for member in network.authorities

@@ -42,7 +42,7 @@ class Remote:
             raise Refused("The daemon does not answer. See whether it is suspended, or restart it.") from None
 
     def add(self, asked: "ResumeData") -> dict[str, Any]:
-        """Returns the transfer's summary."""
+        """Adds a transfer, and returns its summary."""
         rules = dataclasses.asdict(asked.rules)
         params: dict[str, dict[str, Any]] = {
             "get": {

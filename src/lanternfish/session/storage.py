@@ -59,7 +59,10 @@ class HomeStorage:
         return signer_of(self._home)
 
     def _seed_as(self, role: Role, lock: contextlib.ExitStack) -> None:
-        """Each process takes a lock of its own before it looks for others, so two cannot miss each other."""
+        """Claims a seeding role.
+
+        Each process locks before it looks for others, so two cannot miss each other.
+        """
         other = "hidden" if role == "public" else "public"
         lock.enter_context(self._home.exclusive(f"{role}-{os.getpid()}"))
         lock.callback(_forget, self.folder("run") / f"{role}-{os.getpid()}.lock")

@@ -35,7 +35,7 @@ class TransferList:
         self._writing = threading.Lock()
 
     def load(self) -> list[ResumeData]:
-        """Blocks. Damage costs only the records that it touches."""
+        """Loads the transfers, and blocks. Damage costs only the records that it touches."""
         path = self._home.path / RESUME_FILE
         try:
             text = path.read_bytes().decode(errors="replace")
@@ -94,7 +94,10 @@ def _progress(transfers: Iterable[ResumeData]) -> str:
 
 
 def _crc(record: dict[str, Any]) -> int:
-    """Most flipped bits leave valid JSON, which then names another folder or another choice of files."""
+    """A record's checksum.
+
+    Most flipped bits leave valid JSON, which then names another folder or other files.
+    """
     return zlib.crc32(json.dumps(record, sort_keys=True).encode())
 
 
