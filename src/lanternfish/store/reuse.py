@@ -72,7 +72,7 @@ class Reuse:
         self._heads.append((piece, head))
 
     def step(self) -> Step:
-        """After a failure it may be tried again."""
+        """Does the next batch of work. After a failure it may be tried again."""
         while self._heads:
             self._subtrees.extendleft(self._split(*self._heads.popleft()))
         while self._subtrees and len(self._copies) < BATCH and not self._next.probes:

@@ -24,7 +24,7 @@ _MARKER = "updating-"
 
 
 def only_download_in(folder: Path, disk: Disk) -> str | None:
-    """Its name. With several the user must choose, or else whoever made the link would."""
+    """The name of a folder's only download. With several the user must choose, or the link's author would."""
     names = sorted({one.manifest.name for one in saved_in(folder, disk) if disk.stat(one.path)})
     if len(names) > 1:
         raise StoreError(
@@ -49,7 +49,7 @@ class Update:
 
     @classmethod
     def begin(cls, disk: Disk, manifest: Manifest, staging: Path) -> "Update | None":
-        """None if there is no earlier edition to replace."""
+        """Begins an update, or returns None if there is no earlier edition to replace."""
         updates = (cls(disk, manifest, staging, number) for number in itertools.count(1))
         update = next(update for update in updates if not disk.stat(update._aside.parent))
         if not update.earlier():
@@ -58,7 +58,7 @@ class Update:
         return update
 
     def earlier(self) -> Holding | None:
-        """For as long as it has the name."""
+        """The earlier edition, for as long as it still has the collection's name."""
         latest = saved_at(self._final, self._disk) if self._disk.stat(self._final) else None
         return latest if latest and latest.manifest.uri != self._manifest.uri else None
 
@@ -93,7 +93,7 @@ class Update:
             disk.sync(folder)
 
     def finish(self, in_view: Collection[int]) -> Path | None:
-        """Once the new edition is saved. Returns where all that it replaced is kept, if there is any."""
+        """Ends the update once the new edition is saved. Returns where anything that it replaced is kept."""
         disk, root = self._disk, self._aside.parent
         if earlier := saved_at(self._aside, disk):
             self._sort_out(earlier, {self._manifest.files[file].root for file in in_view})
