@@ -46,7 +46,7 @@ class OnDemand:
         self._fetch.want_manifest()
 
     def want(self, pieces: Sequence[int], now: float) -> None:
-        """These come next, in order."""
+        """Has these pieces fetched next, in order."""
         assert self.manifest
         missing = [piece for piece in pieces if piece not in self._cache]
         if new := [piece for piece in missing if piece not in self._asked]:
@@ -55,7 +55,7 @@ class OnDemand:
         self._fetch.prefer(missing)
 
     def parcel(self, piece: int) -> bytes | None:
-        """It has been checked against the link."""
+        """A piece's parcel, already verified, or None if it is not in memory."""
         if piece in self._cache:
             self._cache[piece] = self._cache.pop(piece)
         return self._cache.get(piece)
