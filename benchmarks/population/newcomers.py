@@ -4,7 +4,7 @@
 
 `--mbit` and `--cores` are each authority's line and processor. Nothing is scaled, and the relays run too.
 A new list is due a minute and a half into the rush. A user leaves once it has a list.
-Key exchange is a sham, but is paid for in full.
+Cryptography is a sham, but is paid for in full.
 """
 
 import gc
@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from functools import partial
 
 from benchmarks.population.founded import Founded
-from benchmarks.population.sham import sham_key_exchange
+from benchmarks.population.sham import sham_cryptography
 from benchmarks.population.sharing import share_lists
 from lab import MBIT, Machine
 from lab.options import new_parser
@@ -141,5 +141,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    with sham_key_exchange(), metered():
+    with sham_cryptography(), metered():
         main()

@@ -1,6 +1,6 @@
 """At the peak, half of the relays' capacity vanishes and comes back. How soon is the network itself again?
 
-    python -m benchmarks.population.recovery [--harm kill|cut|throttle] [--cores 1] [--shards 4]
+    python -m benchmarks.population.recovery [--harm kill|cut|throttle] [--cores 1] [--shards 5]
 
 The target's peak is 8 million cells a second, which is a hundred times what can be simulated. So `--scale`
 multiplies every relay's links, processor and socket buffer, and the users are fewer. What is not scaled: the
@@ -8,7 +8,7 @@ number of relays, the routes, the cells, and every timer and limit in the nodes.
 10,000 times the scale, each relay spends more of itself on handshakes than it would in life.
 
 Goodput counts each wanted chunk once, as it arrives: whole pieces come in waves at these speeds.
-Every user begins another download when one is saved. Key exchange is a sham, but is paid for in full.
+Every user begins another download when one is saved. Cryptography is a sham, but is paid for in full.
 """
 
 import gc
@@ -21,7 +21,7 @@ from random import Random
 from statistics import mean
 
 from benchmarks.population.founded import STARTING, Founded
-from benchmarks.population.sham import sham_key_exchange
+from benchmarks.population.sham import sham_cryptography
 from benchmarks.population.sharing import share_lists
 from lab import MBIT, Machine
 from lab.memory_disk import MemoryDisk
@@ -164,10 +164,10 @@ def main() -> None:
     parser = new_parser(__doc__)
     for name, default in (
         ("relays", 3000),
-        ("downloads", 600),
-        ("scale", 1 / 30),
+        ("downloads", 450),
+        ("scale", 1 / 40),
         ("cores", 1.0),
-        ("shards", 4),
+        ("shards", 5),
     ):
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--harm", choices=HARMS, default="kill")
@@ -209,5 +209,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    with sham_key_exchange(), metered(), modelled_work():
+    with sham_cryptography(), metered(), modelled_work():
         main()

@@ -1,12 +1,15 @@
-"""Key exchanges that keep nothing secret and take no time, for runs that make millions of them."""
+"""Cryptography that keeps nothing secret and takes little time, for runs with tens of millions of cells."""
 
 import hashlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from unittest.mock import patch
 
+from cryptography.exceptions import InvalidTag
+
 from lab.fingerprint import repeatable_kem
-from lanternfish.crypto import KEY_SIZE, hybrid, keys
+from lanternfish.crypto import KEY_SIZE, hybrid, keys, sealing
+from lanternfish.wire.sizes import TAG
 
 
 class _Key:
@@ -35,11 +38,29 @@ class _Key:
         return hashlib.sha256(b"".join(sorted((self._raw, other._raw)))).digest()
 
 
+class _Cipher:
+    """Tells one key's cells from another's, and no more."""
+
+    __slots__ = ("_tag",)
+
+    def __init__(self, key: bytes) -> None:
+        self._tag = key[:TAG]
+
+    def encrypt(self, nonce: bytes, plaintext: bytes, associated: None) -> bytes:
+        return plaintext + self._tag
+
+    def decrypt(self, nonce: bytes, ciphertext: bytes, associated: None) -> bytes:
+        if not ciphertext.endswith(self._tag):
+            raise InvalidTag
+        return ciphertext[:-TAG]
+
+
 @contextmanager
-def sham_key_exchange() -> Iterator[None]:
+def sham_cryptography() -> Iterator[None]:
     with (
         patch.multiple(keys, X25519PrivateKey=_Key, X25519PublicKey=_Key),
         patch.object(hybrid, "MLKEM768PrivateKey", _Key),
+        patch.object(sealing, "AESGCM", _Cipher),
         repeatable_kem(),
     ):
         yield
