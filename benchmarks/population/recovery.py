@@ -38,7 +38,7 @@ from lanternfish.swarm.messages import CHUNK
 
 STEP = 5
 DOWNLOADS_FROM, RAMP = 40, 25
-OUTAGE_AT, OUTAGE, AFTERMATH = 130, 30, 75
+OUTAGE_AT, OUTAGE, AFTERMATH = 110, 30, 70
 BASELINE = 15  # before the outage
 RECOVERED = 0.9  # of the goodput then
 
@@ -164,8 +164,8 @@ def main() -> None:
     parser = new_parser(__doc__)
     for name, default in (
         ("relays", 3000),
-        ("downloads", 450),
-        ("scale", 1 / 40),
+        ("downloads", 350),
+        ("scale", 1 / 50),
         ("cores", 1.0),
         ("shards", 5),
     ):
