@@ -58,6 +58,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | **At scale** | |
 | [many-machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |
 | [honest-crowds](honest-crowds.md) | How do hundreds of seeders share a topic, and thousands of newcomers a directory? |
+| [overload-at-scale](overload-at-scale.md) | With processors that can be overloaded, do 3,000 relays survive a rush, and the loss of half of them? |
 | **The code** | |
 | [upgrades](upgrades.md) | How do releases of different ages share a network, and a disk? |
 | [one-client](one-client.md) | How does every command get the same client, with or without a daemon? |

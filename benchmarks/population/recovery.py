@@ -2,7 +2,7 @@
 
     python -m benchmarks.population.recovery [--harm kill|cut|throttle] [--cores 1] [--shards 5]
 
-The target's peak is 8 million cells a second, which is a hundred times what can be simulated. So `--scale`
+The target's peak is 8 million cells a second, which is far more than can be simulated. So `--scale`
 multiplies every relay's links, processor and socket buffer, and the users are fewer. What is not scaled: the
 number of relays, the routes, the cells, and every timer and limit in the nodes. With more downloads than
 10,000 times the scale, each relay spends more of itself on handshakes than it would in life.

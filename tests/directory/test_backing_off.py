@@ -1,5 +1,6 @@
 """A refusal or a silence makes a client ask an authority less, and costs the authority little."""
 
+from collections import Counter
 from functools import partial
 
 import pytest
@@ -14,13 +15,13 @@ from lanternfish.link import Links
 from tests.directory.test_rush import Kiosk, Newcomer
 
 
-def open_kiosks(sim, relays=300, **options):
+def open_kiosks(sim, relays=300, bandwidth=100 * MBIT, **options):
     document = consensus_of([made_up(n) for n in range(relays)]).document()
     machines = [sim.machine(name, **options) for name in "abc"]
     for machine, name in zip(machines, "abc", strict=True):
         machine._move((f"30.{ord(name)}.0.1", 7000))
         machine.memory = {MEMORY: document}
-        machine.start(partial(Kiosk, name, NETWORK, 100 * MBIT))
+        machine.start(partial(Kiosk, name, NETWORK, bandwidth))
     return machines
 
 
@@ -51,6 +52,16 @@ def test_a_shut_gate_costs_two_datagrams_in_and_one_out_and_the_user_is_told():
     sim.run(6)
     assert [(kiosk.down.packets, kiosk.up.packets) for kiosk in kiosks] == [(2, 1)] * 3
     assert "the network is busy" in node.directory_client.waiting
+
+
+def test_a_crowd_is_mostly_turned_away_before_it_has_cost_a_key_exchange():
+    sim = Simulator(1, ROUGH, public=True)
+    kiosks = open_kiosks(sim, relays=1000, bandwidth=2 * MBIT)
+    for number in range(300):
+        sim.after(number / 20, partial(sim.machine(f"user{number}").start, partial(Newcomer, NETWORK)))
+    sim.run(15)
+    drops = sum((kiosk.host.drops for kiosk in kiosks), Counter())
+    assert drops["too many handshakes"] > drops["too busy for a whole list"] / 2  # each ASK has two copies
 
 
 def test_requests_do_not_pile_up_while_the_link_opens():
