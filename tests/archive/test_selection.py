@@ -4,6 +4,7 @@ import pytest
 
 from lanternfish.archive import bags, fixity, sharing
 from lanternfish.store import Rules, StoreError
+from tests.archive.test_sharing import as_an_early_version
 
 PRIVATE = [".env", ".git/config", "tapes/Thumbs.db", "tapes/~$notes.docx"]
 PUBLIC = ["notes.txt", "tapes/a.wav", "tapes/drafts/b.wav"]
@@ -56,6 +57,13 @@ def test_a_link_with_hidden_files_lives_on_until_they_are_excluded(folder):
     assert "still gives out hidden files" in offering.notice
     assert offer(folder, exclude=(".*",)).earlier == []
     assert offer(folder, exclude=("",)).earlier == []
+
+
+def test_a_restart_keeps_an_early_link_and_warns_of_its_hidden_files(folder, tmp_path):
+    [uri] = as_an_early_version(folder, tmp_path / "cache")
+    offering = sharing.resume(folder, tmp_path / "cache", uri, False)
+    assert str(offering.shared_path.manifest.uri) == uri
+    assert "gives out hidden files: .env" in offering.notice
 
 
 def test_accepting_an_edit_records_the_link_that_sharing_gives(folder, tmp_path):

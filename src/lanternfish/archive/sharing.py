@@ -50,7 +50,9 @@ def resume(path: Path, cache: Path, uri: str, public: bool, rules: Rules = AS_BE
     shared_path = next((one.shared_path for one in given if str(one.shared_path.manifest.uri) == uri), None)
     if shared_path is None:
         return offer(path, cache, public, rules)
-    return _offering(shared_path, given, cache, public, _additions(shared_path, rules_for(path, cache)))
+    rules = rules_for(path, cache)
+    remarks = filter(None, [_additions(shared_path, rules), _exposure(shared_path.manifest, rules)])
+    return _offering(shared_path, given, cache, public, " ".join(remarks) or None)
 
 
 def offer(path: Path, cache: Path, public: bool, rules: Rules = AS_BEFORE) -> Offering:
@@ -81,6 +83,13 @@ def offer(path: Path, cache: Path, public: bool, rules: Rules = AS_BEFORE) -> Of
     if not all(_is_part(one, manifest) for one in earlier):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
     return replace(offering, notice=" ".join(remarks) or None)
+
+
+def _exposure(manifest: Manifest, rules: Rules) -> str | None:
+    """Early versions took in hidden files without a word."""
+    if rules.hidden or not (hidden := [file.path for file in manifest.files if is_hidden(file.path)]):
+        return None
+    return f"Its link gives out hidden files: {_some(hidden)}. To end that, share it with --exclude '.*'."
 
 
 def _has_excluded(manifest: Manifest, rules: Rules) -> bool:

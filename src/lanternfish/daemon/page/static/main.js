@@ -134,7 +134,7 @@ function showDetail(transfer) {
   say($("speed"), transfer.rate && !isStalled(transfer) ? speed(transfer.rate) : "–");
   say($("left"), timeLeft(transfer) || "–");
   say($("where"), transfer.kind === "publish" ? count(transfer.collections.length, "collection") : (transfer.saved ?? transfer.path));
-  $("charts").hidden = transfer.kind in KINDS || transfer.state === "choosing" || transfer.state === "saved";
+  $("charts").hidden = transfer.file_count === null || transfer.state === "choosing" || transfer.state === "saved";
   if (!$("charts").hidden) {
     drawSpeed(transfer.history);
     drawPieces(transfer.pieces);
