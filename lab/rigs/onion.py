@@ -24,7 +24,7 @@ def without_dummy_handshakes() -> AbstractContextManager[object]:
 
     def only_if_needed(links, address, key, now, done):
         if (address, key) in links._outgoing:
-            links.host.timer(lambda now: done(True, now), now)
+            links.host.timer(lambda now: done(0.0, now), now)
         else:
             handshake(links, address, key, now, done)
 

@@ -58,6 +58,16 @@ def test_a_seeders_circuit_takes_as_long_whatever_its_guards_distance_from_the_m
     assert times(0.02) == pytest.approx(times(0.28), abs=0.011)
 
 
+def test_a_middle_that_asks_for_cookies_does_not_shorten_the_padding(monkeypatch):
+    def round_trip(guard_to_middle: float) -> float:
+        bed = bed_with(guard_to_middle, Side.SEED)
+        monkeypatch.setattr(bed.machines[1].node.links._gate, "_admits_unproven", lambda *_: False)
+        bed.build()
+        return bed.build().took
+
+    assert round_trip(0.14) == pytest.approx(round_trip(0.28), abs=0.011)
+
+
 def test_other_circuits_are_not_padded():
     bed = bed_with(0.02)
     bed.build()

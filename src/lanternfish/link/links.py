@@ -125,11 +125,11 @@ class Links:
             link.close(now)
 
     def handshake(
-        self, address: Address, key: bytes, now: float, done: Callable[[bool, float], object]
+        self, address: Address, key: bytes, now: float, done: Callable[[float | None, float], object]
     ) -> None:
         """Opens the link, or makes a dummy handshake if it exists.
 
-        `done` is told whether that was answered.
+        `done` is told its round trip, or None if it failed.
         """
         link: Link
         if (address, key) in self._outgoing:
@@ -141,7 +141,7 @@ class Links:
         if isinstance(link, OutgoingLink):
             link.on_handshake = done
         else:
-            self.host.timer(lambda now: done(True, now), now)  # with ourselves
+            self.host.timer(lambda now: done(0.0, now), now)  # with ourselves
 
     def downlink_delay(self, now: float) -> float:
         """The queueing delay in a user's own downlink, in seconds: what all its links have in common."""

@@ -57,6 +57,7 @@ class OutgoingLink(SealedLink):
         "_cookie",
         "_creating_since",
         "_dialler",
+        "_first_answer_after",
         "_gently",
         "_held",
         "_hello_round",
@@ -75,7 +76,9 @@ class OutgoingLink(SealedLink):
     ) -> None:
         super().__init__(table, address, True, now)
         self.key = key
-        self.on_handshake: Callable[[bool, float], object] = ignore  # told if the first handshake worked
+        # Told the first handshake's round trip, or None if it failed.
+        self.on_handshake: Callable[[float | None, float], object] = ignore
+        self._first_answer_after: float | None = None
         self.rtt = UNMEASURED_RTT
         self._dialler = table
         self._initiator: Initiator | None = None
@@ -104,11 +107,12 @@ class OutgoingLink(SealedLink):
         if self.is_open:
             return  # the index is for new keys, whose handshake travels inside the link
         if cookie := handshake.read_cookie(self._initiator.message, datagram):
+            self._note_answer(now)
             if cookie != self._cookie:
                 first, self._cookie = not self._cookie, cookie
                 self._say_hello(self._hello_rounds[0][0] * first, now)
         elif self._finish(datagram[INDEX : INDEX + handshake.REPLY], now):
-            self._report_handshake(True, now)
+            self._report_handshake(self._first_answer_after, now)
             self._opened(now)
 
     def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
@@ -202,6 +206,7 @@ class OutgoingLink(SealedLink):
             return False
         del self._dialler.dialling[self._index]
         if not self.is_open:
+            self._note_answer(now)
             self.rtt = min(now - self._keyed_at, 1.0)
         self._forget_token()
         self._token = payload[INDEX:]
@@ -226,9 +231,14 @@ class OutgoingLink(SealedLink):
         for delay in CALIBRATION_PINGS if self._dialler.behind_nat and not self._gently else ():
             self._host.timer(self._calibrate, now + delay)
 
-    def _report_handshake(self, answered: bool, now: float) -> None:
+    def _note_answer(self, now: float) -> None:
+        """A COOKIE ends the round trip too. Anybody can make a relay send them, and so double a handshake."""
+        if self._first_answer_after is None:
+            self._first_answer_after = now - self._keyed_at
+
+    def _report_handshake(self, rtt: float | None, now: float) -> None:
         on_handshake, self.on_handshake = self.on_handshake, ignore
-        on_handshake(answered, now)
+        on_handshake(rtt, now)
 
     def _calibrate(self, now: float) -> None:
         if self.is_open and now > self._sent_at + CALIBRATION_PINGS[0] / 2:
@@ -265,7 +275,7 @@ class OutgoingLink(SealedLink):
     def _end(self, now: float) -> None:
         self._timer.cancel()
         self._release()
-        self._report_handshake(False, now)
+        self._report_handshake(None, now)
         super()._end(now)
 
 

@@ -47,10 +47,10 @@ class NextHops:
             self._links.handshake(relay.address, relay.key, now, partial(self._ended, key, handshake))
         return self._links.connect(relay.address, relay.key, now), handshake
 
-    def _ended(self, key: int, handshake: Handshake, answered: bool, now: float) -> None:
+    def _ended(self, key: int, handshake: Handshake, rtt: float | None, now: float) -> None:
         waiting, handshake.waiting = handshake.waiting, ()
-        if answered:
-            handshake.rtt = now - handshake.began_at
+        if rtt is not None:
+            handshake.rtt = rtt
             for proceed in waiting:
                 proceed(now)
         elif self._handshakes.get(key) is handshake:

@@ -13,9 +13,19 @@ from lab.weather import ROUGH
 from lanternfish.directory import Side
 from tests.attackers.side_channels.rig import BEST, Cities, Setting
 
+ATTACKS = (
+    "warm_links",
+    "round_trips",
+    "load_reports",
+    "rations",
+    "slow_handshakes",
+    "lost_handshakes",
+    "long_links",
+)
+
 
 @click.command(context_settings={"show_default": True})
-@click.argument("name", type=click.Choice(["warm_links", "round_trips", "load_reports"]))
+@click.argument("name", type=click.Choice(ATTACKS))
 @click.option("--seeds", default=30)
 @click.option("--relays", default=300)
 @click.option("--seconds", default=3600.0, help="That the attacker is given.")

@@ -25,7 +25,7 @@ from lanternfish.directory.client.weights import Weights
 from lanternfish.host import ignore
 from lanternfish.link import Kind
 from lanternfish.node.relay import RelayNode
-from lanternfish.onion import Circuit
+from lanternfish.onion import Circuit, Closed
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
 from lanternfish.rendezvous.service.join import MIN_GREETING_GAP
 from lanternfish.store import Destination, SharedPath
@@ -179,11 +179,11 @@ class Hunt:
         self._offer = seeder.offer()
         net.sim.run_until(lambda: seeder.findable, step=0.5)
 
-    def provoke(self, times: int, gap: float) -> None:
+    def provoke(self, times: int, gap: float, settle: float = 5) -> None:
         host, now = self._downloader.host, self._sim.now
         for number in range(times):
             host.timer(self._meet, now + number * gap)
-        self._sim.run(times * gap + 5)
+        self._sim.run(times * gap + settle)
 
     def _meet(self, now: float) -> None:
         self._downloader.host.timer(self._downloader.meet(self._offer.descriptor).close, now + 5)
@@ -193,7 +193,12 @@ class Prober(Actor):
     """An ordinary client, which builds whatever circuits it likes and times them."""
 
     def time(
-        self, path: Sequence[Relay], done: Callable[[float], object], now: float, keep: bool = False
+        self,
+        path: Sequence[Relay],
+        done: Callable[[float], object],
+        now: float,
+        keep: bool = False,
+        on_busy: Callable[[], object] = ignore,
     ) -> None:
         """`done` gets the seconds that the build took, or infinity if it failed."""
 
@@ -202,11 +207,14 @@ class Prober(Actor):
                 self.host.timer(circuit.close, then)
             done(then - now)
 
+        def failed(why: Closed, _then: float) -> None:
+            if why is Closed.BUSY:
+                on_busy()
+            done(math.inf)
+
         link = self.node.links.connect(path[0].address, path[0].key, now)
         request = bytes([Request.WAIT]) + self.host.random.randbytes(COOKIE_SIZE)
-        circuit = Circuit(
-            self.host, _Nobody, link, path, request, now, opened, ignore, lambda *_: done(math.inf)
-        )
+        circuit = Circuit(self.host, _Nobody, link, path, request, now, opened, ignore, failed)
 
     def dial(self, relays: Sequence[Relay]) -> None:
         for relay in relays:

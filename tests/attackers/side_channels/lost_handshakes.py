@@ -1,0 +1,17 @@
+"""As `slow_handshakes`, with more HELLOs than the middles send cookies for, so that guards repeat theirs.
+
+A guard cannot tell a repeated handshake from a link that needs no padding.
+"""
+
+from lanternfish.link import WIRE_BYTES
+from tests.attackers.side_channels.long_links import rank
+from tests.attackers.side_channels.rig import Result, Setting, running
+from tests.attackers.side_channels.slow_handshakes import time_after_floods
+
+FLOOD = 0.6  # of each middle's uplink, and so 15% of its downlink
+
+
+def attack(setting: Setting) -> Result:
+    with running(setting) as net:
+        hunt = time_after_floods(net, setting, lambda middle: FLOOD * middle.capacity / WIRE_BYTES)
+        return rank(net, hunt, setting, lambda rtt: rtt)

@@ -1,0 +1,70 @@
+"""A peer with one relay strips a seeder's padding, by slowing the handshakes that its guards measure by.
+
+A trickle of HELLOs makes each middle ask for cookies, so that a handshake takes two round trips. Without the
+fix, a guard takes that for the link's round trip and pads too little, for the next four minutes. The fix does
+not help against `lost_handshakes`.
+"""
+
+from collections.abc import Callable
+from contextlib import nullcontext
+from unittest.mock import patch
+
+from lanternfish.directory import Relay, Side
+from lanternfish.link import WIRE_BYTES, handshake
+from lanternfish.link.gate import COOKIE_FRACTION
+from lanternfish.link.outgoing import OutgoingLink
+from lanternfish.relay.next_hops import HANDSHAKE_LASTS
+from lanternfish.relay.padding import PADDED_RTT
+from tests.attackers.side_channels.long_links import rank
+from tests.attackers.side_channels.rig import Hunt, Net, Result, Setting, running
+
+HELLOS_PER_S = 300  # at each middle, which is 3 Mbit/s, unless it could not send that many cookies
+FLOOD_TIME, HEAD_START = 16, 5  # the middle's burst of handshakes must be spent before the seeder builds
+MEETINGS = 200
+NOWHERE = "198.51.100.1", 7000
+
+
+def attack(setting: Setting) -> Result:
+    whole_handshake = patch.object(OutgoingLink, "_note_answer", _only_replies)
+    with running(setting) as net, nullcontext() if setting.fixed else whole_handshake:
+        hunt = time_after_floods(net, setting, _trickle)
+        return rank(net, hunt, setting, lambda rtt: max(rtt, PADDED_RTT - rtt))
+
+
+def _trickle(middle: Relay) -> float:
+    return min(HELLOS_PER_S, COOKIE_FRACTION * middle.capacity / WIRE_BYTES)
+
+
+def _only_replies(link: OutgoingLink, now: float) -> None:
+    link._first_answer_after = now - link._keyed_at
+
+
+def time_after_floods(net: Net, setting: Setting, rate: Callable[[Relay], float]) -> Hunt:
+    """Finds the middles, and floods them with HELLOs whenever the guards' handshakes have lapsed."""
+    sim, hunt = net.sim, Hunt(net, Side.SEED)
+    end = sim.now + setting.seconds
+    hunt.provoke(MEETINGS // 2, gap=0.05)
+    middles = list(hunt.spy.round_trips)
+    hunt.spy.round_trips.clear()
+    while sim.now + HANDSHAKE_LASTS < end:
+        sim.run(HANDSHAKE_LASTS)
+        for middle in middles:
+            _flood(net, middle, rate(middle))
+        sim.run(HEAD_START)
+        hunt.provoke(MEETINGS, gap=0.05)
+        hunt.provoke(MEETINGS, gap=0.05)
+    return hunt
+
+
+def _flood(net: Net, relay: Relay, rate: float) -> None:
+    sim, machine = net.sim, net.machines[relay]
+    # Only its outer MAC is right, which anybody can make.
+    hello = handshake.pad(handshake.hello(relay.key, bytes(handshake.MESSAGE), b""), sim.random)
+    end = sim.now + FLOOD_TIME
+
+    def send(now: float) -> None:
+        sim.inject(hello, NOWHERE, machine)
+        if now < end:
+            timer.set(now + 1 / rate)
+
+    timer = machine.host.timer(send, sim.now)
