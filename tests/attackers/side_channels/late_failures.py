@@ -13,7 +13,7 @@ from lab.rigs.rendezvous import Downloader
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.host import ignore
-from lanternfish.relay.transit import Transit
+from lanternfish.relay.forwarding import Transit
 from lanternfish.rendezvous.client import RendezvousCircuit
 
 ATTEMPTS, HELD, GAP = 240, 30, 0.2  # as in test_path_bias.py
