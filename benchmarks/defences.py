@@ -67,7 +67,7 @@ WITHOUT = {
     "entries": without_lasting_guards,
     "padding": without_padding,
     "timing": without_timing_defences,
-    "rations": lambda: patch.object(admission, "MIN_HANDSHAKES", 1e9),
+    "rations": lambda: patch.object(admission, "MIN_UPLINK", 1e9),
 }
 
 

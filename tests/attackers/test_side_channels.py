@@ -3,7 +3,14 @@
 import pytest
 
 from lanternfish.directory import Side
-from tests.attackers.side_channels import load_reports, round_trips, same_seeder, seeding_daemon, warm_links
+from tests.attackers.side_channels import (
+    load_reports,
+    rations,
+    round_trips,
+    same_seeder,
+    seeding_daemon,
+    warm_links,
+)
 from tests.attackers.side_channels.both_addresses import shares
 from tests.attackers.side_channels.rig import Setting
 
@@ -28,6 +35,14 @@ def test_guards_are_found_only_without_the_fix(attack, side, relays, seconds):
 
     # Of nine guards. Chance gives about a half, and four once in a thousand runs.
     assert hits(fixed=True) < 4 <= hits(fixed=False)
+
+
+@pytest.mark.slow
+def test_a_middles_refusals_give_guards_away_only_if_its_ration_is_finely_divided():
+    def hits(fixed: bool) -> int:
+        return rations.attack(Setting(1, 3000, 240, fixed=fixed)).hits
+
+    assert hits(fixed=True) == 0 < hits(fixed=False)
 
 
 @pytest.mark.slow

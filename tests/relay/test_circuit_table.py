@@ -1,8 +1,10 @@
 import gc
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
+from lab import MBIT
 from lab.rigs.onion import MEET, SAY, Bed
 from lanternfish.host import ignore
 from lanternfish.link import Kind
@@ -225,3 +227,29 @@ def test_a_closed_circuit_is_freed_without_waiting_for_the_collector(closer, req
     bed.say(attempt, b"bye")
     assert bed.held == [0, 0, 0]
     assert not [each for each in gc.get_objects() if isinstance(each, Hop) and each._table is circuit_table]
+
+
+def neighbours(count: int) -> tuple[admission.Admission, list[SimpleNamespace]]:
+    """A slow relay's admission, and links from that many listed relays."""
+    bed = Bed(upload=5 * MBIT)
+    node = bed.machines[0].node
+    node.links.is_relay = lambda address: True
+    links = [SimpleNamespace(address=(f"10.9.{number}.1", 7000)) for number in range(count)]
+    return admission.Admission(node.host, node.links), links
+
+
+def test_a_refusal_does_not_show_which_neighbour_has_just_sent_a_circuit():
+    table, (guard, *crowd) = neighbours(200)
+    for link in [*crowd[:1] * 40, *crowd[1:8] * 20, *crowd]:
+        table.consider(link, 0)
+    table.sweep(0)
+    assert all(isinstance(table.consider(guard, 0), admission.Source) for _ in range(10))
+
+
+@pytest.mark.parametrize(("flooders", "room_left"), [(1, True), (100, False)])
+def test_relays_together_get_a_bounded_number_of_handshakes(flooders, room_left):
+    table, (honest, *crowd) = neighbours(flooders + 1)
+    answers = [table.consider(crowd[step % flooders], step / 200) for step in range(12_000)]
+    admitted = sum(isinstance(answer, admission.Source) for answer in answers)
+    assert admitted <= admission.ALL_RELAYS_BURST + 60 * admission.ALL_RELAYS_PER_CELL * admission.MIN_UPLINK
+    assert all(isinstance(table.consider(honest, 60), admission.Source) for _ in range(10)) is room_left

@@ -11,7 +11,7 @@ import math
 from dataclasses import dataclass, field
 from enum import Enum
 
-from lanternfish.host import Host, budget
+from lanternfish.host import Host, TokenBucket, budget
 from lanternfish.link import WIRE_BYTES, Link, Links
 from lanternfish.link.gate import netblock_of
 from lanternfish.relay.hop import Hop
@@ -34,6 +34,7 @@ class Ration:
     # of one kind together get this many handshakes for each cell that the uplink can send.
     handshakes_per_cell: float = 0.02
     min_fair_rate: float = 1.2  # cells a second. Below this fair rate the relay refuses
+    most_parts: float = math.inf  # into which the active sources divide their handshakes
 
 
 # A download uses up to 64 circuits, and a public seeder has one for each circuit of each downloader.
@@ -44,7 +45,14 @@ RELAY = Ration(
     handshake_burst=1000,
     handshakes_per_cell=0.06,
     min_fair_rate=0.5,
+    most_parts=4,
 )
+
+# Anybody can send a circuit through any relay, and see whether we refuse it. If a relay's part were small, a
+# refusal would show who else had just come that way, and so give away a hidden seeder's guards. So the parts
+# stay large, and one more limit refuses all relays alike. It leaves room beside one relay that floods.
+ALL_RELAYS_PER_CELL = 0.09
+ALL_RELAYS_BURST = 500
 
 MIN_UPLINK = 500.0  # cells a second. A slower relay allows as many handshakes as one of this speed
 
@@ -64,6 +72,7 @@ class Refusal(Enum):
     MEMORY = "table full"
     SOURCE_HOPS = "too many from one source"
     SOURCE_RATE = "too fast from one source"
+    RELAYS_RATE = "too fast from all relays"
 
 
 @dataclass(slots=True, repr=False, eq=False)
@@ -81,6 +90,7 @@ class Admission:
         self._links = links
         self._sources: dict[Address | str, Source] = {}
         self._repeats_rested_at = -math.inf
+        self._from_relays = TokenBucket(ALL_RELAYS_BURST)
         # The active sources of each kind: those that had lately made handshakes at the last sweep, or have
         # made many since.
         self._drawing: dict[Ration, set[Source]] = {USER: set(), RELAY: set()}
@@ -106,9 +116,10 @@ class Admission:
             return Refusal.SOURCE_HOPS
         if (source.rested_at - now) * ration.handshakes_per_second >= ration.handshake_burst:
             return Refusal.SOURCE_RATE
-        rate = min(
-            ration.handshakes_per_second, ration.handshakes_per_cell * self._uplink / max(1, len(drawing))
-        )
+        if ration is RELAY and not self._from_relays.take(ALL_RELAYS_PER_CELL * self._uplink, now):
+            return Refusal.RELAYS_RATE
+        parts = min(max(1, len(drawing)), ration.most_parts)
+        rate = min(ration.handshakes_per_second, ration.handshakes_per_cell * self._uplink / parts)
         source.rested_at = max(source.rested_at, now) + 1 / rate
         if source.rested_at > now + FAR_FROM_RESTED:
             drawing.add(source)

@@ -13,15 +13,8 @@ from lab.weather import ROUGH
 from lanternfish.directory import Side
 from tests.attackers.side_channels.rig import BEST, Cities, Setting
 
-ATTACKS = (
-    "warm_links",
-    "round_trips",
-    "load_reports",
-    "rations",
-    "slow_handshakes",
-    "lost_handshakes",
-    "long_links",
-)
+ATTACKS = ["warm_links", "round_trips", "load_reports"]
+ATTACKS += ["rations", "spare_handshakes", "slow_handshakes", "lost_handshakes", "long_links"]  # on seeders
 
 
 @click.command(context_settings={"show_default": True})

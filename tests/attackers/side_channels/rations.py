@@ -1,19 +1,22 @@
 """A peer with one relay asks a seeder's middle which neighbours have used up their ration of handshakes.
 
-A relay divides that ration among its active neighbours. So the attacker sends one circuit to the middle
-through each of many relays, after which a single circuit uses up a neighbour's part for many seconds. Then it
-makes the seeder build, and tries the middle through every candidate. Those that are refused have just been
-there. Other users cross the middle too, so it takes a few rounds.
+Without the fix, a relay divides that ration among all its active neighbours. So the attacker sends a circuit
+to the middle through each of many relays, after which a single circuit uses up a neighbour's part for many
+seconds. Then it makes the seeder build, and tries the middle through every candidate. Those that are refused
+have just been there. Other users cross the middle too, so it takes a few rounds.
 """
 
 import math
 from collections import Counter
+from contextlib import nullcontext
+from dataclasses import replace
 from functools import partial
+from unittest.mock import patch
 
 from lanternfish.directory import Relay, Side
 from lanternfish.host import ignore
 from lanternfish.link import WIRE_BYTES
-from lanternfish.relay.admission import RELAY
+from lanternfish.relay import admission
 from tests.attackers.side_channels.rig import Hunt, Prober, Result, Setting, running
 
 PAUSE = 40  # after which every ration is whole again, and the seeder has forgiven the middle
@@ -24,14 +27,17 @@ OTHERS_PER_S = 2  # circuits that other users build through the middle
 
 
 def attack(setting: Setting) -> Result:
-    with running(setting) as net:
+    divided = patch.multiple(
+        admission, RELAY=replace(admission.RELAY, most_parts=math.inf), ALL_RELAYS_PER_CELL=1e6
+    )
+    with nullcontext() if setting.fixed else divided, running(setting) as net:
         sim, hunt, prober, others = net.sim, Hunt(net, Side.SEED), Prober(net), Prober(net)
         end, candidates, refused = sim.now + setting.seconds, net.candidates(Side.SEED), Counter[Relay]()
         hunt.provoke(MEETINGS, gap=0.05)
         middle = sorted(hunt.spy.round_trips, key=lambda relay: relay.capacity)[2]
         crowd = [relay for relay in net.machines if relay.side is Side.DOWNLOAD][:CROWD]
         guards = [relay for relay in candidates + net.candidates(Side.DOWNLOAD) if relay != middle]
-        rationed = RELAY.handshakes_per_cell * middle.capacity / WIRE_BYTES
+        rationed = admission.RELAY.handshakes_per_cell * middle.capacity / WIRE_BYTES
 
         def cross(now: float) -> None:
             others.time([*sim.random.choices(guards, [g.capacity for g in guards]), middle], ignore, now)

@@ -192,6 +192,8 @@ class Hunt:
 class Prober(Actor):
     """An ordinary client, which builds whatever circuits it likes and times them."""
 
+    sparingly = False  # with no second copy of a CREATE
+
     def time(
         self,
         path: Sequence[Relay],
@@ -214,7 +216,9 @@ class Prober(Actor):
 
         link = self.node.links.connect(path[0].address, path[0].key, now)
         request = bytes([Request.WAIT]) + self.host.random.randbytes(COOKIE_SIZE)
-        circuit = Circuit(self.host, _Nobody, link, path, request, now, opened, ignore, failed)
+        circuit = Circuit(
+            self.host, _Nobody, link, path, request, now, opened, ignore, failed, sparingly=self.sparingly
+        )
 
     def dial(self, relays: Sequence[Relay]) -> None:
         for relay in relays:
