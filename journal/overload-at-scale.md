@@ -80,6 +80,10 @@ bottleneck. More downloads did not fill them with content: with three times the 
 processors were ever overloaded, so with a core for each relay it is the uplink that handshakes exhaust. There was no run without the
 outage, so some of the missing 14% may be drift.
 
+A second run, at bec2e35 with later changes to the controller, had 242 Mbit/s before the outage, and 74%, 85% and 91% of that 30, 60 and
+70 s after it. By 60 s no user's retry budget was strained, so that is not what remains. Users were still building 1.7 times as many circuits as before,
+and five times as many found their last hop unreachable. We did not trace why.
+
 During the outage goodput is 5-14%, not a half. One path of five relays in 32 is whole, and nothing but the next list tells a
 user which relays are dead.
 
