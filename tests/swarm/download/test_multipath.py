@@ -1,0 +1,97 @@
+"""The controller alone. Each test fails without one rule: see journal/rules-off.md."""
+
+from collections import Counter
+from random import Random
+
+from lanternfish.swarm.download.multipath import FIRST_SIZE, Multipath
+
+FAR = 1_000_000  # chunks
+
+
+def steer(working, chunks_left=FAR, *, strained=False) -> Multipath:
+    """The controller after it has watched these connections for ten seconds."""
+    multipath = Multipath(Random(1), 0)
+    for step in range(1, 31):
+        multipath.update(working, chunks_left, strained, step / 3)
+    return multipath
+
+
+def test_the_busier_the_relays_the_fewer_connections(connect):
+    busy, quiet = (steer([connect(rate) for _ in range(6)], 20_000).size for rate in (10, 80))
+    assert busy < FIRST_SIZE < quiet
+
+
+def test_a_nearly_finished_download_keeps_more_connections(connect):
+    working = [connect(50) for _ in range(6)]
+    assert steer(working, 12_000).size >= 2 * steer(working, 200_000).size
+
+
+def test_no_connection_is_added_for_the_last_seconds(connect):
+    working = [connect(200) for _ in range(6)]
+    assert steer(working, 5000).size == FIRST_SIZE < steer(working, 15_000).size
+
+
+def test_no_connection_is_added_for_the_last_few_chunks(connect):
+    working = [connect(40) for _ in range(6)]
+    assert steer(working, 2500).size == FIRST_SIZE < steer(working, 10_000).size
+
+
+def test_while_relays_refuse_circuits_lost_connections_are_not_replaced(connect):
+    assert steer([connect(100), connect(100)], strained=True).size == 2
+
+
+def test_the_slowest_connection_is_replaced_now_and_then(connect):
+    working = [connect(rate) for rate in (60, 30, 70, 60, 70, 60)]
+    multipath = steer(working, 2000)
+    multipath.update(working, 20_000, False, 10)
+    assert multipath.size == len(working)
+    assert multipath.to_retire(working, True, 10) is working[1]
+    assert multipath.to_retire(working, True, 11) is None
+
+
+def test_a_public_seeder_is_preferred_until_its_uplink_is_full(connect, peer):
+    public, hidden = peer(public=True), peer()
+    working = [connect(20, public), connect(30, hidden)]
+    multipath = steer(working)
+    assert all(multipath.rank([hidden, public], 10)[0] is public for _ in range(50))
+    multipath.size = 1
+    assert multipath.to_retire(working, True, 10).peer is hidden
+    public.full_until = 100
+    assert multipath.to_retire(working, True, 10).peer is public
+
+
+def test_a_peer_with_every_piece_is_tried_first(peer):
+    partial, complete = peer(complete=False), peer()
+    multipath = Multipath(Random(1), 0)
+    assert sum(multipath.rank([partial, complete], 0)[0] is complete for _ in range(200)) > 160
+
+
+def test_downloaders_who_know_the_same_do_not_all_choose_the_same(peer):
+    peers = [peer() for _ in range(10)]
+    chosen = Counter(Multipath(Random(seed), 0).rank(peers, 0)[0] for seed in range(100))
+    assert max(chosen.values()) < 30
+
+
+def test_a_full_peer_gets_no_more_connections_than_outlive_a_death(connect, peer):
+    seeder = peer(full=True)
+    assert steer([connect(100, seeder) for _ in range(8)], 20_000).size <= 9
+
+
+def test_a_full_origin_is_left_to_the_rest_of_the_swarm(connect, peer):
+    origin = peer(full=True)
+    origin.irreplaceable = True
+    working = [connect(50, origin), connect(50, origin), *(connect(50) for _ in range(4))]
+    assert origin not in steer(working, 20_000).rank([origin], 10)
+
+
+def test_peers_on_thin_lines_are_not_taken_for_busy_relays(connect, peer):
+    assert steer([connect(3, peer(full=True)) for _ in range(10)]).size > 10
+
+
+def test_a_moments_fall_does_not_lower_what_is_expected_of_new_connections(connect):
+    working = [connect(100) for _ in range(6)]
+    multipath = steer(working)
+    for connection in working:
+        connection.rate_when_heard = 10
+    multipath.update(working, FAR, False, 11)
+    assert multipath.typical_rate > 80

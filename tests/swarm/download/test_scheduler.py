@@ -1,0 +1,93 @@
+"""Which connection is asked for what. Each test fails without one rule: see journal/rules-off.md."""
+
+from random import Random
+
+from lanternfish.swarm import bits
+from lanternfish.swarm.download.connection import FIRST_FLIGHT
+from lanternfish.swarm.download.picker import Picker
+from lanternfish.swarm.download.request_table import RequestTable
+from lanternfish.swarm.download.scheduler import Scheduler
+from lanternfish.swarm.download.throttle import Throttle
+from lanternfish.wire.sizes import CHUNK
+
+NOW = 100.0
+
+
+def wanting(parcels: int, chunks: int = 200) -> tuple[RequestTable, Scheduler]:
+    table = RequestTable(Picker(Random(1), seeding=False), Throttle(), lambda _: chunks * CHUNK)
+    table.picker.unstarted = bits.first(parcels)
+    return table, Scheduler(table)
+
+
+def test_a_first_connection_is_asked_for_one_flight_until_it_has_shown_its_pace(connect):
+    _, scheduler = wanting(100)
+    scheduler.assign([connection := connect(100, new=True)], NOW)
+    assert connection.outstanding == FIRST_FLIGHT
+
+
+def test_a_young_connection_gets_work_for_the_rate_that_it_is_about_to_reach(connect):
+    young, old = connect(500), connect(500)
+    young.opened_at = NOW
+    wanting(100)[1].assign([young, old], NOW)
+    assert young.outstanding > 1.5 * old.outstanding
+
+
+def test_a_newcomer_gets_a_chance_when_those_that_hold_all_the_work_have_sent_nothing(connect):
+    _, scheduler = wanting(1, chunks=30)
+    hoarders = [connect(4, new=True) for _ in range(3)]
+    scheduler.assign(hoarders, NOW)
+    scheduler.assign([*hoarders, newcomer := connect(4, new=True)], NOW)
+    assert newcomer.outstanding
+
+
+def test_a_parcels_last_losses_are_reported_early(connect):
+    table, scheduler = wanting(100, chunks=10)
+    scheduler.assign([connection := connect(2)], NOW)
+    for index in range(1, 10):
+        table.receive(connection, 0, index, b"")
+    scheduler.assign([connection], NOW + 1)
+    connection.receiver.report_losses.assert_not_called()
+    table.receive(connection, max(connection.asked), bits.lowest(connection.asked[max(connection.asked)]), b"")
+    scheduler.assign([connection], NOW + 2)
+    connection.receiver.report_losses.assert_called()
+
+
+def test_a_chunk_that_is_withheld_is_asked_of_another_peer(connect):
+    table, scheduler = wanting(100)
+    scheduler.assign([withholder := connect(50)], NOW)
+    for index in range(199):
+        table.receive(withholder, 0, index, b"")
+    scheduler.assign([withholder, honest := connect(100)], NOW + 60)
+    assert 0 in honest.asked and 0 not in withholder.asked
+
+
+def test_a_connection_that_slows_down_gives_back_most_of_its_backlog(connect):
+    _, scheduler = wanting(100)
+    scheduler.assign([connection := connect(400)], NOW)
+    before, connection.rate = connection.outstanding, 10
+    scheduler.assign([connection], NOW + 1)
+    assert connection.outstanding < before / 10
+
+
+def test_an_origin_is_not_asked_to_finish_what_the_swarm_has(connect):
+    table, scheduler = wanting(100)
+    origin = connect(50)
+    table.picker.survey([origin.peer.has, bits.first(50)])
+    origin.peer.irreplaceable = table.picker.has_rarities(origin.peer.has)
+    table.start(0)
+    scheduler.assign([origin], NOW)
+    assert min(origin.asked) >= 50
+
+
+def test_at_the_end_a_fast_connection_takes_over_a_slow_ones_backlog(connect):
+    _, scheduler = wanting(1)
+    scheduler.assign([slow := connect(100)], NOW)
+    slow.rate = 20
+    scheduler.assign([slow, fast := connect(100)], NOW + 1)
+    assert fast.outstanding > 2 * slow.outstanding
+
+
+def test_the_very_last_chunks_are_asked_of_several_connections(connect):
+    connections = [connect(100) for _ in range(5)]
+    wanting(1, chunks=4)[1].assign(connections, NOW)
+    assert [connection.outstanding for connection in connections] == [4, 4, 4, 0, 0]
