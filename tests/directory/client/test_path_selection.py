@@ -73,6 +73,13 @@ def test_circuits_are_spread_over_the_guards_by_capacity():
     assert [busy[guard.id] for guard in guards] == pytest.approx([10, 20, 30], abs=2)
 
 
+def test_a_relay_that_has_many_of_our_circuits_is_seldom_drawn_for_another():
+    relays = [made_up(n, (Side.DOWNLOAD, Side.SEED)[n % 2]) for n in range(12)]
+    _, paths = paths_over(relays)
+    drawn = Counter(paths.choose(0, last_side=Side.SEED, busy={relays[1].id: 6})[1].id for _ in range(1000))
+    assert drawn[relays[1].id] < drawn[relays[3].id] / 4
+
+
 def test_a_dead_guard_is_stood_in_for_as_soon_as_anybody_else_answers_and_later_returns():
     _, paths = paths_over(RELAYS)
     dead, *others = guards = paths.guards(0)

@@ -1,12 +1,12 @@
 """Where the multipath controller puts a download's connections, on whole networks."""
 
-import dataclasses
-
 import pytest
 
 from lab import MBIT, Weather
 from lab.simulator import Machine
-from lab.world import Original, User, World
+from lab.world import Original, World
+from lanternfish.rendezvous import descriptors
+from lanternfish.swarm.upload.connection import UploadConnection
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 FILM = Original.make("film", [40_000_000])
@@ -44,9 +44,8 @@ def test_a_relay_that_arrives_during_a_download_is_put_to_work(arrival):
         relay.restart()
     else:
         relay = world.relay(up=8 * MBIT)
-    for _ in range(7):
-        *others, its = sent(world, world.relays, 10)
-        print("V", round(its, 1), round(sum(others), 1), end=" ")
+    # One connection brings it about 0.3 Mbit/s.
+    assert any(sent(world, [relay], 10)[0] > 0.8 for _ in range(14))
 
 
 def test_slow_relays_carry_their_part():
@@ -56,7 +55,7 @@ def test_slow_relays_carry_their_part():
     for _ in range(2):
         world.downloader(FILM)
     world.sim.run(10)
-    print("V", *(round(x, 2) for x in sent(world, world.relays, 40)))
+    assert sum(sent(world, world.relays[4:], 40)) > 0.35 * 8
 
 
 def test_on_busy_relays_most_comes_from_a_public_seeder():
@@ -65,26 +64,33 @@ def test_on_busy_relays_most_comes_from_a_public_seeder():
     world.settle()
     world.downloader(FILM)
     world.sim.run(15)
-    print("V", *(round(x, 2) for x in sent(world, seeders, 20)))
+    public, *hidden = sent(world, seeders, 20)
+    assert public > 2 * sum(hidden)
 
 
-@pytest.mark.parametrize("admits_it", [True, False])
-def test_a_slow_public_seeder_cannot_hold_a_download(admits_it, monkeypatch):
-    if not admits_it:
-        monkeypatch.setattr("lanternfish.swarm.upload.connection.UploadConnection.say_full", lambda *_: None)
+@pytest.mark.parametrize("lie", ["none", "never full", "not public"])
+def test_a_slow_public_seeder_cannot_hold_a_download(lie, monkeypatch):
     world = network(*[20] * 8)
-    world.seeder(FILM, public=True, up=0.5 * MBIT)
     hidden = world.seeder(FILM, up=4 * MBIT).machine
+    slow = world.seeder(FILM, public=lie != "not public", up=0.5 * MBIT)
+    say_full, sign = UploadConnection.say_full, descriptors.SeederKeys.sign
+    if lie != "none":
+        monkeypatch.setattr(
+            UploadConnection, "say_full", lambda self, now: self._host is hidden.host and say_full(self, now)
+        )
+    monkeypatch.setattr(
+        descriptors.SeederKeys, "sign", lambda self, _, *rest: sign(self, self.key == slow.seedings[0].key, *rest)
+    )
     world.settle()
-    world.downloader(FILM)
+    reader = world.downloader(FILM)
     world.sim.run(15)
-    print("V", *(round(x, 2) for x in sent(world, [hidden], 10)))
+    assert sent(world, [hidden], 10)[0] > 0.8 * 4
+    assert sum(peer.descriptor.public for peer in reader.download.fetch.pool._peer_list.peers.values()) == 1
 
 
 def test_a_swarm_of_peers_on_thin_lines_is_used_widely():
-    world, note = network(*[20] * 8), Original.make("tape", [20_000_000])
-    seeders = [world.seeder(note, up=0.3 * MBIT).machine for _ in range(16)]
+    world = network(*[20] * 8)
+    seeders = [world.seeder(FILM, up=0.6 * MBIT).machine for _ in range(16)]
     world.settle()
-    world.downloader(note)
-    for _ in range(5):
-        print("V", sum(x > 0.15 for x in sent(world, seeders, 10)), end=" ")
+    world.downloader(FILM)
+    assert any(sum(mbit > 0.3 for mbit in sent(world, seeders, 5)) >= 11 for _ in range(12))

@@ -1,5 +1,7 @@
 """How a seeder divides itself among downloaders."""
 
+from unittest.mock import Mock
+
 from lab import MBIT, Weather
 from lab.world import Original, User, World
 from lanternfish.node.user import UserNode
@@ -65,3 +67,16 @@ def test_ping_finds_a_new_circuit_when_its_relay_dies():
     world.sim.run(2)
     before = len(machine.reported("pong"))
     world.sim.run_until(lambda: len(machine.reported("pong")) > before, 15)
+
+
+def test_a_downloaders_share_goes_less_to_a_connection_that_loses_more():
+    sound, lossy = (Mock(delivery=part, **{"missed_acks.return_value": 0}) for part in (0.95, 0.8))
+    better, worse = seeding._merits([sound, lossy], 0)
+    assert worse < better / 3
+
+
+def test_an_origin_tells_a_downloader_what_it_is_sending_to_others():
+    world, _ = seeded(1 * MBIT)
+    pool = world.downloader(FILM, seed=True).download.fetch.pool
+    world.downloader(FILM, seed=True)
+    world.sim.run_until(lambda: any(peer.taken for peer in pool.peers), 30)

@@ -2,6 +2,7 @@
 
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection
+from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.messages import Up
 
@@ -17,6 +18,7 @@ LAST_GASP_CONNECTIONS = 3
 RUSH_PARCELS = 2
 RUSH_COPIES = 4
 RUSH_TIME = 1.5
+RUSH_TAIL = 16  # chunks. An awaited parcel that lacks no more gets a last gasp of its own
 
 
 def end_game(table: RequestTable, connections: list[DownloadConnection], copies: bool, now: float) -> None:
@@ -31,16 +33,18 @@ def end_game(table: RequestTable, connections: list[DownloadConnection], copies:
             connection.hurried = True
             connection.tell(Up.ENDGAME, now)
         if last_gasp and rank < LAST_GASP_CONNECTIONS:
-            _ask_for_the_rest(table, connection, now)
+            for partial_piece in table.open.values():
+                _ask_for_the_rest(table, connection, partial_piece, now)
         elif connection.is_proven:
             _help(table, connection, max(connections, key=DownloadConnection.finish_time), now)
 
 
-def _ask_for_the_rest(table: RequestTable, connection: DownloadConnection, now: float) -> None:
-    for number, partial_piece in table.open.items():
-        chunks = partial_piece.missing & ~connection.asked.get(number, 0)
-        if chunks and connection.peer.has >> number & 1 and not partial_piece.tainted:
-            table.ask(connection, partial_piece, chunks, now)
+def _ask_for_the_rest(
+    table: RequestTable, connection: DownloadConnection, partial_piece: PartialPiece, now: float
+) -> None:
+    chunks = partial_piece.missing & ~connection.asked.get(partial_piece.number, 0)
+    if chunks and connection.peer.has >> partial_piece.number & 1 and not partial_piece.tainted:
+        table.ask(connection, partial_piece, chunks, now)
 
 
 def _help(
@@ -63,10 +67,14 @@ def _help(
 def rush(table: RequestTable, connections: list[DownloadConnection], awaited: list[int], now: float) -> None:
     """Asks for a player's next parcels several times over.
 
-    It acts only after a seek: in steady play, those parcels were started long ago.
+    After a seek, that is all of them. In steady play they were started long ago, so it is their last chunks.
     """
     if table.throttle.rate is not None:
         return  # the copies would use up what the limit allows
+    for number in awaited[:RUSH_PARCELS]:
+        if number in table.open and table.open[number].missing.bit_count() <= RUSH_TAIL:
+            for connection in connections[:LAST_GASP_CONNECTIONS]:
+                _ask_for_the_rest(table, connection, table.open[number], now)
     room = {
         connection: int(connection.rate * RUSH_TIME)
         for connection in sorted(connections, key=DownloadConnection.finish_time)

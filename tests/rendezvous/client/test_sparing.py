@@ -1,0 +1,75 @@
+"""What a downloader leaves undone, or waits longer for, when relays are busy."""
+
+import math
+from unittest.mock import Mock
+
+import pytest
+
+from lab import Weather
+from lab.world import Original, World
+from lanternfish.onion.retry_budget import RetryBudget
+from lanternfish.rendezvous.client import CircuitPool
+from lanternfish.rendezvous.client.introducer import Introducer
+from lanternfish.rendezvous.client.rendezvous_circuit import INTRODUCTION_TIMEOUT
+
+CLEAN = Weather(rtt=0.1)
+FILM = Original.make("film", [5_000_000])
+
+
+def seeded(**line: float) -> World:
+    world = World(1, CLEAN)
+    world.seeder(FILM, **line)
+    world.settle()
+    return world
+
+
+def strain(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(RetryBudget, "strained", lambda *_: True)
+
+
+@pytest.mark.parametrize("why", ["slow connections", "refusals"])
+def test_lookups_leave_once_they_have_found_a_seeder(why, monkeypatch):
+    world = seeded()
+    if why == "refusals":
+        strain(monkeypatch)
+    pool = world.downloader(FILM, down=1e6 if why == "refusals" else 25_000, buffer=0.5).download.fetch.pool
+    world.sim.run_until(lambda: pool.connections, 60)
+    world.sim.run_until(lambda: not any(reader.relay_id for reader in pool._finder._readers) , 2 if why == "refusals" else 90)
+
+
+def test_an_invitation_that_our_own_budget_holds_up_does_not_count_against_the_seeder(monkeypatch):
+    world = seeded()
+    monkeypatch.setattr(Introducer, "send", lambda *_: None)
+    pool = world.downloader(FILM).download.fetch.pool
+    world.sim.run_until(lambda: pool._invited)
+    strain(monkeypatch)
+    first = next(iter(pool._invited))
+    world.sim.run(1.5 * INTRODUCTION_TIMEOUT)
+    assert first.is_pending
+
+
+def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):
+    def creates() -> int:
+        circuit = circuits.build(
+            circuits.paths.choose(sim.now), b"", sim.now, on_open=Mock(), on_cell=Mock(), on_close=Mock()
+        )
+        circuit._flow_queue, circuit._link = Mock(waiting=0), Mock(heard_at=math.inf)
+        sim.run(2)
+        return circuit._flow_queue.push.call_count
+
+    world = seeded()
+    sim, reader = world.sim, world.downloader(FILM)
+    sim.run_until(lambda: reader.verified)
+    circuits = reader.download.fetch.pool._circuits
+    reader.machine.cut()
+    usual = creates()
+    strain(monkeypatch)
+    assert creates() <= usual / 2
+
+
+def test_the_spare_that_shares_fewest_relays_with_open_circuits_is_taken():
+    relays = [Mock(id=id) for id in range(6)]
+    alike, apart = (Mock(circuit=Mock(path=path)) for path in (relays[1:4], relays[3:]))
+    pool = CircuitPool(Mock(), Mock())
+    pool._seed_side, pool._ready = {alike: False, apart: False}, {alike: 0, apart: 0}
+    assert pool.take(Mock(), [Mock(path=relays[:3])], 0) is apart
