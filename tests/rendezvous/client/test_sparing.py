@@ -34,7 +34,9 @@ def test_lookups_leave_once_they_have_found_a_seeder(why, monkeypatch):
         strain(monkeypatch)
     pool = world.downloader(FILM, down=1e6 if why == "refusals" else 25_000, buffer=0.5).download.fetch.pool
     world.sim.run_until(lambda: pool.connections, 60)
-    world.sim.run_until(lambda: not any(reader.relay_id for reader in pool._finder._readers) , 2 if why == "refusals" else 90)
+    world.sim.run_until(
+        lambda: not any(reader.relay_id for reader in pool._finder._readers), 2 if why == "refusals" else 90
+    )
 
 
 def test_an_invitation_that_our_own_budget_holds_up_does_not_count_against_the_seeder(monkeypatch):

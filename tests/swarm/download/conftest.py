@@ -28,7 +28,14 @@ def connect(monkeypatch, peer):
         hello = Hello(token=bytes(16), fair_rate=100, rtt=1.0, watch=False, wants_manifest=False, seeds=False)
         established = Mock(hello=hello.encode().ljust(64, b"\0"), circuit=Mock(rtt=0.5))
         connection = DownloadConnection(
-            Mock(), to or peer(), established, 0, on_message=Mock(), on_close=Mock(), downlink=None, slow_start=new
+            Mock(),
+            to or peer(),
+            established,
+            0,
+            on_message=Mock(),
+            on_close=Mock(),
+            downlink=None,
+            slow_start=new,
         )
         connection.rate = connection.rate_when_heard = connection.usual_rate = rate
         if not new:

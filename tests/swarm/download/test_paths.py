@@ -79,7 +79,9 @@ def test_a_slow_public_seeder_cannot_hold_a_download(lie, monkeypatch):
             UploadConnection, "say_full", lambda self, now: self._host is hidden.host and say_full(self, now)
         )
     monkeypatch.setattr(
-        descriptors.SeederKeys, "sign", lambda self, _, *rest: sign(self, self.key == slow.seedings[0].key, *rest)
+        descriptors.SeederKeys,
+        "sign",
+        lambda self, _, *rest: sign(self, self.key == slow.seedings[0].key, *rest),
     )
     world.settle()
     reader = world.downloader(FILM)

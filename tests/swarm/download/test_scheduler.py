@@ -47,7 +47,9 @@ def test_a_parcels_last_losses_are_reported_early(connect):
         table.receive(connection, 0, index, b"")
     scheduler.assign([connection], NOW + 1)
     connection.receiver.report_losses.assert_not_called()
-    table.receive(connection, max(connection.asked), bits.lowest(connection.asked[max(connection.asked)]), b"")
+    table.receive(
+        connection, max(connection.asked), bits.lowest(connection.asked[max(connection.asked)]), b""
+    )
     scheduler.assign([connection], NOW + 2)
     connection.receiver.report_losses.assert_called()
 

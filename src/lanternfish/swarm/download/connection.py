@@ -9,7 +9,7 @@ from typing import Any
 from lanternfish.host import Host
 from lanternfish.rendezvous import Connection, SeederDescriptor
 from lanternfish.swarm import messages
-from lanternfish.swarm.messages import Up
+from lanternfish.swarm.messages import Down, Up
 from lanternfish.transport import Downlink, Receiver
 from lanternfish.wire.sizes import CHUNK
 
@@ -57,10 +57,19 @@ STARVED_AFTER = 1.0
 # In our own uplink, so that our seeding does not hold up our downloading.
 ACKNOWLEDGEMENT_WEIGHT = 16
 
+# After failing to answer, a peer is left alone for twice as long each time, and only briefly if we have
+# nobody else.
+MAX_REST = 60.0
+MAX_REST_WHEN_STRANDED = 3.0
+MAX_FAILURES = 6  # more are not counted, since the rest is then at its longest
+LATELY = 1.0  # a peer that delivered this recently is alive
+REST_AFTER_STARVING = 15.0
+FULL_FOR = 10.0  # how long a peer's uplink is taken to be full, after the last sign of it
+
 
 @dataclass(eq=False, slots=True)
 class PeerState:
-    """What one download knows about one peer."""
+    """What one download knows about one peer. Others read the fields, and only these methods change them."""
 
     descriptor: SeederDescriptor
     has: int = 0  # parcels
@@ -85,6 +94,89 @@ class PeerState:
 
     def is_full(self, now: float) -> bool:
         return now < self.full_until
+
+    def is_available(self, stranded: bool, now: float) -> bool:
+        """Whether it may be sent an invitation. A `stranded` download has no connection to anybody."""
+        forgiven = max(0, self._rest - MAX_REST_WHEN_STRANDED) if stranded else 0
+        if self.banned or now < self.rest_until - forgiven:
+            return False
+        if self.failures and self.invitations > self.late_invitations:
+            return False  # one at a time, until it answers again
+        return not any(connection.starved(now) for connection in self.connections)
+
+    def announced(self, descriptor: SeederDescriptor) -> None:
+        if descriptor != self.descriptor:
+            self.descriptor, self.rest_until = descriptor, 0
+            if self.has_served:  # it is evidently back
+                self.failures = 0
+
+    def tried(self, now: float) -> None:
+        """A stalled download's search has come to it."""
+        self.tried_at = now
+
+    def invited(self) -> None:
+        self.invitations += 1
+
+    def count_late(self, invitations: int) -> None:
+        """Lateness is put down to the path only if the peer has answered before."""
+        self.late_invitations = invitations if self.connections or self.last_rate is not None else 0
+
+    def unanswered(self, now: float) -> None:
+        self.invitations -= 1
+        self.late_invitations = 0
+        # Invitations that went out together count as one failure. If the peer still delivers, the path failed
+        # and not the peer.
+        alive = any(connection.silence(now) < LATELY for connection in self.connections)
+        if now >= self.rest_until and not alive:
+            self.failures = min(self.failures + 1, MAX_FAILURES)
+            self.rest_until = now + self._rest
+
+    def answered(self, now: float) -> None:
+        self.invitations -= 1
+        self.failures, self.rest_until = 0, now
+
+    def connected(self, connection: "DownloadConnection", has: int, now: float) -> None:
+        self.has = has | (self.has if self.connections else 0)
+        self.connections.append(connection)
+        if not any(each.watching for each in self.connections):
+            connection.watch(now)
+
+    def disconnected(self, connection: "DownloadConnection", now: float) -> None:
+        self.connections.remove(connection)
+        served = connection.delivered and not connection.starved(now)
+        self.last_rate = connection.rate_when_heard if served else 0
+        self.has_served |= connection.delivered > 0
+        if not self.connections:
+            self.has = self.taken = 0
+        elif connection.watching:
+            self.connections[0].watch(now)
+
+    def hear(self, kind: int, parcels: int, now: float) -> None:
+        if kind == Down.HAVE:
+            self.has |= parcels
+        elif kind == Down.LACK:
+            self.has &= ~parcels
+        elif kind == Down.TAKEN:
+            self.taken |= parcels
+        elif kind == Down.FULL:
+            self.full_until = now + FULL_FOR
+
+    def bound_holdings(self, at_least: int, at_most: int) -> None:
+        self.has, self.taken = (self.has | at_least) & at_most, self.taken & at_most
+
+    def surveyed(self, has_rarities: bool) -> None:
+        self.irreplaceable = has_rarities
+
+    def made_way(self, now: float) -> None:
+        """It had nothing for us, and its place went to another peer."""
+        self.rest_until = now + REST_AFTER_STARVING
+
+    def ban(self) -> None:
+        self.banned = True
+
+    @property
+    def _rest(self) -> float:
+        return min(MAX_REST, float(2**self.failures - 1))
 
 
 class DownloadConnection:
@@ -260,6 +352,11 @@ class DownloadConnection:
             self.receiver.send(message, now)
         for message in messages.span_messages(Up.WANT, wants):
             self.receiver.send(message, now, urgent=self._expected_since >= now)
+
+    def watch(self, now: float) -> None:
+        """Asks for the peer's holdings, and for news of them. One connection to each peer carries those."""
+        self.watching = True
+        self.tell(Up.WATCH, now)
 
     def tell(self, kind: Up, now: float, body: bytes = b"", urgent: bool = False) -> None:
         self.receiver.send(bytes([kind]) + body, now, urgent=urgent)

@@ -14,9 +14,9 @@ from lanternfish.onion import Circuit, Circuits
 from lanternfish.rendezvous import Connection, SeederDescriptor
 from lanternfish.rendezvous.client import CircuitPool, Finder, RendezvousCircuit
 from lanternfish.swarm import messages
-from lanternfish.swarm.download.connection import DownloadConnection, PeerState
+from lanternfish.swarm.download.connection import MAX_REST_WHEN_STRANDED, DownloadConnection, PeerState
 from lanternfish.swarm.download.multipath import Multipath
-from lanternfish.swarm.download.peer_list import MAX_REST_WHEN_STRANDED, PeerList
+from lanternfish.swarm.download.peer_list import PeerList
 from lanternfish.swarm.download.stall_recovery import StallRecovery
 from lanternfish.swarm.messages import Down, Hello, Up
 from lanternfish.swarm.wait import Wait
@@ -33,7 +33,6 @@ MAX_SPARES = 2
 # the size of the connection pool. This many of them may be kept on top of it.
 MAX_STARVED = 8
 STARVED_TOO_LONG = 12.0  # then it makes way for a peer that we are not connected to
-REST_AFTER_STARVING = 15.0
 
 # A connection is given up once it has been silent for this many times what loss would explain.
 DEAD_SILENCE = 2.0
@@ -49,8 +48,6 @@ FAILURES_WHEN_OUTDATED = 4  # then any record of the peer's is as likely to work
 
 # News of holdings can cross on its way, and leave us believing for good that a peer lacks what we need.
 RECOUNT_WHEN_STARVED = 15.0
-
-FULL_FOR = 10.0  # how long a seeder's uplink is taken to be full, after the last sign of it
 
 _CHUNK = int(Down.CHUNK)  # looked up once, not for every chunk
 
@@ -156,23 +153,14 @@ class ConnectionPool:
         self._invite(now)
 
     def drop(self, connection: DownloadConnection, now: float) -> None:
-        peer = connection.peer
         connection.close(now)
         self.connections.remove(connection)
-        peer.connections.remove(connection)
-        served = connection.delivered and not connection.starved(now)
-        peer.last_rate = connection.rate_when_heard if served else 0
-        peer.has_served |= connection.delivered > 0
-        if not peer.connections:
-            peer.has = peer.taken = 0
-        elif connection.watching:
-            peer.connections[0].watching = True
-            peer.connections[0].tell(Up.WATCH, now)
+        connection.peer.disconnected(connection, now)
         self._owner.on_lost(connection, now)
 
     def ban(self, peer: PeerState, now: float) -> None:
         if not peer.banned:
-            peer.banned = True
+            peer.ban()
             self._host.drops["lying seeder"] += 1
             for connection in list(peer.connections):
                 self.drop(connection, now)
@@ -221,8 +209,7 @@ class ConnectionPool:
         """Such invitations are replaced at once, and may still succeed."""
         late = [peer for rendezvous, peer in self._invited.items() if now > rendezvous.invited_at + LATE]
         for peer in self._peer_list.peers.values():
-            has_answered = peer.connections or peer.last_rate is not None
-            peer.late_invitations = late.count(peer) if has_answered else 0
+            peer.count_late(late.count(peer))
 
     def _doubt_path(self, bad: DownloadConnection, now: float) -> None:
         """The fault may be in the seeder's half. It is not at a relay that carries a sound connection."""
@@ -243,7 +230,7 @@ class ConnectionPool:
         if idlest and now > idlest.fed_at + STARVED_TOO_LONG and not idlest.asked:
             others = self._peer_list.available(False, now)
             if not self.multipath.fixed and any(not peer.connections for peer in others):
-                idlest.peer.rest_until = now + REST_AFTER_STARVING
+                idlest.peer.made_way(now)
                 self.drop(idlest, now)
         if not all(connection.starved(now) for connection in self.connections):
             self._recount_at = now + RECOUNT_WHEN_STARVED
@@ -251,9 +238,10 @@ class ConnectionPool:
             self._recount_at = now + RECOUNT_WHEN_STARVED
             for connection in self.connections:
                 if connection.watching:
-                    connection.tell(Up.WATCH, now)
+                    connection.watch(now)
 
     def _vacancies(self, now: float) -> int:
+        """How many more to invite. Starved and doubtful connections leave their places free."""
         size, held = self.multipath.size, len(self.connections) + len(self._invited)
         if self.multipath.fixed or self._circuits.budget.strained(now):
             return size - held
@@ -275,9 +263,8 @@ class ConnectionPool:
             return
         spares = self._circuit_pool
         while self._vacancies(now) > 0 and len(self._invited) < MAX_INVITATIONS and len(spares):
-            peer = next(
-                (peer for peer in self._candidates(now) if spares.suitable(peer.descriptor, now)), None
-            )
+            reachable = (peer for peer in self._candidates(now) if spares.suitable(peer.descriptor, now))
+            peer = next(reachable, None)
             if not (peer and (rendezvous := spares.take(peer.descriptor, self._in_use(), now))):
                 break
             self._send_invitation(rendezvous, peer, now)
@@ -306,15 +293,10 @@ class ConnectionPool:
             seeds=self.seeds,
         )
         # Through an open connection if there is a lively one, which spares the peer's introduction points.
-        lively = [
-            connection for connection in peer.connections if connection.lively(now) and not peer.failures
-        ]
-        via = (
-            partial(self._introduce, max(lively, key=lambda each: (not each.doubted, each.rate)))
-            if lively
-            else None
-        )
-        peer.invitations += 1
+        lively = [each for each in peer.connections if each.lively(now) and not peer.failures]
+        carrier = max(lively, key=lambda each: (not each.doubted, each.rate), default=None)
+        via = partial(self._introduce, carrier) if carrier else None
+        peer.invited()
         self._stall_recovery.note_trial(peer, now)
         self._invited[rendezvous] = peer
         on_open = partial(self._on_open, rendezvous)
@@ -332,17 +314,13 @@ class ConnectionPool:
 
     def _on_unanswered(self, rendezvous: RendezvousCircuit, now: float) -> None:
         if peer := self._invited.pop(rendezvous, None):
-            peer.invitations -= 1
-            peer.late_invitations = 0
-            self._peer_list.unanswered(peer, now)
+            peer.unanswered(now)
             if peer.failures >= FAILURES_WHEN_OUTDATED:
                 self._finder.forget(peer.descriptor.key)
 
     def _on_open(self, rendezvous: RendezvousCircuit, established: Connection, now: float) -> None:
         peer = self._invited.pop(rendezvous)
-        peer.invitations -= 1
-        peer.failures = 0
-        peer.rest_until = now
+        peer.answered(now)
         try:
             has = messages.read_greeting(established.greeting)
         except Malformed:
@@ -360,11 +338,7 @@ class ConnectionPool:
             downlink=self._downlink,
             slow_start=not self.multipath.has_measured,
         )
-        if not connection.watching and not any(other.watching for other in peer.connections):
-            connection.watching = True
-            connection.tell(Up.WATCH, now)
-        peer.has = has | (peer.has if peer.connections else 0)
-        peer.connections.append(connection)
+        peer.connected(connection, has, now)
         self.connections.append(connection)
         self._owner.on_enclosure(messages.read_enclosure(established.greeting, self._uri), now)
         self._owner.on_holdings(connection, now)
@@ -379,14 +353,7 @@ class ConnectionPool:
         except Malformed:
             self._host.drops["malformed news"] += 1
             return
-        if message[0] == Down.HAVE:
-            connection.peer.has |= parcels
-        elif message[0] == Down.LACK:
-            connection.peer.has &= ~parcels
-        elif message[0] == Down.TAKEN:
-            connection.peer.taken |= parcels
-        elif message[0] == Down.FULL:
-            connection.peer.full_until = now + FULL_FOR
+        connection.peer.hear(message[0], parcels, now)
         self._owner.on_holdings(connection, now)
 
 

@@ -17,7 +17,7 @@ from lanternfish.swarm.download.picker import Picker
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.download.scheduler import Scheduler
 from lanternfish.swarm.download.throttle import Throttle
-from lanternfish.swarm.messages import manifest_parts
+from lanternfish.swarm.messages import EVERYTHING, manifest_parts
 from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
 ASSIGN_INTERVAL = 0.1
@@ -108,10 +108,9 @@ class Fetch:
 
     def on_holdings(self, connection: DownloadConnection, now: float) -> None:
         peer = connection.peer
-        peer.has |= bits.first(self._parts)
-        if self._manifest:  # a peer that claims millions of pieces would make every operation on them slow
-            real = bits.first(self._parts + self._manifest.piece_count)
-            peer.has, peer.taken = peer.has & real, peer.taken & real
+        # A peer that claimed millions of pieces would make every operation on its holdings slow.
+        real = bits.first(self._parts + self._manifest.piece_count) if self._manifest else EVERYTHING
+        peer.bound_holdings(bits.first(self._parts), real)
         self.table.release(connection, ~peer.has)
         self._timer.set_by(now)
 
@@ -131,7 +130,7 @@ class Fetch:
             peers, picker = self.pool.peers, self.table.picker
             picker.survey([s.has for s in peers], [s.taken for s in peers])
             for peer in peers:
-                peer.irreplaceable = picker.has_rarities(peer.has)
+                peer.surveyed(picker.has_rarities(peer.has))
             self.pool.review(self.table.parcels_left * MAX_PARCEL // CHUNK, now)
         if self._turn and self._manifest_parts is not None:
             self._give_turns(now)

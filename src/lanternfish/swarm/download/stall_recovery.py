@@ -105,7 +105,8 @@ class StallRecovery:
                     self._give_up(self._invited.pop(0), now)
                 else:
                     break
-            self._searching, self._sent_at, peer.tried_at = True, now, now
+            self._searching, self._sent_at = True, now
+            peer.tried(now)
             rendezvous = RendezvousCircuit(
                 self._host,
                 self._circuits,
