@@ -76,6 +76,7 @@ class PeerState:
     taken: int = 0  # parcels that it is sending to others who seed
     connections: list["DownloadConnection"] = field(default_factory=list)
     invitations: int = 0
+    invited_at: float = -math.inf
     late_invitations: int = 0  # those of them that are too late to count on
     failures: int = 0  # since it last answered
     rest_until: float = 0
@@ -114,8 +115,9 @@ class PeerState:
         """A stalled download's search has come to it."""
         self.tried_at = now
 
-    def invited(self) -> None:
+    def invited(self, now: float) -> None:
         self.invitations += 1
+        self.invited_at = now
 
     def count_late(self, invitations: int) -> None:
         """Lateness is put down to the path only if the peer has answered before."""

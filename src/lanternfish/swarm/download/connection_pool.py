@@ -296,7 +296,7 @@ class ConnectionPool:
         lively = [each for each in peer.connections if each.lively(now) and not peer.failures]
         carrier = max(lively, key=lambda each: (not each.doubted, each.rate), default=None)
         via = partial(self._introduce, carrier) if carrier else None
-        peer.invited()
+        peer.invited(now)
         self._stall_recovery.note_trial(peer, now)
         self._invited[rendezvous] = peer
         on_open = partial(self._on_open, rendezvous)

@@ -82,6 +82,8 @@ def rush(table: RequestTable, connections: list[DownloadConnection], awaited: li
     for number in awaited[:RUSH_PARCELS]:
         if not table.picker.unstarted >> number & 1 or not table.has_room:
             return
+        for connection in room:
+            _make_way(table, connection)
         partial_piece = table.start(number)
         for _ in range(RUSH_COPIES):
             left = partial_piece.missing
@@ -91,3 +93,13 @@ def rush(table: RequestTable, connections: list[DownloadConnection], awaited: li
                     table.ask(connection, partial_piece, chunks, now)
                     room[connection] -= chunks.bit_count()
                     left ^= chunks
+
+
+def _make_way(table: RequestTable, connection: DownloadConnection) -> None:
+    """A seeder works in order, so what it has yet to send of other parcels would go first."""
+    in_flight = connection.rate * connection.receiver.rtt
+    for number, chunks in reversed(list(connection.asked.items())):
+        if (
+            excess := int(connection.outstanding - in_flight)
+        ) > 0 and not table.picker.preferred >> number & 1:
+            table.take_back(connection, number, bits.tail(chunks, excess))

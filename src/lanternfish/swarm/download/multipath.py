@@ -42,6 +42,8 @@ ENOUGH_FOR_A_FULL_PEER = 8
 THICK_CONNECTION = 250.0
 # Where a swarm waits for a first copy, more would ask too far ahead, for pieces that others ask for too.
 ENOUGH_FOR_AN_ORIGIN = 2
+# Above one, because a peer on a thin line takes ten seconds and more to find that it is full.
+ROOM_PER_FULL_PEER = 1.3
 
 # Rule 2. A new connection costs the relays as much as some 25 chunks, so trials take about 2%.
 RESAMPLE_INTERVAL = 8.0
@@ -55,6 +57,8 @@ WORTHWHILE_CHUNKS = 400
 
 # Rule 3.
 PUBLIC_DISCOUNT = 2.0  # relays send 6.4 bytes for a hidden seeder's one, and 3.8 for a public seeder's
+# Anybody can claim to be public and never full. So a hidden seeder gets an even chance this often.
+COMPARE_INTERVAL = 60.0
 
 # Choosing a peer.
 COMPLETE_BONUS = 1.5  # for an untried peer that is sure to have what we need
@@ -107,10 +111,10 @@ class Multipath:
         if self.fixed:
             return
         peers = dict.fromkeys(connection.peer for connection in working)
-        # A peer whose own uplink is the limit says nothing about the relays, so there is room for one more.
+        # A peer whose own uplink is the limit says nothing about the relays, so there is room for more.
         full_peers = sum(peer.is_full(now) for peer in peers)
         self.crowded = rate < CROWDED_BELOW and not full_peers
-        wanted = min(max(size_for(rate, chunks_left), 1 + full_peers), MAX_SIZE)
+        wanted = min(max(size_for(rate, chunks_left), 1 + int(ROOM_PER_FULL_PEER * full_peers)), MAX_SIZE)
         wanted = min(wanted, 1 + sum(_enough(peer, now) for peer in peers))
         if self._ending or strained or not self.has_measured:
             wanted = min(wanted, self.size)
@@ -144,9 +148,13 @@ class Multipath:
 
     def rank(self, peers: Iterable[PeerState], now: float) -> list[PeerState]:
         """Those worth another connection, the most promising first."""
-        if not self.fixed:
-            peers = [peer for peer in peers if peer.connections_counted_on < self._limit(peer, now)]
-        return sorted(peers, key=lambda peer: -self._promise(peer, now))
+        peers = [peer for peer in peers if self.fixed or peer.connections_counted_on < self._limit(peer, now)]
+        compared = any(
+            not peer.descriptor.public and now < peer.invited_at + COMPARE_INTERVAL for peer in peers
+        )
+        # The discount counts twice, to outweigh that each connection to a peer promises less than the last.
+        power = 2 if compared else 0
+        return sorted(peers, key=lambda peer: -self._promise(peer) * _discount(peer, now) ** power)
 
     def _limit(self, peer: PeerState, now: float) -> float:
         """A full peer always leaves a place for another."""
@@ -158,10 +166,9 @@ class Multipath:
             return fmean(connection.rate_when_heard for connection in sound)
         return self.typical_rate if peer.last_rate is None else (peer.last_rate + self.typical_rate) / 2
 
-    def _promise(self, peer: PeerState, now: float) -> float:
-        # Connections to one peer share its uplink and its guards, so each promises less than the last. The
-        # discount counts twice to outweigh that.
-        promise = self._expected_rate(peer) * _discount(peer, now) ** 2
+    def _promise(self, peer: PeerState) -> float:
+        # Connections to one peer share its uplink and its guards, so each promises less than the last.
+        promise = self._expected_rate(peer)
         promise /= math.sqrt(1 + len(peer.connections) + peer.invitations) * (1 + peer.failures)
         if peer.descriptor.complete:
             promise *= COMPLETE_BONUS
