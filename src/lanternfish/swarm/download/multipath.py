@@ -154,7 +154,7 @@ class Multipath:
         )
         # The discount counts twice, to outweigh that each connection to a peer promises less than the last.
         power = 2 if compared else 0
-        return sorted(peers, key=lambda peer: -self._promise(peer) * _discount(peer, now) ** power)
+        return sorted(peers, key=lambda peer: -self._promise(peer, now) * _discount(peer, now) ** power)
 
     def _limit(self, peer: PeerState, now: float) -> float:
         """A full peer always leaves a place for another."""
@@ -166,10 +166,12 @@ class Multipath:
             return fmean(connection.rate_when_heard for connection in sound)
         return self.typical_rate if peer.last_rate is None else (peer.last_rate + self.typical_rate) / 2
 
-    def _promise(self, peer: PeerState) -> float:
-        # Connections to one peer share its uplink and its guards, so each promises less than the last.
-        promise = self._expected_rate(peer)
-        promise /= math.sqrt(1 + len(peer.connections) + peer.invitations) * (1 + peer.failures)
+    def _promise(self, peer: PeerState, now: float) -> float:
+        # Connections to one peer share its guards, so each promises less than the last. If its uplink is
+        # full, they only divide it.
+        sharing = 1 + len(peer.connections) + peer.invitations
+        promise = self._expected_rate(peer) / (sharing if peer.is_full(now) else math.sqrt(sharing))
+        promise /= 1 + peer.failures
         if peer.descriptor.complete:
             promise *= COMPLETE_BONUS
         return promise * self._random.uniform(*LUCK)
