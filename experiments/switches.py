@@ -54,6 +54,8 @@ RULES: dict[str, Switch] = {
     "help": edit(ENDGAME, "end_game", "elif connection.is_proven", "elif False"),
     "last-gasp": constant(ENDGAME, "LAST_GASP_CONNECTIONS", 0),
     "make-way": edit(ENDGAME, "rush", "_make_way(table, connection)", "pass"),
+    "rush-tail": constant(ENDGAME, "RUSH_TAIL", 0),
+    "full-share": edit(MULTIPATH, "Multipath._promise", "if peer.is_full(now)", "if False"),
     "compare": edit(MULTIPATH, "Multipath.rank", "2 if compared else 0", "2"),
     "copies": constant(POOL, "COPIES_ABOVE", math.inf),
     "copies-above": constant(POOL, "COPIES_ABOVE", 0),

@@ -53,11 +53,26 @@ def test_a_public_seeder_is_preferred_until_its_uplink_is_full(connect, peer):
     public, hidden = peer(public=True), peer()
     working = [connect(20, public), connect(30, hidden)]
     multipath = steer(working)
+    hidden.invited_at = 0
     assert all(multipath.rank([hidden, public], 10)[0] is public for _ in range(50))
     multipath.size = 1
     assert multipath.to_retire(working, True, 10).peer is hidden
     public.full_until = 100
     assert multipath.to_retire(working, True, 10).peer is public
+
+
+def test_a_hidden_seeder_gets_a_trial_now_and_then_whatever_the_public_one_claims(connect, peer):
+    public, hidden = peer(public=True), peer()
+    multipath = steer([connect(5, public) for _ in range(3)])
+    assert multipath.rank([public, hidden], 10)[0] is hidden
+    hidden.invited_at = 10
+    assert multipath.rank([public, hidden], 100)[0] is hidden
+
+
+def test_an_untried_peer_comes_before_a_second_connection_to_a_full_one(connect, peer):
+    full, untried = peer(full=True), peer()
+    multipath = steer([connect(50, full), *(connect(50) for _ in range(5))], 20_000)
+    assert all(multipath.rank([full, untried], 10)[0] is untried for _ in range(200))
 
 
 def test_a_peer_with_every_piece_is_tried_first(peer):

@@ -1,5 +1,6 @@
 """Which connection is asked for what. Each test fails without one rule: see journal/rules-off.md."""
 
+from itertools import takewhile
 from random import Random
 
 from lanternfish.swarm import bits
@@ -93,3 +94,22 @@ def test_the_very_last_chunks_are_asked_of_several_connections(connect):
     connections = [connect(100) for _ in range(5)]
     wanting(1, chunks=4)[1].assign(connections, NOW)
     assert [connection.outstanding for connection in connections] == [4, 4, 4, 0, 0]
+
+
+def test_a_seek_takes_back_what_the_seeder_would_send_first(connect):
+    table, scheduler = wanting(100)
+    scheduler.assign([connection := connect(200)], NOW)
+    scheduler.awaited, table.picker.preferred = [90], 1 << 90
+    scheduler.assign([connection], NOW)
+    ahead = takewhile(lambda number: number != 90, connection.asked)
+    assert sum(connection.asked[number].bit_count() for number in ahead) <= 200
+
+
+def test_the_last_chunks_of_an_awaited_parcel_are_asked_of_several_connections(connect):
+    table, scheduler = wanting(100)
+    scheduler.assign([first := connect(50)], NOW)
+    for index in range(195):
+        table.receive(first, 0, index, b"")
+    scheduler.awaited = [0]
+    scheduler.assign([first, second := connect(50)], NOW)
+    assert first.asked[0] == second.asked.get(0)
