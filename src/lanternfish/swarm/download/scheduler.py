@@ -24,10 +24,6 @@ YOUTH_DEPTH = 2.0
 OVERLOADED = 3.0
 OVERDUE = 3.0
 
-# A slow connection acknowledges only every several seconds, and repairs a loss no sooner. So it acknowledges
-# early when a parcel lacks only this many chunks.
-STRAGGLERS = 6
-
 
 class Scheduler:
     def __init__(self, table: RequestTable) -> None:
@@ -63,8 +59,6 @@ class Scheduler:
             self.awaited = []
         for connection in connections:
             self._top_up(connection, now)
-            self._try_out(connection, now)
-            self._chase_stragglers(connection, now)
         if table.open and not table.picker.unstarted and not self.thrifty:
             endgame.end_game(table, connections, self.endgame_allowed, now)
 
@@ -115,25 +109,6 @@ class Scheduler:
         if table.has_room and (picked := picker.choose(has)) is not None:
             return table.start(picked)
         return None
-
-    def _try_out(self, connection: DownloadConnection, now: float) -> None:
-        """Gives a new connection a few chunks, even if other unproven connections hold all the work."""
-        if connection.delivered or connection.outstanding:
-            return
-        for number, partial_piece in self._table.open.items():
-            unproven = not any(other.delivered for other in partial_piece.connections)
-            if unproven and connection.peer.has >> number & 1 and not partial_piece.tainted:
-                self._table.ask(connection, partial_piece, bits.tail(partial_piece.missing, MIN_BITE), now)
-                return
-
-    def _chase_stragglers(self, connection: DownloadConnection, now: float) -> None:
-        for number, asked_at in connection.asked_at.items():
-            if (
-                asked_at < connection.served_up_to
-                and self._table.open[number].missing.bit_count() <= STRAGGLERS
-            ):
-                connection.receiver.report_losses(now)
-                return
 
 
 def _depth(connection: DownloadConnection, now: float, slack: float = 1) -> float:
