@@ -41,6 +41,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [fleet-size](fleet-size.md) | How many channels should a download take? |
 | [multipath](multipath.md) | Which one controller holds the peak, without any report of load? |
 | [retry-budget](retry-budget.md) | Why did overload end in collapse, and what stops it? |
+| [rules-off](rules-off.md) | Which of the swarm's rules earn their keep? |
 | [going-round-trouble](going-round-trouble.md) | How is a dead or slow relay left behind? |
 | **Content** | |
 | [manifests](manifests.md) | How can a piece be checked with nothing but the manifest? |
