@@ -36,9 +36,10 @@ READERS_HARMS = "rot", "rot_unheard", "unmount", "restart_without_disk", "clear"
 OWNERS_HARMS = "unmount", "unmount-all", "litter", "bad-bag", "crowd"
 
 Scene = Callable[[Rig, str, Random], None]
+Cast = tuple[dict[str, Scene], list[Command]]
 
 
-def cast(rig: Rig, random: Random) -> tuple[dict[str, Scene], list[Command]]:
+def cast(rig: Rig, random: Random) -> Cast:
     """The scenes by their homes' names, and the seeders that they have in common."""
     shared_path = rig.root / "shelf"
     tapes, scans = (
@@ -74,7 +75,7 @@ def perform(scene: Scene, rig: Rig, home: str, random: Random) -> None:
         rig.record.add(home, "awaited", what="the scene's end", came=False, said=traceback.format_exc())
 
 
-def blow(rig: Rig, random: Random) -> None:
+def blow(rig: Rig, random: Random, cast: Callable[[Rig, Random], Cast] = cast) -> None:
     servers = rig.network()
     scenes, seeders = cast(rig, random)
     threads = [
