@@ -97,6 +97,24 @@ def test_a_download_is_mended_while_another_process_has_it(archive):
     assert contents(path) == FILES
 
 
+@pytest.mark.parametrize("prepared", [True, False])
+def test_a_repair_that_an_update_overtook_changes_nothing(archive, tmp_path, prepared):
+    path = archive.download()
+    rot(path / "z")
+    holding = archive.expected(path)
+    repair = Repair(holding, [3], archive.home / "hashes")
+    if prepared:
+        repair.prepare()
+        archive.fetch(repair.claim(), [3])
+    (tmp_path / "next").mkdir()
+    newer = Archive(tmp_path / "next", FILES | {"z": b"revised"})
+    newer.fetch(Destination(newer.shared_path.manifest.uri, path.parent, replace="maps"))
+    with pytest.raises(StoreError, match="updated"):
+        repair.finish("today") if prepared else repair.prepare()
+    assert contents(path) == FILES | {"z": b"revised"}
+    assert not repair.scratch.exists()
+
+
 def test_a_lone_file_that_has_gone_is_fetched_again(tmp_path):
     archive = Archive(tmp_path, {"": b"one file"})
     archive.download().unlink()

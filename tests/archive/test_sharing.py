@@ -54,6 +54,21 @@ def test_a_link_outlives_additions(folder, cache, share, restart):
     assert len(os.listdir(record_of(cache, folder, ".links"))) <= sharing.MAX_LINKS + 1
 
 
+@pytest.mark.parametrize("share", [as_an_early_version, lambda *at: links(sharing.offer(*at, False))])
+def test_a_file_managers_litter_changes_no_link(folder, cache, share):
+    before = share(folder, cache)
+    (folder / ".DS_Store").write_bytes(b"icons")
+    assert links(sharing.offer(folder, cache, False)) == before
+
+
+def test_a_file_managers_litter_changes_no_link_to_a_bag(folder, cache):
+    bagit.make_bag(str(folder))
+    before = links(sharing.offer(folder, cache, False))
+    (folder / "data/.DS_Store").touch()
+    assert links(sharing.offer(folder, cache, False)) == before
+    assert links(sharing.resume(folder, cache, before[0], False)) == before
+
+
 def test_a_link_outlives_an_addition_that_cannot_be_shared(folder, cache):
     bagit.make_bag(str(folder))
     before = links(sharing.offer(folder, cache, False))

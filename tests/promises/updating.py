@@ -2,7 +2,7 @@
 
     python -m tests.promises.updating SEED
 
-It has the everyday storm's network, faults and checks. It exits with 0 if every scene was played and all held.
+It has the everyday storm's network, faults and checks. It exits with 0 if all held.
 """
 
 import contextlib

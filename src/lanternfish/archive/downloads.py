@@ -78,7 +78,7 @@ def _holding(path: Path, record: Record, manifest: Manifest) -> Holding:
         raise StoreError(
             "the record of which of its files were saved is damaged; run the same `lanternfish get` again"
         )
-    return Holding(path, manifest, files)
+    return Holding(path, manifest, files, downloaded=True)
 
 
 def refuse_near_downloads(path: Path) -> None:

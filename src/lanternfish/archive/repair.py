@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from lanternfish import system
+from lanternfish.archive.downloads import download_at
 from lanternfish.manifest import shown
 from lanternfish.store import (
     LOCAL,
@@ -29,6 +30,7 @@ from lanternfish.store import (
     staging_name,
 )
 from lanternfish.store.disk import remove_tree
+from lanternfish.store.update import SWAP_LOCK
 
 SALVAGE_BATCH = 64  # pieces in memory at once
 
@@ -36,14 +38,17 @@ SALVAGE_BATCH = 64  # pieces in memory at once
 class Repair:
     def __init__(self, holding: Holding, files: Sequence[int], cache: Path) -> None:
         self._holding = holding
+        self._was_there = bool(LOCAL.stat(holding.path))
         self._files = files
         self._cache = cache
         self._uri = holding.manifest.uri
         self._staging = holding.path.parent / STAGING
         self.scratch = self._staging / f"repair-{staging_name(self._uri)}"
+        self._record = self._staging / staging_name(self._uri)
 
     def prepare(self) -> None:
         """Copies the good pieces of the damaged files to the side."""
+        self._refuse_if_replaced()
         with contextlib.closing(Destination(self._uri, self.scratch)) as destination:
             store = destination.open(self._holding.manifest, self._files)
             with contextlib.ExitStack() as stack:
@@ -59,6 +64,30 @@ class Repair:
 
         Returns the folder, named by `label`, that holds what was replaced.
         """
+        with contextlib.ExitStack() as stack:
+            # Fetching may have taken hours, and an update must not come between this look and the renames.
+            try:
+                stack.callback(LOCAL.lock(self._record / SWAP_LOCK))
+            except BlockingIOError:
+                raise StoreError("another command is replacing its files; verify again") from None
+            except FileNotFoundError:
+                pass  # it is no download, or no longer
+            self._refuse_if_replaced()
+            return self._swap(label)
+
+    def _refuse_if_replaced(self) -> None:
+        """The files of one edition must never go into another, nor into the gap between the two."""
+        holding = self._holding
+        if not holding.downloaded:
+            return
+        latest = download_at(holding.path)
+        if not latest or latest.manifest.uri != self._uri:
+            remove_tree(LOCAL, self.scratch)
+            raise StoreError("it was updated or removed meanwhile, so nothing was repaired; verify again")
+        if self._was_there and holding.manifest.is_folder and not LOCAL.stat(holding.path):
+            raise StoreError("it was moved meanwhile, so nothing was repaired; verify again")
+
+    def _swap(self, label: str) -> Path:
         manifest, kept = self._holding.manifest, self._staging / REPLACED / label
         mended = Holding(below(self.scratch, manifest.name), manifest, self._files)
         replaced = Holding(below(kept, manifest.name), manifest, self._files)

@@ -64,6 +64,7 @@ class Client:
         self._stand_by_until = -math.inf
         self._closed = False
         self._repairing: str | None = None
+        self._outgoing: set[Task] = set()  # damaged downloads that are about to be replaced
         self._suspension: Waiting | None = None
         self._suspended_at = now
         self._held: dict[Task, str] = {}  # those that are paused or queued, with which of the two
@@ -152,6 +153,8 @@ class Client:
             return Waiting("paused", f"go on with `lanternfish resume {task.id}`", None, task.link)
         if task.under_repair:
             return Waiting("repair", "`verify` is repairing it", None, task.link)
+        if task in self._outgoing:
+            return Waiting("update", "a new edition is about to replace it", None, task.link)
         if reason := self._suspension:
             retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
             return Waiting(reason.stage, reason.cause, retry_s)
@@ -174,11 +177,11 @@ class Client:
         else:
             link = report.get("link")
             tasks = [one for one in self.transfers.values() if one.concerns(event, link)] if link else []
+        if isinstance(event, Saved):
+            self._retire_editions_before(event, [task for task in tasks if isinstance(task, Get)], now)
         for task in tasks:
             with task.contained(now):
                 task.hear(event, now)
-        if isinstance(event, Saved) and any(isinstance(task, Get) for task in tasks):
-            self._retire_editions_before(event, now)
         for listener in self.listeners:
             listener(event, tasks, now)
 
@@ -192,6 +195,10 @@ class Client:
             for errand in [task for task in unfinished if isinstance(task, Errand)]:
                 errand.fail(f"Stopped, since {self._suspension.cause}", now)
         ready = [task for task in unfinished if not (self._suspension or task.paused or task.under_repair)]
+        # An edition that waits to be mended keeps its lock, and would hold up its own update for ever.
+        updates = [task for task in ready if isinstance(task, Get) and task.resume_data.replace]
+        self._outgoing = {one for one in ready if not one.settled and any(u.replaces(one) for u in updates)}
+        ready = [task for task in ready if task not in self._outgoing]
         fetching = [task for task in ready if isinstance(task, Get) and task.needs_seeders]
         checking = [task for task in ready if isinstance(task, Get) and task.needs_checking]
         wanted = set(ready) - self._queue.must_wait(fetching, now) - self._checks.must_wait(checking, now)
@@ -219,9 +226,10 @@ class Client:
         for task in *self.transfers.values(), *self.errands.values():
             task.stop(now)
 
-    def _retire_editions_before(self, saved: Saved, now: float) -> None:
-        for other in list(self.transfers.values()):
-            if other.resume_data.saved == saved.path and other.link != saved.link:
+    def _retire_editions_before(self, saved: Saved, savers: list[Get], now: float) -> None:
+        for other in list(self.transfers.values()) if savers else ():
+            was_there = other.resume_data.saved == saved.path or any(one.replaces(other) for one in savers)
+            if was_there and other.link != saved.link:
                 self.remove(other, now)
 
     def _admit(self, resume_data: ResumeData) -> Transfer:

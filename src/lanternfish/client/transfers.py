@@ -26,6 +26,7 @@ from lanternfish.store import (
     StoreError,
     below,
     mount_point,
+    saved_at,
     staging_name,
 )
 from lanternfish.swarm.download import Download, store_queue
@@ -331,6 +332,13 @@ class Get(Transfer):
             self.resume_data.saved and not self._absence and not (self._download and self._download.saved)
         )
 
+    def replaces(self, other: Task) -> bool:
+        """Whether this is an unfinished update of that download."""
+        if not (self.resume_data.replace and isinstance(other, Get)) or other.resume_data.replace:
+            return False
+        ours, theirs = self.resume_data, other.resume_data
+        return (theirs.path, theirs.name) == (ours.path, ours.replace)
+
     def is_stuck(self, now: float) -> bool:
         """Whether it is stuck for want of a seeder, or of its disk."""
         waiting = self._download.status(now)["waiting"] if self._download else self._absence
@@ -513,6 +521,11 @@ class Get(Transfer):
     def _is_staged(self) -> bool:
         return system.native(Path(self.resume_data.path, STAGING, staging_name(self._uri))).exists()
 
+    def _is_superseded(self) -> bool:
+        name = self.resume_data.name
+        latest = saved_at(below(Path(self.resume_data.path), name)) if name else None
+        return bool(latest and latest.manifest.uri != self._uri)
+
     def _claim_or_explain(self, insisted: bool) -> tuple[Destination, str, bool] | str:
         """The claim, its mount point and whether it was there already; or else what is being waited for."""
         resume_data, folder = self.resume_data, Path(self.resume_data.path)
@@ -525,6 +538,8 @@ class Get(Transfer):
                 )
             if cause := self._owner.storage.missing_disk(folder):
                 return cause
+            if resume_data.verified_bytes and not insisted and self._is_superseded():
+                return f"another edition has taken its place. Forget this one: lanternfish remove {self.id}"
             # An emptied folder cannot be told from another disk in the same place, so its owner decides.
             if resume_data.verified_bytes and not (
                 insisted or (resume_data.name and system.native(below(folder, resume_data.name)).exists())

@@ -3,6 +3,7 @@
     DIR/NAME                           whole, verified files only
     DIR/.lanternfish/ID/format         the version of everything in this folder
     DIR/.lanternfish/ID/lock
+    DIR/.lanternfish/ID/swapping       locked while a repair or an update exchanges files
     DIR/.lanternfish/ID/manifest
     DIR/.lanternfish/ID/pieces.sqlite  the ledger
     DIR/.lanternfish/ID/draft          becomes DIR/NAME

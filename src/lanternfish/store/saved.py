@@ -5,7 +5,7 @@ Both can be read without the download's lock, so a collection can be verified wh
 
 import hashlib
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from lanternfish.manifest import MAX_MANIFEST, Manifest, ShareUri, shown
@@ -23,6 +23,7 @@ class Holding:
     path: Path
     manifest: Manifest
     files: Sequence[int]
+    downloaded: bool = field(default=False, compare=False)  # `download_at` found it
 
     def path_of(self, file: int) -> Path:
         return below(self.path, *self.manifest.files[file].path) if self.manifest.is_folder else self.path

@@ -22,6 +22,9 @@ from lanternfish.store.source import REPLACED, STAGING, StoreError, has_root
 
 _MARKER = "updating-"
 
+# In a download's record. A repair cannot count on the download's own lock, which a `get` may hold for days.
+SWAP_LOCK = "swapping"
+
 
 def only_download_in(folder: Path, disk: Disk) -> str | None:
     """The name of a folder's only download. With several the user must choose, or the link's author would."""
@@ -78,7 +81,8 @@ class Update:
             for record in records:
                 check_format(disk, record)
                 try:
-                    locks.callback(disk.lock(record / "lock"))
+                    for name in "lock", SWAP_LOCK:
+                        locks.callback(disk.lock(record / name))
                 except BlockingIOError:
                     raise OSError(errno.EBUSY, "another command is using the earlier edition") from None
             if self.earlier():
