@@ -95,7 +95,7 @@ class Reader:
 
     def has(self, edition: dict[str, bytes], after: str) -> None:
         """Exactly that edition is there, it passes a check, and nothing of the reader's is lost."""
-        rig, found, wanted = self.rig, read(self.folder), edition | {"mine.txt": NOTE}
+        rig, found, wanted = self.rig, read(self.folder), self.own | edition
         unsound = sorted(path for path in found | wanted if found.get(path) != wanted.get(path))
         rig.record.add(self.home, "claimed", word="saved", unsound=unsound, after=after)
         status = rig.run(self.home, "verify", self.folder, "--no-repair").returncode
@@ -175,6 +175,8 @@ def update_is_made_behind_the_daemon(rig: Rig, home: str, random: Random) -> Non
     """The new edition only drops a file, so all that is there still fits the first."""
     reader = Reader(rig, home, random, daemon=True, changes={})
     assert reader.daemon
+    (reader.folder / "mine.txt").unlink()
+    reader.own.clear()
     with reader.daemon.killed():
         reader.update().expect("saved")
     reader.daemon.expect("ready")
