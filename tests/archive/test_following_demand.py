@@ -161,3 +161,22 @@ def test_a_survey_asks_every_replica_and_many_collections_share_a_circuit(world,
     assert {(tally.seeders, tally.public) for tally in done[0][uris[0]]} == {(1, 1)}
     assert {tally.seeders for tally in done[0][uris[1]]} == {0}
     assert not surveyor.circuits.busy
+
+
+def test_a_survey_slows_down_while_relays_refuse_and_still_asks_everything(world, monkeypatch):
+    surveyor, done, built = Downloader(world), [], []
+    world.sim.run(20)
+    circuits, build = surveyor.circuits, surveyor.circuits.build
+    monkeypatch.setattr(circuits, "build", lambda *a, **k: built.append(a) or build(*a, **k))
+    uris = [uri_for(n) for n in range(300)]
+    client = surveyor.node.directory_client
+    Survey(surveyor.host, circuits, client, uris, world.sim.now, lambda tallies, now: done.append(tallies))
+    for _ in range(50):
+        guards = [relay.id for relay in client.current.relays]
+        for guard in guards * 5:
+            circuits.budget.refused(guard, world.sim.now)
+        circuits.budget.follow(guards, world.sim.now)
+        world.sim.run(0.1)
+    assert len(built) <= 3  # and twenty if it took no notice
+    world.sim.run_until(lambda: done, 120)
+    assert all(len(done[0][uri]) >= REPLICAS - 1 for uri in uris)

@@ -70,7 +70,7 @@ class Survey:
             self._on_done(self._tallies, now)
             return
         self._timer.set(now + 1 / CIRCUITS_PER_SECOND)
-        if self._waiting and len(self._in_flight) < MAX_IN_FLIGHT:
+        if self._waiting and len(self._in_flight) < MAX_IN_FLIGHT and not self._circuits.wait(now):
             self._ask(*self._waiting.pop(), now)
 
     def _ask(self, relay: Relay, question: Question, now: float) -> None:
