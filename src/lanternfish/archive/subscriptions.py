@@ -18,6 +18,8 @@ from lanternfish.wire import Malformed
 
 _SCHEMA = """CREATE TABLE IF NOT EXISTS catalogues
     (key BLOB PRIMARY KEY, seen INTEGER NOT NULL, pointer BLOB NOT NULL, held INTEGER, document BLOB)"""
+# Those asked for of which no edition has arrived. A link has a checksum, which a bare key lacks.
+_AWAITED_SCHEMA = "CREATE TABLE IF NOT EXISTS awaited (link TEXT PRIMARY KEY)"
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,6 +50,19 @@ class Subscriptions:
         with self._transaction() as database:
             return database.execute("SELECT key, seen, held FROM catalogues").fetchall()
 
+    def awaited(self) -> list[CatalogueUri]:
+        with self._transaction() as database:
+            return [CatalogueUri.parse(str(link)) for (link,) in database.execute("SELECT link FROM awaited")]
+
+    def expect(self, uri: CatalogueUri) -> None:
+        """Counts it as awaited, until an edition is held or it is dropped."""
+        with self._transaction() as database:
+            database.execute(
+                "INSERT OR IGNORE INTO awaited SELECT ?"
+                " WHERE NOT EXISTS (SELECT 1 FROM catalogues WHERE key = ? AND held IS NOT NULL)",
+                [str(uri), uri.key],
+            )
+
     def get(self, uri: CatalogueUri) -> Subscription | None:
         with self._transaction() as database:
             query = "SELECT pointer, held, document FROM catalogues WHERE key = ?"
@@ -72,17 +87,21 @@ class Subscriptions:
                 "UPDATE catalogues SET held = ?, document = ? WHERE key = ? AND coalesce(held, -1) < ?",
                 [pointer.version, catalogue.encode(), pointer.key, pointer.version],
             )
+            database.execute("PRAGMA secure_delete = ON")
+            database.execute("DELETE FROM awaited WHERE link = ?", [str(CatalogueUri(pointer.key))])
 
     def drop(self, uri: CatalogueUri) -> None:
         with self._transaction() as database:
             database.execute("PRAGMA secure_delete = ON")
             database.execute("DELETE FROM catalogues WHERE key = ?", [uri.key])
+            database.execute("DELETE FROM awaited WHERE link = ?", [str(uri)])
 
     @contextlib.contextmanager
     def _transaction(self) -> Iterator[sqlite3.Connection]:
         try:
             with contextlib.closing(self.disk.connect(self._path)) as database:
                 database.execute(_SCHEMA)
+                database.execute(_AWAITED_SCHEMA)
                 yield database
                 changed = database.in_transaction
                 database.commit()

@@ -1,7 +1,9 @@
 """The catalogues that a home follows, as the API shows them, and how many seed what they list."""
 
+import contextlib
 import threading
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 from lanternfish.archive.pointer import CatalogueUri, time_of
@@ -35,6 +37,9 @@ class Catalogues:
         self._counted_at: dict[str, float] = {}
         self.seeders: dict[str, int] = {}  # by link
         library.watchers.append(self._on_change)
+        with contextlib.suppress(OSError, Refused):  # whoever asks for the list is told what is wrong
+            for uri in self._client.storage.subscriptions().awaited()[:MAX_UPDATES]:
+                self._driver.post(partial(self._begin_update, str(uri)))
 
     def list(self) -> Sequence[dict[str, Any]]:
         def look(now: float) -> tuple[dict[str, str | None], set[str | None], bool]:
@@ -53,14 +58,9 @@ class Catalogues:
         ]
 
     def update(self, uri: CatalogueUri) -> None:
-        def begin(now: float) -> None:
-            self._forget(link, now)
-            if len(self._updates) >= MAX_UPDATES:
-                raise Refused("Too many catalogues are being looked for. Remove those that were not found.")
-            self._updates[link] = self._client.begin(UpdateCatalogues([link], PATIENCE), now)
-
-        link = str(uri)
-        self._driver.call(begin)
+        """Looks for its newest edition. Until the first has arrived, so does each start of the daemon."""
+        self._driver.call(partial(self._begin_update, str(uri)))
+        self._client.storage.subscriptions().expect(uri)
 
     def drop(self, uri: CatalogueUri) -> None:
         def forget(now: float) -> None:
@@ -125,6 +125,12 @@ class Catalogues:
             self._index = Index([one.catalogue for one in self._known if one.catalogue])
             self._versions = versions
         return self._known
+
+    def _begin_update(self, link: str, now: float) -> None:
+        self._forget(link, now)
+        if len(self._updates) >= MAX_UPDATES:
+            raise Refused("Too many catalogues are being looked for. Remove those that were not found.")
+        self._updates[link] = self._client.begin(UpdateCatalogues([link], PATIENCE), now)
 
     def _forget(self, link: str, now: float) -> None:
         if errand := self._updates.pop(link, None):

@@ -12,7 +12,7 @@ disk-*                      one for each mount point that has been saved to, nam
 daemon.log                  what the daemon has said since `open` last started it
 hashes/                     hashes of shared files, and the links that they were given
 fixity/, fixity.log         what each of one's own collections held at its first check, and the checks since
-catalogues.db               the catalogues followed, each with the newest edition ever seen
+catalogues.db               the catalogues followed, each with the newest edition ever seen, and those awaited
 catalogue.key, edition/     a publisher's signing key, and the edition that it shares
 catalogue-working.key       takes the place of catalogue.key, once that has been moved elsewhere
 NAME.damaged-N              a file that was found damaged, and set aside

@@ -1,0 +1,31 @@
+"""The catalogues that a real daemon follows."""
+
+import pytest
+
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.runtime import Home
+from lanternfish.session.remote import Remote
+from lanternfish.session.storage import HomeStorage
+
+pytestmark = pytest.mark.slow
+
+
+def test_a_subscription_outlasts_a_crash_before_any_answer(archivist, reader):
+    home, api = Home(archivist.home), Remote(Home(reader.home))
+    link, regretted = str(HomeStorage(home).signer().uri), str(CatalogueUri.of(bytes(32)))
+    daemon = reader.daemon()
+    api.call("subscribe", link=link)
+    api.call("subscribe", link=regretted)
+    api.call("unsubscribe", link=regretted)
+    daemon.kill()
+
+    daemon = reader.daemon()
+    assert [(one["link"], one["updating"]) for one in api.call("catalogues")] == [(link, True)]
+    (archivist.folder / "maps").write_bytes(b"1890")
+    archivist.start("catalogue", "publish", archivist.folder / "maps", "--title", "Harbour")
+    reader.wait_for(lambda: api.call("search", words="maps")["matches"])
+    api.call("subscribe", link=link)
+    daemon.kill()
+
+    reader.daemon()  # it has an edition now, and looks for the next only when asked
+    assert [(one["title"], one["updating"]) for one in api.call("catalogues")] == [("Harbour", False)]
