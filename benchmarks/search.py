@@ -26,6 +26,7 @@ from lanternfish.session.storage import HomeStorage
 
 CATALOGUES = 5
 REPEATS = 20
+PAUSE = 3  # between the daemon's start and the first search, as a quick reader might leave
 
 random = Random(1)
 WORDS = ["".join(random.choices(ascii_lowercase + "éñ", k=random.randint(3, 9))) for _ in range(30_000)]
@@ -59,7 +60,7 @@ def subscribe(home, collections, files):
         subscriptions.hold(pointer, Catalogue(text(3), "", items))
 
 
-def measure(url):
+def measure(url, pause):
     page = http.client.HTTPConnection(url.netloc)
 
     def search(words):
@@ -69,8 +70,9 @@ def measure(url):
         )
         return json.load(page.getresponse())["result"]["matches"], (time.perf_counter() - began) * 1000
 
-    print(f"the first, which builds the index: {search('')[1]:.0f} ms")
-    for name, words in QUERIES.items():
+    time.sleep(pause)
+    print(f"the first, {pause} s after the daemon is ready: {search(WORDS[0])[1]:.0f} ms")
+    for name, words in QUERIES.items() if pause else ():
         matches, times = zip(*(search(words) for _ in range(REPEATS)), strict=True)
         print(f"{name:22}{matches[0]:7} found  median {median(times):4.0f} ms  worst {max(times):4.0f} ms")
 
@@ -93,13 +95,13 @@ def main(collections=10_000, files=20):
         network.write_bytes(subprocess.check_output(create))
         subscribe(home, collections, files)
         start = [*command, "daemon", "--page", "--json", "--home", home, "--network", network]
-        with subprocess.Popen(start, stdout=subprocess.PIPE) as daemon:
-            try:
-                measure(
-                    urlsplit(next(one["page"] for one in map(json.loads, daemon.stdout) if "page" in one))
-                )
-            finally:
-                daemon.terminate()
+        for pause in 0, PAUSE:
+            with subprocess.Popen(start, stdout=subprocess.PIPE) as daemon:
+                try:
+                    url = next(one["page"] for one in map(json.loads, daemon.stdout) if "page" in one)
+                    measure(urlsplit(url), pause)
+                finally:
+                    daemon.terminate()
 
 
 if __name__ == "__main__":

@@ -109,7 +109,10 @@ def test_damaged_subscriptions_are_refused_in_words(tmp_path):
     secret, subscriptions = os.urandom(32), Subscriptions(tmp_path)
     subscriptions.see(pointer := Pointer.sign(secret, 5, URI))
     subscriptions.hold(pointer, Catalogue("Talks", "A library", ()))
+    subscriptions.expect(awaited := CatalogueUri.of(bytes(32)))
     for _ in flips(tmp_path / "catalogues.db"):
+        with contextlib.suppress(OSError):
+            assert subscriptions.awaited() in ([awaited], [])
         with contextlib.suppress(OSError):
             [str(uri) for uri in subscriptions.links()]
             subscriptions.get(CatalogueUri.of(secret))

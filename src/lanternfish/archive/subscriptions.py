@@ -7,12 +7,13 @@ it is acted on, and only moves forwards, even when several commands use it at on
 import contextlib
 import errno
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, Pointer
+from lanternfish.host import ignore
 from lanternfish.store import LOCAL, Disk
 from lanternfish.wire import Malformed
 
@@ -35,9 +36,10 @@ class Subscription:
 
 
 class Subscriptions:
-    def __init__(self, folder: Path, disk: Disk = LOCAL) -> None:
+    def __init__(self, folder: Path, disk: Disk = LOCAL, on_write: Callable[[], object] = ignore) -> None:
         self.disk = disk
         self._path = folder / "catalogues.db"
+        self._on_write = on_write
 
     def links(self) -> list[CatalogueUri]:
         with self._transaction() as database:
@@ -111,3 +113,4 @@ class Subscriptions:
             raise OSError(errno.EIO, f"{error}. {advice}", str(self._path)) from error
         if changed:
             self.disk.sync(self._path.parent)
+            self._on_write()

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
+from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, time_of
 from lanternfish.archive.search import Index, matching_names
 from lanternfish.archive.subscriptions import Subscription
@@ -40,6 +41,8 @@ class Catalogues:
         with contextlib.suppress(OSError, Refused):  # whoever asks for the list is told what is wrong
             for uri in self._client.storage.subscriptions().awaited()[:MAX_UPDATES]:
                 self._driver.post(partial(self._begin_update, str(uri)))
+        written = library.session.storage.subscriptions_written
+        threading.Thread(target=self._keep_indexed, args=[written], daemon=True).start()
 
     def list(self) -> Sequence[dict[str, Any]]:
         def look(now: float) -> tuple[dict[str, str | None], set[str | None], bool]:
@@ -117,13 +120,22 @@ class Catalogues:
         wait = RECOUNT_AFTER if self.seeders.get(link) else RECOUNT_FEW_AFTER
         return link not in self._counted_at or now >= self._counted_at[link] + wait
 
+    def _keep_indexed(self, written: threading.Event) -> None:
+        """A large index takes a second or two to build, so that is not left to the first search."""
+        while True:
+            written.clear()
+            with contextlib.suppress(OSError, Refused), self._reading:
+                self._refresh()
+            written.wait()
+
     def _refresh(self) -> Sequence[Subscription]:
         """Commands and mirrors write to the same file, so it is asked each time what it holds."""
         subscriptions = self._client.storage.subscriptions()
         if (versions := subscriptions.versions()) != self._versions:
-            self._known = list(filter(None, map(subscriptions.get, subscriptions.links())))
-            self._index = Index([one.catalogue for one in self._known if one.catalogue])
-            self._versions = versions
+            known = list(filter(None, map(subscriptions.get, subscriptions.links())))
+            if _editions(known) != _editions(self._known):
+                self._index = Index(_editions(known))
+            self._known, self._versions = known, versions
         return self._known
 
     def _begin_update(self, link: str, now: float) -> None:
@@ -144,6 +156,10 @@ class Catalogues:
             if isinstance(census, Census) and (census.finished or census.error):
                 self.seeders |= census.seeders
                 self._client.remove(self._censuses.pop(own), now)
+
+
+def _editions(known: Sequence[Subscription]) -> list[Catalogue]:
+    return [one.catalogue for one in known if one.catalogue]
 
 
 def _heading(link: str, known: Subscription | None) -> dict[str, Any]:

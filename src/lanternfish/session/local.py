@@ -56,7 +56,8 @@ class LocalSession:
         now = driver.now()
         self.driver = driver
         self.home = home
-        self.client = Client(driver.host, network, HomeStorage(home), limits, now, stand_by=stand_by)
+        self.storage = HomeStorage(home)
+        self.client = Client(driver.host, network, self.storage, limits, now, stand_by=stand_by)
         self.meter: TrafficMeter | None = None
         driver.listeners.append(self.client.hear)
         if metered or limits.monthly:

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import threading
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
 class HomeStorage:
     def __init__(self, home: Home) -> None:
         self._home = home
+        self.subscriptions_written = threading.Event()  # by this process
         self._claims: dict[Role, tuple[set[str], contextlib.ExitStack]] = {}  # the tasks, and the lock
 
     def folder(self, name: str = "") -> Path:
@@ -51,7 +53,7 @@ class HomeStorage:
         from lanternfish.archive.subscriptions import Subscriptions
 
         system.touch_private(self.folder() / "catalogues.db")  # the home may be older than we are, and open
-        return Subscriptions(self.folder(), disks.WaryDisk(self._home))
+        return Subscriptions(self.folder(), disks.WaryDisk(self._home), self.subscriptions_written.set)
 
     def signer(self) -> "Signer":
         from lanternfish.session.catalogue_keys import signer_of
