@@ -14,6 +14,7 @@ import pytest
 
 import lanternfish
 from lanternfish.cli.options import TESTING_WARNING
+from tests.store.rig import put
 
 TIMEOUT = 120
 RELAYS = 8
@@ -122,10 +123,7 @@ class Person(contextlib.ExitStack):
 
     def offer(self, name, files):
         """Writes a collection, shares it, and returns its link."""
-        for path, content in files.items():
-            (self.folder / name / path).parent.mkdir(parents=True, exist_ok=True)
-            (self.folder / name / path).write_bytes(content)
-        return self.start("share", self.folder / name).wait_for("sharing")["link"]
+        return self.start("share", put(self.folder / name, files)).wait_for("sharing")["link"]
 
     def has(self, name):
         """The files under a folder, by path."""

@@ -18,6 +18,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home
 from lanternfish.session.transfer_list import TransferList
 from tests.cli.test_page import page, recording  # noqa: F401
+from tests.store.rig import put
 
 # ruff: noqa: F811
 
@@ -38,13 +39,6 @@ def look(page, name):
 
 def click(page, name):
     page.get_by_role("button", name=name, exact=True).click()
-
-
-def put(folder, files):
-    for name, content in files.items():
-        (folder / name).parent.mkdir(parents=True, exist_ok=True)
-        (folder / name).write_bytes(content)
-    return folder
 
 
 def visit(page, person, *options):

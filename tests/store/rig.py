@@ -1,4 +1,7 @@
-"""Files on a real disk, by their paths below a root. The path "" is the root itself."""
+"""Files on a real disk, by their paths below a root. The path "" is the root itself.
+
+Also what the tests that stop a store at every step have in common.
+"""
 
 import contextlib
 import os
@@ -9,6 +12,17 @@ import pytest
 
 posix_only = pytest.mark.skipif(sys.platform == "win32", reason="Windows has no such thing")
 linux_only = pytest.mark.skipif(sys.platform != "linux", reason="other systems have no such thing")
+
+
+class Stopped(BaseException):
+    """Raised from a disk in place of a kill, so nothing may catch it."""
+
+
+def twice(call):
+    try:
+        return call()
+    except OSError:
+        return call()
 
 
 def link(path: Path, target: Path | str) -> None:

@@ -15,16 +15,13 @@ import pytest
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE
 from lanternfish.store import Damaged, Destination, SharedPath
+from tests.store.rig import Stopped, twice
 
 OUT = Path("/home/out")
 FINAL = OUT / "maps"
 SIZES = {"a": 10, "b/empty": 0, "b/c/d": 20_000, "b/large": 2 * PIECE + 1, "e/f": 5000}
 FOLDER = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
 LONE = {"": Random(0).randbytes(PIECE + 9)}
-
-
-class Stopped(BaseException):
-    pass
 
 
 class Story:
@@ -135,12 +132,6 @@ def test_a_kill_at_every_step_and_a_power_cut_in_the_next_run(name, seed):
 
 @pytest.mark.parametrize("name", STORIES)
 def test_a_call_that_fails_at_any_step_can_be_tried_again(name):
-    def twice(call):
-        try:
-            return call()
-        except OSError:
-            return call()
-
     for step in itertools.count():
         story = Story(name)
         story.attempt = twice

@@ -12,6 +12,7 @@ from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE
 from lanternfish.store import REPLACED, STAGING, Destination, SharedPath, StoreError, saved_in
 from lanternfish.store.update import only_download_in
+from tests.store.rig import Stopped, twice
 
 OUT = Path("/home/out")
 FINAL, KEPT = OUT / "maps", OUT / STAGING / REPLACED
@@ -23,10 +24,6 @@ def noise(seed, size):
 
 def changed(content, at, size=1):
     return content[:at] + noise(at, size) + content[at + size :]
-
-
-class Stopped(BaseException):
-    pass
 
 
 class Edition:
@@ -152,12 +149,6 @@ def test_a_kill_at_every_step_of_an_update_and_a_power_cut_in_the_next_run(name,
 
 @pytest.mark.parametrize("name", STORIES)
 def test_a_step_of_an_update_that_fails_can_be_tried_again(name):
-    def twice(call):
-        try:
-            return call()
-        except OSError:
-            return call()
-
     for step in itertools.count():
         story = Story(name)
         reached = story.run_until(step, OSError(errno.ENOSPC, "full"), attempt=twice)

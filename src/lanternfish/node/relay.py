@@ -76,5 +76,4 @@ class RelayNode:
         }
 
     def _is_listed(self, address: Address) -> bool:
-        listed = self.directory_client.current
-        return listed is not None and listed.has_address(address)
+        return self.directory_client.lists(address)

@@ -102,6 +102,10 @@ class DirectoryClient:
             return "the network is busy: its directories are serving other newcomers first"
         return "the directories have not signed a list yet: a majority of them must be running"
 
+    def lists(self, address: Address) -> bool:
+        """Whether a relay of the current list is at that address."""
+        return self.current is not None and self.current.has_address(address)
+
     def retry_in(self, now: float) -> int:
         """The seconds until it next asks for a list."""
         return max(1, round(self._timer.due - now))
