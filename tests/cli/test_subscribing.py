@@ -24,6 +24,7 @@ def test_a_subscription_outlasts_a_crash_before_any_answer(archivist, reader):
     (archivist.folder / "maps").write_bytes(b"1890")
     archivist.start("catalogue", "publish", archivist.folder / "maps", "--title", "Harbour")
     reader.wait_for(lambda: api.call("search", words="maps")["matches"])
+    assert "listing 1 collection\n" in reader.run("catalogue", "list").stdout
     api.call("subscribe", link=link)
     daemon.kill()
 

@@ -264,7 +264,9 @@ def _show_heading(common: Common, subscription: "Subscription") -> None:
     claim = f", who gives the name {document.publisher}" if document and document.publisher else ""
     result(f"  Signed by {link.fingerprint}{claim}")
     if document and subscription.version is not None:
-        result(f"  Edition of {_date(_time(subscription.version))}, listing {len(document.collections):,}")
+        count = len(document.collections)
+        listed = f"{count:,} {'collection' if count == 1 else 'collections'}"
+        result(f"  Edition of {_date(_time(subscription.version))}, listing {listed}")
     if not subscription.up_to_date:
         newest = _date(_time(subscription.newest.version))
         result(f"  There is a newer edition, of {newest}, that has not arrived")

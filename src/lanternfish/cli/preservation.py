@@ -75,7 +75,7 @@ def verify(
         if common.json:
             emit({"event": "scheduled", "paths": places, "every_s": every})
         else:
-            remark(f"The daemon checks these every {show_duration(every)}, until `verify --unschedule`.")
+            remark(f"The daemon checks these every {show_duration(every)}, until `verify --unschedule PATH`.")
     elif every:
         checker.watch(places, every, record.last_checks())
     elif unsound := sum(not checker.inspect(path) for path in places):
