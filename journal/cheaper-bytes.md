@@ -12,7 +12,7 @@ arrivals, which wastes nothing and knows nothing of paths, still took 2.0. Tunin
 |---|---|---|---|---|---|
 | Waste nothing, and prefer public seeders | 1.9 | 5.2 | 1.3 times | Nothing | built |
 | Archives mirror the most wanted in public | 1.5, with a second archive | 4.5 | 1.2-1.3 times at the target | 7-10 Gbit/s of their own lines | [built](mirrors.md) |
-| No middle on the downloader's side | 1.6 | 4.5 | 1.26 times, on rare collections too | The seeder learns a neighbour of the reader's guard | worth measuring |
+| No middle on the downloader's side | 1.6 | 4.5 | 1.26 times, on rare collections too | The seeder learns a neighbour of the reader's guard | [measured, and refused](downloader-paths.md) |
 | No middle on the seeder's side | the same | the same | the same | A peer with one relay finds the seeder's guards at once | refused |
 | The last hop caches what passes, encrypted | 1.3-1.5 | 3.9-4.5 | 1.1-1.4 times at the target | See below | refused |
 

@@ -5,12 +5,14 @@ leaves the same remainder at every middle, but only for a true guard. The attack
 trips between all relays, since it could measure them.
 """
 
+from collections.abc import Callable
 from contextlib import nullcontext
+from functools import partial
 from unittest.mock import patch
 
 from lanternfish.directory import Relay
 from lanternfish.relay import padding
-from tests.attackers.side_channels.rig import Hunt, Result, Setting, running
+from tests.attackers.side_channels.rig import Hunt, Net, Result, Setting, running
 
 SAMPLES = 400
 WINDOW = 0.012  # about the jitter of six links
@@ -20,30 +22,30 @@ def attack(setting: Setting) -> Result:
     with running(setting) as net, nullcontext() if setting.fixed else patch.object(padding, "PADDED_RTT", 0):
         hunt = Hunt(net, setting.side)
         hunt.provoke(SAMPLES, gap=setting.seconds / SAMPLES)
-
-        def rtt(one: Relay, other: Relay) -> float:
-            names = net.machines[one].name, net.machines[other].name
-            return 2 * setting.weather.route(setting.seed, *names).delay
-
+        rtt = partial(distance, net, setting)
         beyond = {
             middle: [time - rtt(hunt.spy.relay, middle) for time in times]
             for middle, times in hunt.spy.round_trips.items()
         }
+        return net.rank(hunt.victim, setting.side, partial(agreement, beyond, rtt))
 
-        def agreement(guard: Relay) -> float:
-            """How many middles' samples leave one remainder. Each middle has one vote."""
-            remainders = []
-            for middle, times in beyond.items():
-                between = rtt(guard, middle)
-                remainders += [(time - between, 1 / len(times)) for time in times if time > between]
-            remainders.sort()
-            best, votes, first = 0.0, 0.0, 0
-            for remainder, vote in remainders:
-                votes += vote
-                while remainders[first][0] < remainder - WINDOW:
-                    votes -= remainders[first][1]
-                    first += 1
-                best = max(best, votes)
-            return best
 
-        return net.rank(hunt.victim, setting.side, agreement)
+def distance(net: Net, setting: Setting, one: Relay, other: Relay) -> float:
+    return 2 * setting.weather.route(setting.seed, net.machines[one].name, net.machines[other].name).delay
+
+
+def agreement(beyond: dict[Relay, list[float]], rtt: Callable[[Relay, Relay], float], guard: Relay) -> float:
+    """How many middles' samples leave one remainder. Each middle has one vote."""
+    remainders = []
+    for middle, times in beyond.items():
+        between = rtt(guard, middle)
+        remainders += [(time - between, 1 / len(times)) for time in times if time > between]
+    remainders.sort()
+    best, votes, first = 0.0, 0.0, 0
+    for remainder, vote in remainders:
+        votes += vote
+        while remainders[first][0] < remainder - WINDOW:
+            votes -= remainders[first][1]
+            first += 1
+        best = max(best, votes)
+    return best
