@@ -61,9 +61,10 @@ def test_a_copy_that_was_there_first_or_is_another_mirrors_is_counted_and_never_
         assert disk.contents(PLACE / MAPS.name) == MAPS.files
 
 
-def test_what_a_person_added_or_rewrote_stays():
+@pytest.mark.parametrize("edit", [b"rewritten", b"x" * 40_000], ids=["resized", "in place"])
+def test_what_a_person_added_or_rewrote_stays(edit):
     disk, copies = mirrored()
-    theirs = {"notes.txt": b"mine", next(iter(MAPS.files)): b"rewritten"}
+    theirs = {"notes.txt": b"mine", next(iter(MAPS.files)): edit}
     disk.put(PLACE / MAPS.name, theirs)
     copies.erase(MAPS.uri)
     assert disk.contents(PLACE / MAPS.name) == theirs

@@ -184,10 +184,23 @@ def update_is_made_behind_the_daemon(rig: Rig, home: str, random: Random) -> Non
     reader.has(reader.new, "the daemon of the earlier edition came back")
 
 
+def later_update_overtakes_an_earlier(rig: Rig, home: str, random: Random) -> None:
+    reader = Reader(rig, home, random, daemon=True)
+    third = make(rig.root / f"{home}-3" / "tapes", SIZES, random)
+    _, link = rig.share(f"{home}-3", rig.root / f"{home}-3" / "tapes")
+    with reader.new_seeder.killed():
+        stalled = reader.update()
+        stalled.expect("waiting")
+        reader.begin("get", link, "--to", reader.out, "--update").expect("saved")
+    rig.expect(home, "the earlier update ends", lambda: stalled.ended, stalled)
+    reader.has(third, "an update that was asked for earlier")
+
+
 def cast(rig: Rig, random: Random) -> Cast:
     scenes: dict[str, Scene] = {
         "overtaken-crash": partial(update_overtakes_a_repair, daemon=True, crash=True),
         "unmendable": update_replaces_what_cannot_be_mended,
+        "twice": later_update_overtakes_an_earlier,
         "behind": update_is_made_behind_the_daemon,
     }
     for name, daemon in ("alone", False), ("daemon", True):

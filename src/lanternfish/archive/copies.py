@@ -20,6 +20,7 @@ from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.store import STAGING, Destination, Disk, Holding, Kind, below, staging_name, walk
 from lanternfish.store.disk import remove_tree
 from lanternfish.store.saved import records_in
+from lanternfish.store.source import has_root
 
 BLOCK = 4096  # what a file system may waste on each file
 RECORDS = 64 << 10  # a download's folders and its empty ledger
@@ -115,14 +116,14 @@ class Copies:
         disk.remove(self._leaving(place))
 
     def _remove_files(self, holding: Holding) -> None:
-        """Removes a copy's files, but not what a person has added or resized.
+        """Removes a copy's files, but not what a person has added or changed.
 
         No symbolic link is followed.
         """
-        sizes = {holding.path_of(file): holding.manifest.files[file].size for file in holding.files}
+        files = {holding.path_of(file): holding.manifest.files[file] for file in holding.files}
         for parts, entry in reversed(list(walk(self._disk, holding.path))):
             path = holding.path.joinpath(*parts)
-            if entry.kind is Kind.FILE and sizes.get(path) == entry.size:
+            if (file := files.get(path)) and has_root(self._disk, path, file.size, file.root):
                 self._disk.remove(path)
             elif entry.kind is Kind.FOLDER:
                 self._remove_if_empty(path)

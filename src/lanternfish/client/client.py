@@ -197,7 +197,8 @@ class Client:
         ready = [task for task in unfinished if not (self._suspension or task.paused or task.under_repair)]
         # An edition that waits to be mended keeps its lock, and would hold up its own update for ever.
         updates = [task for task in ready if isinstance(task, Get) and task.resume_data.replace]
-        self._outgoing = {one for one in ready if not one.settled and any(u.replaces(one) for u in updates)}
+        unsaved = {task for task in ready if not task.settled}.difference(updates)
+        self._outgoing = {task for task in unsaved if any(update.replaces(task) for update in updates)}
         ready = [task for task in ready if task not in self._outgoing]
         fetching = [task for task in ready if isinstance(task, Get) and task.needs_seeders]
         checking = [task for task in ready if isinstance(task, Get) and task.needs_checking]
@@ -227,10 +228,13 @@ class Client:
             task.stop(now)
 
     def _retire_editions_before(self, saved: Saved, savers: list[Get], now: float) -> None:
-        for other in list(self.transfers.values()) if savers else ():
-            was_there = other.resume_data.saved == saved.path or any(one.replaces(other) for one in savers)
-            if was_there and other.link != saved.link:
-                self.remove(other, now)
+        """Removes the edition that was there, and updates that were asked for earlier and would undo this."""
+        for saver in savers:
+            transfers = list(self.transfers.values())
+            overtaken = set(filter(saver.replaces, transfers[: transfers.index(saver)]))
+            for other in transfers:
+                if other in overtaken or (other.resume_data.saved == saved.path and other.link != saved.link):
+                    self.remove(other, now)
 
     def _admit(self, resume_data: ResumeData) -> Transfer:
         kind: Callable[[Client, ResumeData], Transfer] = Get if resume_data.kind == "get" else Share

@@ -333,11 +333,11 @@ class Get(Transfer):
         )
 
     def replaces(self, other: Task) -> bool:
-        """Whether this is an unfinished update of that download."""
-        if not (self.resume_data.replace and isinstance(other, Get)) or other.resume_data.replace:
+        """Whether this is an unfinished update of the folder that the other saves to."""
+        if not (self.resume_data.replace and isinstance(other, Get)):
             return False
         ours, theirs = self.resume_data, other.resume_data
-        return (theirs.path, theirs.name) == (ours.path, ours.replace)
+        return (theirs.path, theirs.replace or theirs.name) == (ours.path, ours.replace)
 
     def is_stuck(self, now: float) -> bool:
         """Whether it is stuck for want of a seeder, or of its disk."""
