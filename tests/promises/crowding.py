@@ -49,6 +49,7 @@ def measure(seed: int, circuits: int = 96) -> dict[str, float]:
         figures = {"echo_p99_ms": percentile(echoes, 99), "echoes": len(echoes)}
         if users:
             figures |= {"gap_p99_ms": 1000 * percentile(gaps, 99), "longest_gap_ms": 1000 * max(gaps)}
+            figures["gap_p95_ms"] = 1000 * percentile(gaps, 95)
             figures["cells_each"] = len(gaps) / len(users)
         return {f"{name}_{key}": round(value) for key, value in figures.items()}
 

@@ -67,6 +67,7 @@ def test_a_crowd_in_trouble_stalls_nobody_else():
     for figures in runs:
         assert figures["added_p99_ms"] <= STALL_BOUND_MS
         assert figures["impaired_gap_p99_ms"] <= BULK_GAP_MS
+        assert figures["impaired_gap_p95_ms"] <= figures["loaded_gap_p95_ms"]
         assert figures["impaired_cells_each"] >= figures["loaded_cells_each"]
     # About one gap in a hundred follows two lost cells, so a single run's 99th percentile jumps about.
     assert sum(run["impaired_gap_p99_ms"] - run["loaded_gap_p99_ms"] for run in runs) <= 0
