@@ -40,7 +40,7 @@ Runs of the judge, without those three overloaded ones. Each row adds to the one
 **Goodput that was too good.** Three hops of 3% loss and the headers allow about 38 Mbit/s, so 42 meant that pieces
 were finishing late. In the simulator a piece took 27 s from its first chunk to its last, half of that for the last
 3%, because a crawling channel acknowledged every ten seconds and repaired no sooner. Early acknowledgements for a
-piece's last six chunks made that 19 s. Acknowledging every 12 cells instead of 20 cost nothing measurable, since
+piece's last six chunks made that 19 s (they were [deleted later](rules-off.md)). Acknowledging every 12 cells instead of 20 cost nothing measurable, since
 senders had been running dry while requests waited for a ride. Also, the first users to arrive opened fifty channels
 on a hint meant for one, and began a piece on each.
 

@@ -32,8 +32,8 @@ circuit qualified: the download had 24 circuits of 60 cells a second. The last r
 here, but on a slow line the second piece was otherwise put off behind every piece that was nearer to done.
 The copies cost each circuit at most 1.5 s for a jump, and are not made under a download limit.
 
-Seven seconds is still slow. About three of them are the backlog, and skipping that needs a message that moves
-a request to the front of the seeder's queue. Asking for a film's last piece along with its first, since many
+Seven seconds is still slow. About three of them were the backlog, which a jump now takes back
+([rules-off.md](rules-off.md)). Asking for a film's last piece along with its first, since many
 formats keep their index there, made no difference that we could measure in the browser before the copies came in
 (13 to 17 s, against 9 and 15 s).
 

@@ -1,12 +1,16 @@
 """What a downloader leaves undone, or waits longer for, when relays are busy."""
 
 import math
-from unittest.mock import Mock
+from random import Random
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
 from lab import Weather
+from lab.rigs.directory import made_up
 from lab.world import Original, World
+from lanternfish.directory import Side
+from lanternfish.onion import Circuits
 from lanternfish.onion.retry_budget import RetryBudget
 from lanternfish.rendezvous.client import CircuitPool
 from lanternfish.rendezvous.client.introducer import Introducer
@@ -52,18 +56,19 @@ def test_an_invitation_that_our_own_budget_holds_up_does_not_count_against_the_s
 
 def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):
     def creates() -> int:
-        circuit = circuits.build(
-            circuits.paths.choose(sim.now), b"", sim.now, on_open=Mock(), on_cell=Mock(), on_close=Mock()
-        )
-        circuit._flow_queue, circuit._link = Mock(waiting=0), Mock(heard_at=math.inf)
-        sim.run(2)
-        return circuit._flow_queue.push.call_count
+        """In two seconds, to a guard that is alive and says nothing of this circuit."""
+        links = MagicMock()
+        link = links.connect.return_value
+        link.heard_at, link.flow_queue.return_value.waiting = math.inf, 0
+        host, due = Mock(random=Random(1)), [0.0]
+        Circuits(host, links, Mock()).build(path, b"", 0, on_open=Mock(), on_cell=Mock(), on_close=Mock())
+        expire, due[0] = host.timer.call_args.args
+        host.timer.return_value.set.side_effect = due.append
+        while due[-1] < 2:
+            expire(due[-1])
+        return link.flow_queue.return_value.push.call_count
 
-    world = seeded()
-    sim, reader = world.sim, world.downloader(FILM)
-    sim.run_until(lambda: reader.verified)
-    circuits = reader.download.fetch.pool._circuits
-    reader.machine.cut()
+    path = [made_up(number, Side.DOWNLOAD) for number in range(3)]
     usual = creates()
     strain(monkeypatch)
     assert creates() <= usual / 2

@@ -4,21 +4,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from lab import MBIT, Weather
-from lab.world import Original, User, World
 from lanternfish.swarm.download.connection_pool import ConnectionPool
-
-LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
-ATLAS = Original.make("atlas", [12_000_000])
-
-
-def flowing(up: float = 3 * MBIT, seconds: float = 8, **options) -> tuple[World, User, ConnectionPool]:
-    world = World(1, LOSSY)
-    world.seeder(ATLAS, up=up)
-    world.settle()
-    reader = world.downloader(ATLAS, **options)
-    world.sim.run(seconds)
-    return world, reader, reader.download.fetch.pool
+from lanternfish.swarm.messages import Up
 
 
 @pytest.fixture
@@ -27,7 +14,7 @@ def pool() -> ConnectionPool:
     circuits = Mock(**{"budget.strained.return_value": False})
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("lanternfish.swarm.download.connection_pool.Finder", Mock())
-        return ConnectionPool(Mock(), circuits, Mock(), ATLAS.uri, Mock(), 0, circuit_pool=Mock())
+        return ConnectionPool(Mock(), circuits, Mock(), Mock(), Mock(), 0, circuit_pool=Mock())
 
 
 def busy(pool: ConnectionPool, connection, *path: str):
@@ -85,12 +72,14 @@ def test_spares_are_kept_unless_the_network_is_crowded(pool, connect):
     assert spares(2) == 0 < spares(6)
 
 
-def test_holdings_that_were_lost_on_the_way_are_asked_for_again():
-    world, reader, pool = flowing()
-    pool.peers[0].has = 0
-    world.sim.run(10)
-    before = reader.verified
-    world.sim.run_until(lambda: reader.verified > before, 30)
+def test_holdings_are_asked_for_again_when_no_peer_seems_to_have_anything(pool, connect):
+    pool.connections.append(connection := connect(50))
+    connection.watching = True
+    pool._tend_starved(0)
+    pool._tend_starved(5)
+    connection.receiver.send.assert_not_called()
+    pool._tend_starved(20)
+    connection.receiver.send.assert_called_once_with(bytes([Up.WATCH]), 20, urgent=False)
 
 
 def test_copies_are_sent_at_the_end_only_where_relays_have_room(pool):

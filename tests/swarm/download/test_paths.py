@@ -95,4 +95,4 @@ def test_a_swarm_of_peers_on_thin_lines_is_used_widely():
     seeders = [world.seeder(FILM, up=0.6 * MBIT).machine for _ in range(16)]
     world.settle()
     world.downloader(FILM)
-    assert any(sum(mbit > 0.3 for mbit in sent(world, seeders, 5)) >= 11 for _ in range(18))
+    assert any(sum(mbit > 0.3 for mbit in sent(world, seeders, 5)) >= 13 for _ in range(20))

@@ -36,7 +36,7 @@ def test_a_young_connection_gets_work_for_the_rate_that_it_is_about_to_reach(con
 def test_a_chunk_that_is_withheld_is_asked_of_another_peer(connect):
     table, scheduler = wanting(100)
     scheduler.assign([withholder := connect(50)], NOW)
-    for index in range(199):
+    for index in range(1, 200):
         table.receive(withholder, 0, index, b"")
     scheduler.assign([withholder, honest := connect(100)], NOW + 60)
     assert 0 in honest.asked and 0 not in withholder.asked
