@@ -42,7 +42,7 @@ are steadier. So with three or four seeds, only differences of 5% in ratio or 2%
 
 ¹ Off together with the two deleted rules, which alone changed nothing there.
 
-**A small gain, near the noise.** These stay, since every sign points the same way.
+**A small gain, near the noise.** These stay for now.
 
 | rule | measured by (seeds) | with | without |
 |---|---|---|---|
@@ -57,7 +57,7 @@ are steadier. So with three or four seeds, only differences of 5% in ratio or 2%
 | `ending`: no growth for the last seconds | `short`, bytes (12) | 7.46 | 7.56 |
 | `merits` at the seeder | `uneven-links`, ratio (8) | 1.078 | 1.090 |
 
-`late` and `crawling` were run off together, and each further failure was then traced to one of them.
+`late` and `crawling` were run off together, and each further failure was then traced to one of them. On `lone` neither gains (16 seeds).
 
 **No gain in these workloads, but another purpose.**
 
@@ -87,13 +87,13 @@ relays must be repeated without them.
 
 ## What surprised us
 
-- **Most rules earn something.** We expected to delete ten. `help` was the first candidate, since `short-worst` is 3% *faster* without it.
-  Only a fast download, whose connections differ tenfold, showed what it is for.
+- **Most rules earn something.** After a first round, ten looked useless. `help` was the first candidate, since `short-worst` is 3% *faster* without it.
+  Only a fast download showed what it is for.
 - **Twenty seeds hide a rule that matters on one seed in ten.** `slow-fall` passed every test on the first dozen.
 - **Slow start costs a lone download 2%** on `short` (0.925, against 0.903). The bytes that it saves under overload are worth more.
 - **A slow seeder could hold a download for good**, by claiming to be public and never saying FULL. The discount outweighed every peer that had
   not been tried, so none ever was. It happened on three seeds of ten. Now the discount counts only while a hidden seeder has been invited in the
-  last minute (`compare`). `small-peak` did not change, and `swarms` went from 1.42 to 1.26.
+  last minute (`compare`). With this and the changes below, `small-peak` stayed the same, and `swarms` went from 1.42 to 1.26.
 - **Sixteen peers of 0.6 Mbit/s were used nine at a time**, after a minute. A thin line takes long to find that it is full, and further
   connections went to peers that already were. Now each full peer makes room for 1.3 connections, and promises only its part (`full-share`).
   Thirteen are in use within 100 s. At 0.3 Mbit/s, which is near the least rate that an uplink's estimate may have, we saw only five before that
@@ -110,7 +110,7 @@ is as today, so it does not collapse as 79e9ced did.
 | ratio, and bytes (seeds) | first rules | multipath |
 |---|---|---|
 | `small-peak` (4) | 2.02, 7.07 | 1.72, 5.97 |
-| `crush` (1) | 8.86, 16.3 | 5.98, 10.0 |
+| `crush` (3) | 9.52, 16.1 | 6.26, 9.95 |
 | `swarms` (4) | **1.12**, 7.16 | 1.27, 6.09 |
 | `flash` (4) | 0.33, 8.17 | 0.34, 7.95 |
 | `lone` (8) | 1.20, 7.16 | 1.18, 7.12 |
