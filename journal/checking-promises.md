@@ -152,7 +152,26 @@ a hang would hide later defects, and a restart reads everything again, which cov
 
 It does not cover a mirror on a thin line, a relay's memory, disks that ignore case, or power cuts under a daemon.
 
+## Two writers in one folder
+
+An update and a repair were each safe at every crash, and had never met. `tests/promises/updating.py` makes them meet, by keeping
+one edition's seeder away until the other's work is done. Its scenes came from reading the code, and four of them failed:
+
+| what happened | the rule now |
+|---|---|
+| An update overtook a repair, which then put a file of the old edition into the new one | Before its renames, a repair looks again at which edition is there, under a lock that an update takes too |
+| A daemon was mending an old edition that nobody seeded, and kept its lock, so the update waited for ever | A download that is not whole stops for its own update |
+| An update was made while the daemon was down. The daemon fetched the old edition's dropped file back, and `verify` passed the result | A download whose record has gone does not begin again over another edition, unless it is asked to |
+| Of two updates in a daemon, the earlier finished last, and replaced the later | Saving an update removes those that were asked for before it |
+
+The repair could not simply take the download's own lock: a `get` of other files may hold that for days.
+The same reading found that a mirror which made room deleted a file that somebody had edited without changing its size. It now hashes
+each file first, so a rotten one stays too.
+
 ## Noticed, and left
+
+- A repair of somebody's own folder asks only at its start whether the changes have been shared since. An edit that is shared or accepted
+  while the repair waits for a seeder is undone, by our reading, and kept in `replaced`.
 
 - By our reading, a relay with an old disk, if every directory says that it is busy, uses and serves its old list until
   its next round. That costs time only, for nobody goes back to an older list.

@@ -97,9 +97,11 @@ def test_a_download_is_mended_while_another_process_has_it(archive):
     assert contents(path) == FILES
 
 
+@pytest.mark.parametrize("accepted", [True, False])
 @pytest.mark.parametrize("prepared", [True, False])
-def test_a_repair_that_an_update_overtook_changes_nothing(archive, tmp_path, prepared):
+def test_a_repair_that_an_update_overtook_changes_nothing(archive, tmp_path, prepared, accepted):
     path = archive.download()
+    archive.expected(path, accept=accepted)
     rot(path / "z")
     holding = archive.expected(path)
     repair = Repair(holding, [3], archive.home / "hashes")

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.archive.downloads import download_at
-from lanternfish.manifest import shown
+from lanternfish.manifest import ShareUri, shown
 from lanternfish.store import (
     LOCAL,
     REPLACED,
@@ -39,6 +39,7 @@ class Repair:
     def __init__(self, holding: Holding, files: Sequence[int], cache: Path) -> None:
         self._holding = holding
         self._was_there = bool(LOCAL.stat(holding.path))
+        self._last_saved = _uri_of(saved_at(holding.path))
         self._files = files
         self._cache = cache
         self._uri = holding.manifest.uri
@@ -78,10 +79,11 @@ class Repair:
     def _refuse_if_replaced(self) -> None:
         """The files of one edition must never go into another, nor into the gap between the two."""
         holding = self._holding
-        if not holding.downloaded:
-            return
-        latest = download_at(holding.path)
-        if not latest or latest.manifest.uri != self._uri:
+        if holding.downloaded:
+            replaced = _uri_of(download_at(holding.path)) != self._uri
+        else:  # a baseline may have been accepted for a download, which can be updated like any other
+            replaced = _uri_of(saved_at(holding.path)) != self._last_saved
+        if replaced:
             remove_tree(LOCAL, self.scratch)
             raise StoreError("it was updated or removed meanwhile, so nothing was repaired; verify again")
         if self._was_there and holding.manifest.is_folder and not LOCAL.stat(holding.path):
@@ -121,6 +123,10 @@ class Repair:
                 LOCAL.sync(folder.parent)
             elif entry.kind is not Kind.FOLDER:
                 raise StoreError(f"{shown(folder)} is in the way of a folder; move it, and verify again")
+
+
+def _uri_of(holding: Holding | None) -> ShareUri | None:
+    return holding.manifest.uri if holding else None
 
 
 def _move(old: Path, new: Path) -> None:
