@@ -9,6 +9,7 @@ from tests.attackers.side_channels import (
     round_trips,
     same_seeder,
     seeding_daemon,
+    slow_handshakes,
     warm_links,
 )
 from tests.attackers.side_channels.both_addresses import shares
@@ -38,9 +39,12 @@ def test_guards_are_found_only_without_the_fix(attack, side, relays, seconds):
 
 
 @pytest.mark.slow
-def test_a_middles_refusals_give_guards_away_only_if_its_ration_is_finely_divided():
+@pytest.mark.parametrize(
+    ("attack", "seconds"), [(rations, 240), (slow_handshakes, 600)], ids=["rations", "slow_handshakes"]
+)
+def test_an_adapted_attack_finds_a_guard_only_without_its_fix(attack, seconds):
     def hits(fixed: bool) -> int:
-        return rations.attack(Setting(1, 3000, 240, fixed=fixed)).hits
+        return attack.attack(Setting(1, 3000, seconds, fixed=fixed)).hits
 
     assert hits(fixed=True) == 0 < hits(fixed=False)
 
