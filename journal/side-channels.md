@@ -65,6 +65,37 @@ Padding costs about 0.4%, and the handshakes less than three seeds can show. The
 Short downloads pay more, since more of their time is round trips. For 15 MB from a hidden seeder (`benchmarks/workloads/short.json`,
 seeds 1 to 8, at 80f2549) the mean was 0.880 against 0.847, or 3.8% more. Single seeds lay between 1% less and 8% more.
 
+## Adapting the attacks
+
+Five attacks were then aimed at the fixes themselves, and at the other things that a stranger can measure. The threat model has their results.
+
+**Refusals.** A relay divided its handshakes for other relays evenly among those that were active. One circuit through each of 900 relays
+made every part so small that a single circuit used it up for some ten seconds. The middle then refused exactly the relays that had just
+been there, and a true guard ranked first of about 680 in five runs of five.
+
+| option | what it leaves |
+|---|---|
+| Allow each relay a burst of several circuits | the attacker spends the burst first. Not built |
+| One limit for all relays, and no parts | one flooding relay shuts out the others. Not built |
+| **Four parts at most, under one limit that refuses all alike** | six relays' floods shut out the others, and a few candidates at a time can still be tested |
+
+Overload does not reach either limit: `python -m benchmarks.population.recovery --relays 300 --downloads 60 --shards 1` printed the same
+goodput and refusals with the change and without it. Users' handshakes are still divided evenly, since that is what keeps ten addresses from
+shutting a guard. `spare_handshakes` reads that division.
+
+**Padding.** A guard padded by the time that its whole handshake took, and 3 Mbit/s of HELLOs doubles that by making the middle ask for
+cookies. Now the first answer ends the measurement, even if it is a COOKIE. That only raises the price about sevenfold: a heavier flood
+makes the guard repeat its HELLO, which looks like a long link. Neither remedy that we thought of was built:
+
+- Timing from the latest HELLO would pad every link of over 350 ms to 650, and a flood that fills the middle's downlink would still work.
+- Padding by the link's own estimate would show again which links were open, to whoever slows the handshake.
+
+In both, the first circuit still waits for the real handshake, and that can be timed.
+
+**Path bias.** Counting circuits that are destroyed after they open would catch `late_failures`. But a peer can destroy those too, and can tell a
+user's guards apart by their round trips, so it could move circuits between them and cause false warnings. It needs a close that the last
+hop authenticates, which is a change to the wire.
+
 ## One relay that knows both users
 
 The audit counted by role, and so missed that a downloader who also seeds has `seed` guards, one of which could be the
