@@ -29,15 +29,21 @@ Time over ideal time in the simulator, at 2ff91e9. No run had a violation.
 | | `lasting` | 2.33, 2.16, 2.40, 2.45 | 2.33 (-1%) | 1.83 (-2%) | 6.09 |
 | `swarm`, 0.25 | `fresh` | 1.16, 1.42, 1.82, 1.15 | 1.39 | 0.92 | 6.05 |
 | | `lasting` | 1.27, 1.43, 1.73, 1.14 | 1.39 (0%) | 0.93 (+1%) | 6.03 |
+| `peak`, 0.15 | `fresh` | 3.43, 3.40, 3.74 | 3.52 | 2.47 | 7.20 |
+| | `lasting-padded` | 3.29, 3.47, 3.47 | 3.41 (-3%) | 2.43 (-2%) | 7.12 |
+| `swarm`, 0.1 | `fresh` | 1.58, 1.62, 2.02 | 1.74 | 1.12 | 6.53 |
+| | `none`, against seed 1 alone | 1.53 | 1.53 (-3%) | 1.04 (-2%) | 6.13 |
+| | `lasting-padded` | 1.46, 1.67, 2.09 | 1.74 (0%) | 1.14 (+2%) | 6.47 |
 
-`none` ran out of memory on `swarm`, with seven runs on each machine, and `lasting-padded` has no figure on these two.
+The other runs of `none` on `swarm` were stopped when their machines ran short of memory. On the slow links of a small scale, padding
+probably costs less than at full speed.
 
 | one download, mean of seeds 1 to 8 | `fresh` | `none` | `lasting` | `lasting-padded` |
 |---|---|---|---|---|
 | `single-hidden`, 200 MB | 1.086 | 1.060 (-2.4%) | 1.089 (+0.3%) | 1.089 (+0.3%) |
 | `benchmarks/workloads/short.json`, 15 MB | 0.972 | 0.904 (-7%) | 0.963 (-1%) | 0.985 (+1.3%) |
 
-Single seeds of `lasting` lie between 4% faster and 9% slower at p95, so four of them cannot show a difference of one or two percent.
+Single seeds of `lasting` lie between 5% faster and 9% slower at p95, so four of them cannot show a difference of one or two percent.
 
 ## A seeder with one relay
 
