@@ -3,6 +3,8 @@
 from collections import Counter
 from random import Random
 
+import pytest
+
 from lanternfish.swarm.download.multipath import FIRST_SIZE, Multipath
 
 FAR = 1_000_000  # chunks
@@ -49,16 +51,19 @@ def test_the_slowest_connection_is_replaced_now_and_then(connect):
     assert multipath.to_retire(working, True, 11) is None
 
 
-def test_a_public_seeder_is_preferred_until_its_uplink_is_full(connect, peer):
+@pytest.mark.parametrize(("rate", "kept_when_full"), [(20, True), (60, False)])
+def test_a_public_seeder_is_preferred_until_it_is_full_and_relays_have_room(
+    connect, peer, rate, kept_when_full
+):
     public, hidden = peer(public=True), peer()
-    working = [connect(20, public), connect(30, hidden)]
+    working = [connect(rate, public), connect(1.5 * rate, hidden)]
     multipath = steer(working)
     hidden.invited_at = 0
     assert all(multipath.rank([hidden, public], 10)[0] is public for _ in range(50))
     multipath.size = 1
     assert multipath.to_retire(working, True, 10).peer is hidden
     public.full_until = 100
-    assert multipath.to_retire(working, True, 10).peer is public
+    assert multipath.to_retire(working, True, 10).peer is (hidden if kept_when_full else public)
 
 
 def test_a_hidden_seeder_gets_a_trial_now_and_then_whatever_the_public_one_claims(connect, peer):

@@ -91,3 +91,15 @@ def test_the_last_chunks_of_an_awaited_parcel_are_asked_of_several_connections(c
     scheduler.awaited = [0]
     scheduler.assign([first, second := connect(50)], NOW)
     assert first.asked[0] == second.asked.get(0)
+
+
+def test_only_the_first_parcel_is_finished_twice_rather_than_wait_for_a_slow_connection(connect):
+    table, scheduler = wanting(100, chunks=20)
+    slow, fast = connect(2), connect(50)
+    scheduler.assign([slow], NOW)
+    scheduler.assign([slow, fast], NOW)
+    assert slow.asked[0] == fast.asked.get(0)
+    for index in range(20):
+        table.receive(fast, 0, index, b"")
+    scheduler.assign([slow, fast], NOW)
+    assert not slow.asked[1] & fast.asked.get(1, 0)

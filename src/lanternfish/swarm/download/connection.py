@@ -18,8 +18,8 @@ RATE_WINDOW = 1.0
 RATE_CHUNKS = 16
 MIN_RATE = 0.25
 
-# About what arrives while a request waits for an acknowledgement to carry it.
-CHUNKS_PER_ACK = 16
+# What may arrive while a request waits for an acknowledgement to carry it.
+CHUNKS_PER_ACK = 28
 
 # What a new connection is expected to deliver at most.
 HOPEFUL_RATE = 100.0

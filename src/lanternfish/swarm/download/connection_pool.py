@@ -40,8 +40,6 @@ DEAD_SILENCE = 2.0
 # A relay that has slowed to a crawl spoils several connections at once, too many for resampling.
 CRAWLING = 0.08  # of the best connection's rate
 
-COPIES_ABOVE = 50.0  # chunks a second on one connection
-
 LATE = 3.5  # for an invitation, of which 95% are answered in 2.1 s
 
 FAILURES_WHEN_OUTDATED = 4  # then any record of the peer's is as likely to work as the one we have
@@ -120,7 +118,7 @@ class ConnectionPool:
 
     def affords_copies(self, now: float) -> bool:
         """Asking twice saves a round trip. That is not worth it where relays' bytes are scarce."""
-        return self.multipath.typical_rate > COPIES_ABOVE and not self._circuits.budget.strained(now)
+        return self.multipath.relays_have_room and not self._circuits.budget.strained(now)
 
     def waiting(self, now: float) -> Wait:
         """For when nothing arrives."""

@@ -10,7 +10,8 @@ As in multipath TCP (RFC 6356), they share one aggressiveness, and move to the p
    (Key, Massoulié and Towsley, "Path selection and multipath congestion control", 2007). Circuits thus stay
    where relays have room, and drift away from where they have none.
 3. **Price.** A connection is worth its rate for each relay that it crosses: three from a public seeder, and
-   five from a hidden one. The discount ends when that seeder's uplink is full: it has no more cheap bytes.
+   five from a hidden one. Where relays have room the price hardly matters, so there the discount ends when
+   that seeder's uplink is full.
 
 The only signal is the rate of our own connections. No relay reports its load, because such a report shows a
 stranger what other users are doing. journal/multipath.md has the measurements.
@@ -56,7 +57,10 @@ ENDING = 8.0
 WORTHWHILE_CHUNKS = 400
 
 # Rule 3.
-PUBLIC_DISCOUNT = 2.0  # relays send 6.4 bytes for a hidden seeder's one, and 3.8 for a public seeder's
+# Relays send 6.4 bytes for a hidden seeder's one, and 3.8 for a public seeder's. The discount is larger than
+# that, because hidden seeders crowd their own side of the network first.
+PUBLIC_DISCOUNT = 2.5
+ROOMY_ABOVE = 50.0  # on one connection
 # Anybody can claim to be public and never full. So a hidden seeder gets an even chance this often.
 COMPARE_INTERVAL = 60.0
 
@@ -80,6 +84,10 @@ class Multipath:
         self._smooth_size = float(self.size)
         self._updated_at = self._resampled_at = now
         self._ending = False
+
+    @property
+    def relays_have_room(self) -> bool:
+        return self.typical_rate > ROOMY_ABOVE
 
     @property
     def resample_interval(self) -> float:
@@ -144,7 +152,7 @@ class Multipath:
         if len(judged) <= len(working) / 2:
             return None
         self._resampled_at = now
-        return min(judged, key=lambda connection: connection.rate * _discount(connection.peer, now))
+        return min(judged, key=lambda connection: connection.rate * self._discount(connection.peer, now))
 
     def rank(self, peers: Iterable[PeerState], now: float) -> list[PeerState]:
         """Those worth another connection, the most promising first."""
@@ -154,7 +162,11 @@ class Multipath:
         )
         # The discount counts twice, to outweigh that each connection to a peer promises less than the last.
         power = 2 if compared else 0
-        return sorted(peers, key=lambda peer: -self._promise(peer, now) * _discount(peer, now) ** power)
+        return sorted(peers, key=lambda peer: -self._promise(peer, now) * self._discount(peer, now) ** power)
+
+    def _discount(self, peer: PeerState, now: float) -> float:
+        cheap = peer.descriptor.public and not (self.relays_have_room and peer.is_full(now))
+        return PUBLIC_DISCOUNT if cheap else 1.0
 
     def _limit(self, peer: PeerState, now: float) -> float:
         """A full peer always leaves a place for another."""
@@ -189,7 +201,3 @@ def _enough(peer: PeerState, now: float) -> float:
     rate = sum(connection.rate for connection in peer.connections)
     enough = ENOUGH_FOR_AN_ORIGIN if peer.irreplaceable else ENOUGH_FOR_A_FULL_PEER
     return max(enough, math.ceil(rate / THICK_CONNECTION))
-
-
-def _discount(peer: PeerState, now: float) -> float:
-    return PUBLIC_DISCOUNT if peer.descriptor.public and not peer.is_full(now) else 1.0

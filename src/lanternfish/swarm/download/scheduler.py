@@ -57,6 +57,8 @@ class Scheduler:
         if self.awaited and not self.thrifty:
             endgame.rush(table, connections, self.awaited, now)
             self.awaited = []
+        if table.open and not table.whole_parcels and not self.thrifty:
+            endgame.finish_the_first(table, connections, now)
         for connection in connections:
             self._top_up(connection, now)
         if table.open and not table.picker.unstarted and not self.thrifty:
