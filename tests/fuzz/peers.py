@@ -137,6 +137,7 @@ def transport(script: Script) -> None:
             sender.withdraw(lambda _: True)
         sender.nudge(loop.now)
         receiver.send(bytes(script.byte() * 3), loop.now, urgent=script.flag())
+        receiver.report_losses(loop.now)
 
     script.play(
         acknowledge,

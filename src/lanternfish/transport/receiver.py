@@ -115,6 +115,11 @@ class Receiver:
             # While data flows, an acknowledgement is about to leave anyway.
             self._timer.set_by(now if urgent else max(now + GATHER, self._end_at + self._hold))
 
+    def report_losses(self, now: float) -> None:
+        """Acknowledges early, unless the repairs for the last acknowledgement may still be on their way."""
+        if self._unreported and self._end_at > self._meter.added_at + self.rtt + 1 / max(self.rate, 1):
+            self._timer.set_by(now)
+
     def ping(self, seq: int, now: float) -> None:
         if not self._closed:
             self._pings.append(seq)

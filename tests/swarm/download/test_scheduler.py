@@ -17,6 +17,7 @@ NOW = 100.0
 def wanting(parcels: int, chunks: int = 200) -> tuple[RequestTable, Scheduler]:
     table = RequestTable(Picker(Random(1), seeding=False), Throttle(), lambda _: chunks * CHUNK)
     table.picker.unstarted = bits.first(parcels)
+    table.whole_parcels = 1  # the first has a rule of its own
     return table, Scheduler(table)
 
 
@@ -31,6 +32,20 @@ def test_a_young_connection_gets_work_for_the_rate_that_it_is_about_to_reach(con
     young.opened_at = NOW
     wanting(100)[1].assign([young, old], NOW)
     assert young.outstanding > 1.5 * old.outstanding
+
+
+def test_a_parcels_last_losses_are_reported_early(connect):
+    table, scheduler = wanting(100, chunks=10)
+    scheduler.assign([connection := connect(2)], NOW)
+    for index in range(1, 10):
+        table.receive(connection, 0, index, b"")
+    scheduler.assign([connection], NOW + 1)
+    connection.receiver.report_losses.assert_not_called()
+    table.receive(
+        connection, max(connection.asked), bits.lowest(connection.asked[max(connection.asked)]), b""
+    )
+    scheduler.assign([connection], NOW + 2)
+    connection.receiver.report_losses.assert_called()
 
 
 def test_a_chunk_that_is_withheld_is_asked_of_another_peer(connect):
@@ -95,6 +110,7 @@ def test_the_last_chunks_of_an_awaited_parcel_are_asked_of_several_connections(c
 
 def test_only_the_first_parcel_is_finished_twice_rather_than_wait_for_a_slow_connection(connect):
     table, scheduler = wanting(100, chunks=20)
+    table.whole_parcels = 0
     slow, fast = connect(2), connect(50)
     scheduler.assign([slow], NOW)
     scheduler.assign([slow, fast], NOW)

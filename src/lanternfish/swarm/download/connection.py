@@ -18,8 +18,8 @@ RATE_WINDOW = 1.0
 RATE_CHUNKS = 16
 MIN_RATE = 0.25
 
-# What may arrive while a request waits for an acknowledgement to carry it.
-CHUNKS_PER_ACK = 28
+# About what arrives while a request waits for an acknowledgement to carry it.
+CHUNKS_PER_ACK = 16
 
 # What a new connection is expected to deliver at most.
 HOPEFUL_RATE = 100.0
@@ -201,7 +201,9 @@ class DownloadConnection:
         self.watching = hello.watch
         self.hurried = False
         self.asked: dict[int, int] = {}  # chunks by parcel, oldest request first
+        self.asked_at: dict[int, float] = {}
         self.due_at: dict[int, float] = {}  # when its turn should come
+        self.served_up_to = now  # seeders work in order, so whatever was asked before this was sent and lost
         self.outstanding = 0
         self.delivered = 0
         hope = min(hello.fair_rate / 2, HOPEFUL_RATE)
@@ -319,6 +321,7 @@ class DownloadConnection:
             self._slow_start &= not first_flight_done
         before = self.asked.get(number, 0)
         self.asked[number] = before | chunks
+        self.asked_at[number] = now
         self.due_at[number] = now + min(self.outstanding / self.rate, 2 * self.horizon)
         self.outstanding += (chunks & ~before).bit_count()
         self._wants.append((number, chunks))
@@ -329,7 +332,7 @@ class DownloadConnection:
         if chunks := chunks & asked:
             self.outstanding -= chunks.bit_count()
             if asked == chunks:
-                del self.asked[number], self.due_at[number]
+                del self.asked[number], self.asked_at[number], self.due_at[number]
             else:
                 self.asked[number] = asked ^ chunks
         return chunks

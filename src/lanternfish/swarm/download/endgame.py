@@ -45,6 +45,8 @@ def end_game(table: RequestTable, connections: list[DownloadConnection], copies:
 
 def finish_the_first(table: RequestTable, connections: list[DownloadConnection], now: float) -> None:
     """A download's first parcel is shared among connections of unknown speed, and waits for the slowest."""
+    if table.throttle.rate is not None:
+        return  # the copies would use up what the limit allows
     nearest = min(table.open.values(), key=lambda partial_piece: partial_piece.missing.bit_count())
     for connection in connections[:FIRST_CONNECTIONS]:
         if connection.is_proven and nearest.missing.bit_count() <= FIRST_TIME * connection.rate:

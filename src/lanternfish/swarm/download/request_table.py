@@ -63,6 +63,8 @@ class RequestTable:
         Once the parcel has been verified, the caller must `finish` or `reopen` it.
         """
         bit = 1 << index
+        if (asked_at := connection.asked_at.get(number, 0)) > connection.served_up_to:
+            connection.served_up_to = asked_at
         asked = connection.settle(number, bit)
         partial_piece = self.open.get(number)
         if partial_piece is None or not partial_piece.missing & bit:

@@ -24,6 +24,10 @@ YOUTH_DEPTH = 2.0
 OVERLOADED = 3.0
 OVERDUE = 3.0
 
+# A slow connection acknowledges only every several seconds, and repairs a loss no sooner. So it acknowledges
+# early when a parcel lacks only this many chunks.
+STRAGGLERS = 6
+
 
 class Scheduler:
     def __init__(self, table: RequestTable) -> None:
@@ -61,6 +65,7 @@ class Scheduler:
             endgame.finish_the_first(table, connections, now)
         for connection in connections:
             self._top_up(connection, now)
+            self._chase_stragglers(connection, now)
         if table.open and not table.picker.unstarted and not self.thrifty:
             endgame.end_game(table, connections, self.endgame_allowed, now)
 
@@ -111,6 +116,15 @@ class Scheduler:
         if table.has_room and (picked := picker.choose(has)) is not None:
             return table.start(picked)
         return None
+
+    def _chase_stragglers(self, connection: DownloadConnection, now: float) -> None:
+        for number, asked_at in connection.asked_at.items():
+            if (
+                asked_at < connection.served_up_to
+                and self._table.open[number].missing.bit_count() <= STRAGGLERS
+            ):
+                connection.receiver.report_losses(now)
+                return
 
 
 def _depth(connection: DownloadConnection, now: float, slack: float = 1) -> float:
