@@ -52,9 +52,50 @@ That costs `swarm.json` about 0.15, since its ideal expects the crowd to be slow
 ## Which seeder?
 
 A connection is worth its rate over what it costs the relays. In the model, that alone took `peak-mirrored` from 1.99 to 1.74. But a
-discount that never ends kept readers queueing at one full archive while hidden seeders idled, and `swarm` went from 1.26 to 1.86. A full
-seeder has no more cheap bytes to give, so the discount ends when it says FULL. A seeder that lies about being public can hold a download
-only while it gives half of what others do.
+discount that never ends kept readers queueing at one full archive while hidden seeders idled, and `swarm` went from 1.26 to 1.86. So
+we ended it whenever the seeder said FULL. On real packets that let archives sag to 80-90% of their uplinks at the peak, and we tried again:
+
+| the judge, one run each | `peak-mirrored`: p95, relayed bytes | `swarm`, seed 1: p95 |
+|---|---|---|
+| a discount of 2, which ends at FULL | 1.66, 5.06 (seed 1); 1.62, 5.22 (seed 2) | 1.03 |
+| 2.5, which never ends | 1.59, 4.95 (seed 2) | 1.29 |
+| **2.5, which ends at FULL only where relays have room** | [see the final runs](../docs/performance.md) | 1.05 |
+
+"Room" is 50 chunks a second on a typical connection, the mark that already decided whether the endgame may send copies. A seeder that lies
+about being public can hold a download only while it gives two fifths of what others do.
+
+## The first piece
+
+At the peak it took 18-19 s (p95), where we wanted 15. It is shared among six connections of unknown speed, and waits for the slowest. In the
+simulator, 40 downloads started together on half of the peak's network. Means of eight seeds:
+
+| | median, s | 90th percentile, s | duplicate chunks a download |
+|---|---|---|---|
+| nothing | 11.6 | 17.9 | 49 |
+| a gentler start, at half the rate | 11.7 | 17.3 | 47 |
+| the fastest two are asked for the rest, if that is 1.5 s of their time | 10.0 | 16.1 | 68 |
+| 3 s | 8.4 | 15.6 | 113 |
+| 6 s | 8.8 | 15.2 | 120 |
+| **3 s, if they are twice as fast as one that it waits for** | FS |
+
+## 400 downloads on ten slow relays
+
+Total goodput should stay within a tenth of its best, which is about 5.5 Mbit/s. Each connection carries a cell or two a second, and
+acknowledgements are a seventh of all cells. We tried, once each, on 8 cores that the start of 400 processes fills:
+
+| | Mbit/s | relayed bytes |
+|---|---|---|
+| as it is (twice) | 4.81, 4.77 | 9.6 |
+| (a) 28 chunks asked ahead, not 16 | 5.14 | 9.0 |
+| (b) resampling at most every 600 s | 4.65 | 9.1 |
+| (c) that, and an acknowledgement for 20 cells, not 12 | 4.60 | 8.8 |
+| (a) and (c) | stopped at 1,300 s, two thirds done: about 3 | |
+| (a) and (c), with no early reports of losses | 5.37 | 8.3 |
+| the same, with an acknowledgement for 40 | 4.75 | 8.7 |
+| (a) and (c), with a first flight of 56 | 4.30 | 9.4 |
+
+We took the 5.37 for a gain at first. But like settings differ by more than unlike ones, so it was probably luck, and we kept none of them.
+We do not know what made the slow run slow. Fewer acknowledgements also let a home line's queue grow after its rate fell.
 
 ## What the packets taught us
 
@@ -80,4 +121,6 @@ The aim is 0.8 of full speed 2.5 s later. No new connection can deliver that soo
 | (FULL comes later, and the first spurt is measured sooner) | 6-12% |
 | acknowledgements every 16 cells where relays have room; survivors are asked for more at once; spares are waited for to spread guards | **2%** |
 
-In those that remain, the dead relay was on nearly every path, in one half or the other.
+In those that remain, the dead relay was on nearly every path, in one half or the other. Then two survivors must treble their pace, which
+takes them three round trips. Which seeds those are changes with any change to a download's start: the first rule for the first piece
+took seed 2 to 0.73, and the final one leaves it at 0.82.

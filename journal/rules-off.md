@@ -40,7 +40,7 @@ are steadier. So with three or four seeds, only differences of 5% in ratio or 2%
 | `strained-size` | `crush`, ratio and bytes (2) | 6.9, 9.9 | 9.5, 13.3 |
 | `crowded-lookups` and `strained-lookups`, together | `overload`, bytes (3) | 8.31 | 8.63 |
 
-¹ Off together with the two deleted rules, which alone changed nothing there.
+¹ Off together with `try-out` and `stragglers`, which alone changed nothing there.
 
 **A small gain, near the noise.** These stay for now.
 
@@ -77,7 +77,7 @@ are steadier. So with three or four seeds, only differences of 5% in ratio or 2%
 | rule | measured by (seeds) | with | without | |
 |---|---|---|---|---|
 | `try-out`: a few chunks for a connection that has no work | `short` (11) and `crush` (3), ratio | 0.925, 6.6 | 0.926, 6.2 | deleted |
-| `stragglers`: early reports of a piece's last losses | `small-peak`, ratio (3); `crush`, seconds to the first piece (3) | 1.77, 70 | 1.76, 71 | deleted |
+| `stragglers`: early reports of a piece's last losses | `small-peak`, ratio (3); `crush`, seconds to the first piece (3) | 1.77, 70 | 1.76, 71 | deleted, and brought back for `crowd` |
 | `held-up` invitations wait longer | `overload`, ratio and bytes (3) | 3.10, 8.31 | 2.97, 8.05 | still there |
 | | 400 downloads of 150 KB (3) | 10.7, 16.6 | 10.1, 15.8 | |
 | `sparing-creates` | `overload`, ratio and bytes (3) | 3.10, 8.31 | 3.03, 8.35 | still there |

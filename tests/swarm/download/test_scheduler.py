@@ -17,7 +17,6 @@ NOW = 100.0
 def wanting(parcels: int, chunks: int = 200) -> tuple[RequestTable, Scheduler]:
     table = RequestTable(Picker(Random(1), seeding=False), Throttle(), lambda _: chunks * CHUNK)
     table.picker.unstarted = bits.first(parcels)
-    table.whole_parcels = 1  # the first has a rule of its own
     return table, Scheduler(table)
 
 
@@ -108,9 +107,9 @@ def test_the_last_chunks_of_an_awaited_parcel_are_asked_of_several_connections(c
     assert first.asked[0] == second.asked.get(0)
 
 
-def test_only_the_first_parcel_is_finished_twice_rather_than_wait_for_a_slow_connection(connect):
+def test_on_busy_relays_the_rest_of_the_first_parcel_is_asked_for_twice(connect):
     table, scheduler = wanting(100, chunks=20)
-    table.whole_parcels = 0
+    scheduler.relays_have_room = False
     slow, fast = connect(2), connect(50)
     scheduler.assign([slow], NOW)
     scheduler.assign([slow, fast], NOW)

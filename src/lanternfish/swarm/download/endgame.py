@@ -44,7 +44,7 @@ def end_game(table: RequestTable, connections: list[DownloadConnection], copies:
 
 
 def finish_the_first(table: RequestTable, connections: list[DownloadConnection], now: float) -> None:
-    """A download's first parcel is shared among connections of unknown speed, and waits for the slowest."""
+    """On busy relays each round of repairs takes seconds, and a download has nothing to show meanwhile."""
     if table.throttle.rate is not None:
         return  # the copies would use up what the limit allows
     nearest = min(table.open.values(), key=lambda partial_piece: partial_piece.missing.bit_count())
