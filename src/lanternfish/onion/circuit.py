@@ -75,6 +75,7 @@ class Circuit:
         self.path = tuple(path)
         self.is_open = self.has_opened = False
         self.closed = False
+        self.spare = False  # we chose every hop, and have told no peer of it, so only a hop can end it
         self.rtt = 0.0  # to the last hop, without queues
         self.failed_at: int | None = None  # the position of the hop at which it failed, if that is known
         self.on_cell = on_cell

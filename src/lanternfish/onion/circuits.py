@@ -14,6 +14,7 @@ from lanternfish.onion.unknown_circuits import UnknownCircuits
 from lanternfish.wire import sizes
 
 LAST_HOP = sizes.HOPS - 1
+CUT = (Closed.DESTROYED, Closed.SILENT, Closed.FORGED)  # how a guard can end a circuit and keep its link
 
 # No circuit is begun while our own uplink has more seconds queued than this. More circuits would make the
 # others late, and those would then be replaced too.
@@ -78,6 +79,12 @@ class Circuits:
         self._pace(circuit, now)
 
     def ended(self, circuit: Circuit, why: Closed | None, now: float) -> None:
+        if why is None:
+            self.paths.closed(len(self._counted(circuit.path)) / self.busy.total())
+        elif why in CUT and circuit.has_opened:
+            self.paths.cut(circuit.path[0])
+            if circuit.spare:
+                self.paths.failed_through(circuit.path[0], now, opened=True)
         for relay in self._counted(circuit.path):
             self.busy[relay.id] -= 1
             if not self.busy[relay.id]:

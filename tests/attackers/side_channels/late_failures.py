@@ -1,12 +1,14 @@
-"""A guard lets every circuit open, and then destroys the nine in ten whose middle is not an accomplice.
+"""Circuits open, and then nine in ten of those through one guard are destroyed.
 
-The check for path bias counts only builds, so it sees a guard that never fails and has few circuits.
+The guard does it to spares, before any peer has been told of them. Once a seeder has been invited, either the
+guard or the seeder may do it, and the user cannot tell which.
 
     python -m tests.attackers.side_channels.late_failures
 """
 
 import statistics
 from collections import Counter
+from typing import NamedTuple
 from unittest.mock import patch
 
 from lab.rigs.rendezvous import Downloader
@@ -20,8 +22,13 @@ ATTEMPTS, HELD, GAP = 240, 30, 0.2  # as in test_path_bias.py
 SEEDS = range(1, 11)
 
 
-def attack(seed: int, killed: float) -> tuple[float, int]:
-    """The hostile guard's part of the later attempts, and the number of warnings."""
+class Outcome(NamedTuple):
+    part: float  # that guard's part of the later attempts
+    warnings: int
+    guards: int  # how many were ever used
+
+
+def attack(seed: int, killed: float, *, spare: bool = True) -> Outcome:
     world = World(seed, ROUGH_WITHOUT_JITTER, relays=24)
     sim, user = world.sim, Downloader(world)
     sim.run_until(lambda: user.circuits.paths.guards(sim.now))
@@ -43,17 +50,22 @@ def attack(seed: int, killed: float) -> tuple[float, int]:
                     user.host, user.circuits, sim.now, seed_side=False, on_ready=ignore, on_failed=ignore
                 )
             )
+            if not spare:
+                held[-1].circuit.spare = False  # as an invitation does
             sim.run(GAP)
             if number >= HELD:
                 held[number - HELD].close(sim.now)
-    later = Counter(each.circuit.path[0] for each in held[ATTEMPTS // 2 :])
-    return later[hostile] / later.total(), len(user.machine.reported("warning"))
+    first_hops = [each.circuit.path[0] for each in held]
+    later = Counter(first_hops[ATTEMPTS // 2 :])
+    warnings = user.machine.reported("warning")
+    return Outcome(later[hostile] / later.total(), len(warnings), len(set(first_hops)))
 
 
 if __name__ == "__main__":
-    for killed in 0, 0.9:
-        parts, warnings = zip(*(attack(seed, killed) for seed in SEEDS), strict=True)
+    for killed, spare in (0, True), (0.9, True), (0.9, False):
+        parts, warnings, _ = zip(*(attack(seed, killed, spare=spare) for seed in SEEDS), strict=True)
         print(
-            f"destroying {killed:.0%}, it gets {min(parts):.0%} to {max(parts):.0%} of attempts "
+            f"with {killed:.0%} of its {'spares' if spare else 'circuits in use'} destroyed, it gets "
+            f"{min(parts):.0%} to {max(parts):.0%} of attempts "
             f"(median {statistics.median(parts):.0%}), with {sum(warnings)} warnings"
         )

@@ -3,6 +3,9 @@
 A guard can fail every circuit whose middle is not an accomplice, and blame the middle. So every failure at
 the first or second hop counts against the guard, whoever is blamed. That only moves circuits among the guards
 in use and never brings in a new one, so it is no way to herd a user.
+
+It can also let the circuit open, and then cut it. That counts too, until a peer has been told of the circuit.
+From then on the peer could have cut it, so the guard is not blamed. But neither does it gain a free place.
 """
 
 import math
@@ -20,12 +23,24 @@ SUSPICIOUS_BELOW = 0.4
 class PathBias:
     def __init__(self) -> None:
         self._failures: dict[bytes, tuple[float, float]] = {}  # the fraction that failed, and when
+        self.kept_places: dict[bytes, float] = {}  # by guard, for circuits that somebody else cut
 
     def count(self, guard_id: bytes, opened: bool, now: float) -> None:
         success = self.success(guard_id, now)
-        self._failures.pop(guard_id, None)
-        self._failures[guard_id] = 1 - (success + NEWS_WEIGHT * (opened - success)), now
-        trim(self._failures, MAX_RECORDS)
+        self._record(guard_id, success + NEWS_WEIGHT * (opened - success), now)
+
+    def retract(self, guard_id: bytes, now: float) -> None:
+        """Turns a circuit that was counted as opened into a failure."""
+        self._record(guard_id, max(0.0, self.success(guard_id, now) - NEWS_WEIGHT), now)
+
+    def keep_place(self, guard_id: bytes) -> None:
+        """Goes on counting a cut circuit as open, or the guard that cuts the most would get the next."""
+        self.kept_places[guard_id] = self.kept_places.pop(guard_id, 0.0) + 1
+        trim(self.kept_places, MAX_RECORDS)
+
+    def free_places(self, part: float) -> None:
+        """We closed this part of our circuits, and would have closed as many of those that were cut."""
+        self.kept_places = {id: places * (1 - part) for id, places in self.kept_places.items()}
 
     def success(self, guard_id: bytes, now: float) -> float:
         failures, then = self._failures.get(guard_id, (0.0, now))
@@ -38,3 +53,8 @@ class PathBias:
         guard that opens half of them.
         """
         return self.success(guard_id, now) ** 2
+
+    def _record(self, guard_id: bytes, success: float, now: float) -> None:
+        self._failures.pop(guard_id, None)
+        self._failures[guard_id] = 1 - success, now
+        trim(self._failures, MAX_RECORDS)

@@ -127,12 +127,24 @@ class PathSelector:
             self._guards.heard(relay.address, now)
         self._path_bias.count(path[0].id, True, now)
 
-    def failed_through(self, guard: Relay, now: float) -> None:
-        """Notes that a guard answered, but that the circuit did not get as far as the last hop."""
+    def cut(self, guard: Relay) -> None:
+        """Notes that somebody else ended an open circuit. For a seeder, that is how they all end."""
+        if self.side is not Side.SEED:
+            self._path_bias.keep_place(guard.id)
+
+    def closed(self, part: float) -> None:
+        """Notes that we closed this part of our circuits ourselves."""
+        self._path_bias.free_places(part)
+
+    def failed_through(self, guard: Relay, now: float, *, opened: bool = False) -> None:
+        """Notes that a guard answered, but that the circuit failed where no peer could have made it."""
         guards = self.guards(now)
         if guard not in guards:
             return
-        self._path_bias.count(guard.id, False, now)
+        if opened:
+            self._path_bias.retract(guard.id, now)
+        else:
+            self._path_bias.count(guard.id, False, now)
         success = self._path_bias.success(guard.id, now)
         best = max(self._path_bias.success(other.id, now) for other in guards)
         if success < SUSPICIOUS_BELOW * best and now >= self._warned_at + WARN_EVERY:
@@ -216,7 +228,8 @@ class PathSelector:
     def _promise(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
         """A score that spreads our circuits in proportion to capacity."""
         appeal = self._standing(relay, now) * self._path_bias.appeal(relay.id, now)
-        return appeal * relay.capacity / (1 + 2 * busy.get(relay.id, 0))
+        places = busy.get(relay.id, 0) + self._path_bias.kept_places.get(relay.id, 0)
+        return appeal * relay.capacity / (1 + 2 * places)
 
     def _standing(self, relay: Relay, now: float) -> float:
         return LAST_RESORT if now < self._shunned.get(relay.id, now) else self._doubts.appeal(relay, now)

@@ -71,6 +71,7 @@ class RendezvousCircuit:
         self._circuit = circuits.build(
             path, request, now, on_open=self._opened, on_cell=self._receive, on_close=self._broke
         )
+        self.circuit.spare = True
         self.circuit.watch(WATCH_INTERVAL, now)
 
     @property
@@ -113,6 +114,7 @@ class RendezvousCircuit:
         It may be called before `on_ready`.
         """
         assert self._invited is None and len(hello) <= MAX_HELLO
+        self.circuit.spare = False
         if descriptor.public and not self._only_guards:
             self._circuits.seed_guards.watch(self.circuit)
         day = day_of(uri, self._host.unix_time(now))
