@@ -88,7 +88,13 @@ class NotedPaths:
     def opened(self, path: Sequence[Relay], now: float) -> None:
         pass
 
-    def failed_through(self, guard: Relay, now: float) -> None:
+    def cut(self, guard: Relay) -> None:
+        pass
+
+    def closed(self, part: float) -> None:
+        pass
+
+    def failed_through(self, guard: Relay, now: float, *, opened: bool = False) -> None:
         self.failed_guards.append(guard)
 
 

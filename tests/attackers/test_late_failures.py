@@ -2,6 +2,9 @@
 
 import pytest
 
+from lab.rigs.rendezvous import Downloader, Seeder
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import World
 from lanternfish.onion import circuits
 from tests.attackers.side_channels.late_failures import attack
 
@@ -25,3 +28,27 @@ def test_if_cuts_go_unnoticed_the_guard_gets_more(monkeypatch, spare):
     monkeypatch.setattr(circuits, "CUT", ())
     part, warnings, _ = attack(1, 0.9, spare=spare)
     assert part > 0.55 and not warnings
+
+
+def test_a_seeder_that_cuts_every_connection_through_one_guard_gets_it_neither_blamed_nor_replaced():
+    world = World(1, ROUGH_WITHOUT_JITTER, relays=24)
+    sim, seeder, user = world.sim, Seeder(world), Downloader(world)
+    seeder.offer()
+    sim.run_until(lambda: seeder.findable)
+    user.search()
+    sim.run_until(lambda: user.peers)
+    (descriptor,) = user.peers.values()
+    guards = user.circuits.paths.guards(sim.now)
+    held = []
+    for number in range(120):
+        held.append(user.meet(descriptor, hello=bytes([number])))
+        sim.run(0.5)
+        for connection in seeder.connections:
+            if held[connection.hello[0]].circuit.path[0] == guards[0]:
+                connection.circuit.close(sim.now)
+        if number >= 20:
+            held[number - 20].close(sim.now)
+    first_hops = [each.circuit.path[0] for each in held]
+    assert set(first_hops) == set(guards) == set(user.circuits.paths.guards(sim.now))
+    assert first_hops[60:].count(guards[0]) / 60 == pytest.approx(1 / 3, abs=0.1)
+    assert not user.machine.reported("warning")

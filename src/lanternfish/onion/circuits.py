@@ -82,9 +82,10 @@ class Circuits:
         if why is None:
             self.paths.closed(len(self._counted(circuit.path)) / self.busy.total())
         elif why in CUT and circuit.has_opened:
-            self.paths.cut(circuit.path[0])
             if circuit.spare:
                 self.paths.failed_through(circuit.path[0], now, opened=True)
+            else:
+                self.paths.cut(circuit.path[0])
         for relay in self._counted(circuit.path):
             self.busy[relay.id] -= 1
             if not self.busy[relay.id]:
