@@ -92,9 +92,17 @@ makes the guard repeat its HELLO, which looks like a long link. Neither remedy t
 
 In both, the first circuit still waits for the real handshake, and that can be timed.
 
-**Path bias.** Counting circuits that are destroyed after they open would catch `late_failures`. But a peer can destroy those too, and can tell a
-user's guards apart by their round trips, so it could move circuits between them and cause false warnings. It needs a close that the last
-hop authenticates, which is a change to the wire.
+**Path bias.** A guard that destroyed nine in ten circuits after they opened went from 30-35% of the attempts to 61-69% (`late_failures`),
+because the guard with the fewest open circuits gets the next. Counting every such circuit as a failure would catch it. But a peer can destroy
+circuits too, and can tell a user's guards apart by their round trips. In `test_late_failures.py`'s run with a hostile seeder, the guard that it
+picks on gets 48% of the attempts if cuts are ignored, and 17% if they are all blamed on the guard.
+
+So only a spare is blamed, as no peer knows of it: the guard then gets 1-11%, and the user is warned. That alone would teach a guard to wait
+for the first data. So any other cut circuit keeps its place at its guard. We cannot know when we would have closed it, so whenever we close
+one of our n circuits, kept places shrink by 1/n. The patient guard then gets 28-32%, and the seeder's victim 35%. Keeping places for spares
+too was a mistake: the guard got too few circuits to be judged, and one run in ten gave no warning.
+
+Warning of a patient guard, or covering a seeder's guards, needs a close that the last hop authenticates, which is a change to the wire.
 
 ## One relay that knows both users
 
