@@ -95,7 +95,7 @@ In both, the first circuit still waits for the real handshake, and that can be t
 **Path bias.** A guard that destroyed nine in ten circuits after they opened went from 30-35% of the attempts to 61-69% (`late_failures`),
 because the guard with the fewest open circuits gets the next. Counting every such circuit as a failure would catch it. But a peer can destroy
 circuits too, and can tell a user's guards apart by their round trips. In `test_late_failures.py`'s run with a hostile seeder, the guard that it
-picks on gets 48% of the attempts if cuts are ignored, and 17% if they are all blamed on the guard.
+picks on gets 48% of the attempts if cuts are ignored, and 23%, with a false warning, if they are all blamed on the guard.
 
 So only a spare is blamed, as no peer knows of it: the guard then gets 1-11%, and the user is warned. That alone would teach a guard to wait
 for the first data. So any other cut circuit keeps its place at its guard. We cannot know when we would have closed it, so whenever we close
