@@ -52,7 +52,6 @@ RULES: dict[str, Switch] = {
     "taken": edit(UPLOAD, "UploadConnection._newly_taken", "self._watched", "False"),
     "help": edit(ENDGAME, "end_game", "elif connection.is_proven", "elif False"),
     "last-gasp": constant(ENDGAME, "LAST_GASP_CONNECTIONS", 0),
-    "first-piece": constant(ENDGAME, "FIRST_CONNECTIONS", 0),
     "make-way": edit(ENDGAME, "rush", "_make_way(table, connection)", "pass"),
     "rush-tail": constant(ENDGAME, "RUSH_TAIL", 0),
     "full-share": edit(MULTIPATH, "Multipath._promise", "if peer.is_full(now)", "if False"),

@@ -66,7 +66,7 @@ about being public can hold a download only while it gives two fifths of what ot
 
 ## The first piece
 
-At the peak it took 18-19 s (p95), where we wanted 15. It is shared among six connections of unknown speed, and waits for the slowest. In the
+At the peak it took 18-19 s (p95), where we wanted 15. We guessed that it waits for the slowest of six unknown connections. In the
 simulator, 40 downloads started together on half of the peak's network. Means of eight seeds:
 
 | | median, s | 90th percentile, s | duplicate chunks a download |
@@ -76,7 +76,12 @@ simulator, 40 downloads started together on half of the peak's network. Means of
 | the fastest two are asked for the rest, if that is 1.5 s of their time | 10.0 | 16.1 | 68 |
 | 3 s | 8.4 | 15.6 | 113 |
 | 6 s | 8.8 | 15.2 | 120 |
-| **3 s, if they are twice as fast as one that it waits for** | FS |
+| 3 s, if they are twice as fast as one that it waits for | 10.9 | 17.1 | 55 |
+| 3 s, once relays are known to be busy | 11.3 | 17.2 | 53 |
+| 3 s, once the piece is 3 s late | 11.0 | 17.3 | 52 |
+
+So the piece waits for repairs rather than for a slow connection, and only copies that are asked for from the start help. Those would not
+reach 15 s either, and with them one seed of the test below failed. We kept none. Commit 4afbd0d has the last but one.
 
 ## 400 downloads on ten slow relays
 
@@ -122,5 +127,5 @@ The aim is 0.8 of full speed 2.5 s later. No new connection can deliver that soo
 | acknowledgements every 16 cells where relays have room; survivors are asked for more at once; spares are waited for to spread guards | **2%** |
 
 In those that remain, the dead relay was on nearly every path, in one half or the other. Then two survivors must treble their pace, which
-takes them three round trips. Which seeds those are changes with any change to a download's start: the first rule for the first piece
-took seed 2 to 0.73, and the final one leaves it at 0.82.
+takes them three round trips. Which seeds those are changes with any change to a download's start: copies of the first piece
+took seed 2 to 0.73.

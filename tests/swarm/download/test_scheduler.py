@@ -105,16 +105,3 @@ def test_the_last_chunks_of_an_awaited_parcel_are_asked_of_several_connections(c
     scheduler.awaited = [0]
     scheduler.assign([first, second := connect(50)], NOW)
     assert first.asked[0] == second.asked.get(0)
-
-
-def test_on_busy_relays_the_rest_of_the_first_parcel_is_asked_for_twice(connect):
-    table, scheduler = wanting(100, chunks=20)
-    scheduler.relays_have_room = False
-    slow, fast = connect(2), connect(50)
-    scheduler.assign([slow], NOW)
-    scheduler.assign([slow, fast], NOW)
-    assert slow.asked[0] == fast.asked.get(0)
-    for index in range(20):
-        table.receive(fast, 0, index, b"")
-    scheduler.assign([slow, fast], NOW)
-    assert not slow.asked[1] & fast.asked.get(1, 0)

@@ -1,4 +1,4 @@
-"""Duplicate requests, for when waiting would cost more: at the start, in the endgame, and after a seek."""
+"""Duplicate requests, for when waiting would cost more: in the endgame, and when a player seeks."""
 
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection
@@ -11,10 +11,6 @@ from lanternfish.swarm.messages import Up
 LAST_GASP = 0.15
 LAST_GASP_CHUNKS = 4
 LAST_GASP_CONNECTIONS = 3
-
-# The rest of a download's first parcel is asked of the fastest few, if each could fetch it in this time.
-FIRST_TIME = 3.0
-FIRST_CONNECTIONS = 2
 
 # The first parcels that a player waits for are asked of several connections at once, so that hardly a chunk
 # needs repair, which takes round trips. Each connection gives this much of its time to that
@@ -41,16 +37,6 @@ def end_game(table: RequestTable, connections: list[DownloadConnection], copies:
                 _ask_for_the_rest(table, connection, partial_piece, now)
         elif connection.is_proven:
             _help(table, connection, max(connections, key=DownloadConnection.finish_time), now)
-
-
-def finish_the_first(table: RequestTable, connections: list[DownloadConnection], now: float) -> None:
-    """On busy relays each round of repairs takes seconds, and a download has nothing to show meanwhile."""
-    if table.throttle.rate is not None:
-        return  # the copies would use up what the limit allows
-    nearest = min(table.open.values(), key=lambda partial_piece: partial_piece.missing.bit_count())
-    for connection in connections[:FIRST_CONNECTIONS]:
-        if connection.is_proven and nearest.missing.bit_count() <= FIRST_TIME * connection.rate:
-            _ask_for_the_rest(table, connection, nearest, now)
 
 
 def _ask_for_the_rest(

@@ -137,7 +137,6 @@ class Fetch:
         # Every connection brings a small manifest anyway, and more copies would use up its credit in the
         # relays' fair queues.
         self._scheduler.endgame_allowed = not self.wants_manifest() and self.pool.affords_copies(now)
-        self._scheduler.relays_have_room = self.pool.multipath.relays_have_room
         self._scheduler.assign(self.pool.connections, now)
 
     def _on_whole(self, partial_piece: PartialPiece) -> None:

@@ -26,7 +26,6 @@ class RequestTable:
         self.with_free: dict[int, PartialPiece] = {}
         self.received_chunks = 0
         self.wasted_chunks = 0
-        self.whole_parcels = 0  # since starting over
         self._size_of = size_of
         self._in_memory = 0
 
@@ -88,7 +87,6 @@ class RequestTable:
         del self.open[number]
         self.with_free.pop(number, None)
         partial_piece.connections = []
-        self.whole_parcels += 1
         return partial_piece
 
     def finish(self, count: int = 1) -> None:
@@ -124,7 +122,7 @@ class RequestTable:
         for partial_piece in self.open.values():
             for connection in partial_piece.connections:
                 connection.cancel(partial_piece.number, partial_piece.missing)
-        self.open, self.with_free, self._in_memory, self.whole_parcels = {}, {}, 0, 0
+        self.open, self.with_free, self._in_memory = {}, {}, 0
         self.picker.unstarted = parcels
 
     def _set_free(self, partial_piece: PartialPiece, chunks: int, by: DownloadConnection) -> None:

@@ -32,7 +32,6 @@ STRAGGLERS = 6
 class Scheduler:
     def __init__(self, table: RequestTable) -> None:
         self.endgame_allowed = True
-        self.relays_have_room = True
         self.thrifty = False  # nothing is asked for twice merely to save time
         self.awaited: list[int] = []  # the parcels that a player waits for, in order
         self._table = table
@@ -62,8 +61,6 @@ class Scheduler:
         if self.awaited and not self.thrifty:
             endgame.rush(table, connections, self.awaited, now)
             self.awaited = []
-        if table.open and not (table.whole_parcels or self.relays_have_room or self.thrifty):
-            endgame.finish_the_first(table, connections, now)
         for connection in connections:
             self._top_up(connection, now)
             self._chase_stragglers(connection, now)
