@@ -44,6 +44,7 @@ def edit(module: str, name: str, old: str, new: str) -> Switch:
 
 
 RULES: dict[str, Switch] = {
+    "try-out": edit(SCHEDULER, "Scheduler._share_out", "self._try_out(connection, now)", "pass"),
     "stragglers": edit(SCHEDULER, "Scheduler._share_out", "self._chase_stragglers(connection, now)", "pass"),
     "youth": constant(SCHEDULER, "YOUTH_DEPTH", 1),
     "overdue": constant(SCHEDULER, "OVERDUE", math.inf),

@@ -8,8 +8,7 @@ few had a test: with eight switched off at once, 68 of 71 fast tests still passe
     python -m experiments.rules_off discount small-peak --seed 1
     python -m pytest -p experiments.rules_off --off discount tests/swarm
 
-The first plays a workload. The second shows the rule's test failing: every rule in `experiments/switches.py` has one. Commit 435c20f still
-has the switches of the rules that were deleted.
+The first plays a workload. The second shows the rule's test failing: every rule in `experiments/switches.py` has one.
 
 ## Results
 
@@ -76,11 +75,15 @@ are steadier. So with three or four seeds, only differences of 5% in ratio or 2%
 
 | rule | measured by (seeds) | with | without | |
 |---|---|---|---|---|
-| `try-out`: a few chunks for a connection that has no work | `short` (11) and `crush` (3), ratio | 0.925, 6.6 | 0.926, 6.2 | deleted |
-| `stragglers`: early reports of a piece's last losses | `small-peak`, ratio (3); `crush`, seconds to the first piece (3) | 1.77, 70 | 1.76, 71 | deleted, and brought back for `crowd` |
+| `try-out`: a few chunks for a connection that has no work | `short` (11) and `crush` (3), ratio | 0.925, 6.6 | 0.926, 6.2 | deleted, and brought back |
+| `stragglers`: early reports of a piece's last losses | `small-peak`, ratio (3); `crush`, seconds to the first piece (3) | 1.77, 70 | 1.76, 71 | deleted, and brought back |
 | `held-up` invitations wait longer | `overload`, ratio and bytes (3) | 3.10, 8.31 | 2.97, 8.05 | still there |
 | | 400 downloads of 150 KB (3) | 10.7, 16.6 | 10.1, 15.8 | |
 | `sparing-creates` | `overload`, ratio and bytes (3) | 3.10, 8.31 | 3.03, 8.35 | still there |
+
+**Both deletions were wrong.** Without `try-out`, fake seeders that answer and send nothing hold all the work, and a newcomer never gets the
+collection (`tests/attackers/test_rendezvous_floods.py`). Without `stragglers`, bystanders in the judge's `crowd` kept 0.99-1.08 in five runs,
+against 1.00-1.15 with it, and relays sent 3% more. Neither was among the runs by which we had judged them.
 
 The last two should go next. They belong to [the retry budget](retry-budget.md), so the run of 400 whole downloads and the recovery at 3,000
 relays must be repeated without them.

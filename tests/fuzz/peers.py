@@ -154,7 +154,7 @@ class Puppet(Circuit):
 
     def __init__(self, stage, host, owner, uri, path, request, now, on_open, on_cell, on_close, **_) -> None:
         self.path, self.request = tuple(path), request
-        self.is_open = self.has_opened = self.closed = self.woken = False
+        self.is_open = self.has_opened = self.closed = self.woken = self.spare = False
         self.rtt, self.failed_at, self.source = 0.0, None, None
         self.on_cell, self.on_close, self._on_open, self._owner = on_cell, on_close, on_open, owner
         self.foe: Foe | None = None

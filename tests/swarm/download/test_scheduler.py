@@ -33,6 +33,14 @@ def test_a_young_connection_gets_work_for_the_rate_that_it_is_about_to_reach(con
     assert young.outstanding > 1.5 * old.outstanding
 
 
+def test_a_newcomer_gets_a_chance_when_those_that_hold_all_the_work_have_sent_nothing(connect):
+    _, scheduler = wanting(1, chunks=30)
+    hoarders = [connect(4, new=True) for _ in range(3)]
+    scheduler.assign(hoarders, NOW)
+    scheduler.assign([*hoarders, newcomer := connect(4, new=True)], NOW)
+    assert newcomer.outstanding
+
+
 def test_a_parcels_last_losses_are_reported_early(connect):
     table, scheduler = wanting(100, chunks=10)
     scheduler.assign([connection := connect(2)], NOW)

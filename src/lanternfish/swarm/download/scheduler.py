@@ -63,6 +63,7 @@ class Scheduler:
             self.awaited = []
         for connection in connections:
             self._top_up(connection, now)
+            self._try_out(connection, now)
             self._chase_stragglers(connection, now)
         if table.open and not table.picker.unstarted and not self.thrifty:
             endgame.end_game(table, connections, self.endgame_allowed, now)
@@ -114,6 +115,16 @@ class Scheduler:
         if table.has_room and (picked := picker.choose(has)) is not None:
             return table.start(picked)
         return None
+
+    def _try_out(self, connection: DownloadConnection, now: float) -> None:
+        """Gives a new connection a few chunks, even if other unproven connections hold all the work."""
+        if connection.delivered or connection.outstanding:
+            return
+        for number, partial_piece in self._table.open.items():
+            unproven = not any(other.delivered for other in partial_piece.connections)
+            if unproven and connection.peer.has >> number & 1 and not partial_piece.tainted:
+                self._table.ask(connection, partial_piece, bits.tail(partial_piece.missing, MIN_BITE), now)
+                return
 
     def _chase_stragglers(self, connection: DownloadConnection, now: float) -> None:
         for number, asked_at in connection.asked_at.items():
