@@ -51,7 +51,7 @@ RULES: dict[str, Switch] = {
     "overloaded": edit(SCHEDULER, "Scheduler._relieve", "if connection.outstanding >", "if 0 >"),
     "rarities": edit(PICKER, "Picker.has_rarities", "bool(self.in_swarm and", "bool(False and"),
     "taken": edit(UPLOAD, "UploadConnection._newly_taken", "self._watched", "False"),
-    "help": edit(ENDGAME, "end_game", "elif connection.is_proven", "elif False"),
+    "help": edit(ENDGAME, "end_game", "_help(table, connection, slowest, now)", "pass"),
     "last-gasp": constant(ENDGAME, "LAST_GASP_CONNECTIONS", 0),
     "make-way": edit(ENDGAME, "rush", "_make_way(table, connection)", "pass"),
     "rush-tail": constant(ENDGAME, "RUSH_TAIL", 0),

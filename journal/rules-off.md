@@ -83,7 +83,7 @@ are steadier. So with three or four seeds, only differences of 5% in ratio or 2%
 
 **Both deletions were wrong.** Without `try-out`, fake seeders that answer and send nothing hold all the work, and a newcomer never gets the
 collection (`tests/attackers/test_rendezvous_floods.py`). Without `stragglers`, bystanders in the judge's `crowd` kept 0.99-1.08 in five runs,
-against 1.00-1.15 with it, and relays sent 3% more. Neither was among the runs by which we had judged them.
+against a median of 1.09 with it, and relays sent 3% more. Neither was among the runs by which we had judged them.
 
 The last two should go next. They belong to [the retry budget](retry-budget.md), so the run of 400 whole downloads and the recovery at 3,000
 relays must be repeated without them.

@@ -12,6 +12,10 @@ LAST_GASP = 0.15
 LAST_GASP_CHUNKS = 4
 LAST_GASP_CONNECTIONS = 3
 
+# A new connection's rate is a guess, so it takes work only from one that has this part of that rate. If it
+# took none, it could never prove itself while a liar held all that is left.
+STALLED = 0.125
+
 # The first parcels that a player waits for are asked of several connections at once, so that hardly a chunk
 # needs repair, which takes round trips. Each connection gives this much of its time to that
 # (journal/web-page.md).
@@ -35,8 +39,10 @@ def end_game(table: RequestTable, connections: list[DownloadConnection], copies:
         if last_gasp and rank < LAST_GASP_CONNECTIONS:
             for partial_piece in table.open.values():
                 _ask_for_the_rest(table, connection, partial_piece, now)
-        elif connection.is_proven:
-            _help(table, connection, max(connections, key=DownloadConnection.finish_time), now)
+            continue
+        slowest = max(connections, key=DownloadConnection.finish_time)
+        if connection.is_proven or STALLED * connection.rate > slowest.rate:
+            _help(table, connection, slowest, now)
 
 
 def _ask_for_the_rest(
@@ -57,6 +63,7 @@ def _help(
             continue
         lead = slowest.finish_time() - connection.finish_time(1) - connection.receiver.rtt / 2
         count = int(lead / (1 / connection.rate + 1 / slowest.rate))
+        count = int(min(count, connection.max_outstanding - connection.outstanding))
         if count < 1:
             return
         if chunks := bits.tail(chunks & ~connection.asked.get(number, 0), count):
