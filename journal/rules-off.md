@@ -94,6 +94,9 @@ relays must be repeated without them.
   Only a fast download showed what it is for.
 - **Twenty seeds hide a rule that matters on one seed in ten.** `slow-fall` passed every test on the first dozen.
 - **Slow start costs a lone download 2%** on `short` (0.925, against 0.903). The bytes that it saves under overload are worth more.
+- **A rule may pass a test by the order in which connections open.** After `compare`, a liar that claims a long round trip could get all of a small
+  download first. Honest connections then had no work by which to prove themselves, and only proven ones could `help`. Now a new one may take work
+  from one that has stalled. Of twelve seeds, eleven finish in 14-17 s and one in 23, where two of eight had taken 30.
 - **A slow seeder could hold a download for good**, by claiming to be public and never saying FULL. The discount outweighed every peer that had
   not been tried, so none ever was. It happened on three seeds of ten. Now the discount counts only while a hidden seeder has been invited in the
   last minute (`compare`). With this and the changes below, `small-peak` stayed the same, and `swarms` went from 1.42 to 1.26.
