@@ -136,7 +136,7 @@ def transport(script: Script) -> None:
         if script.byte() > 200:
             sender.withdraw(lambda _: True)
         sender.nudge(loop.now)
-        receiver.send(bytes(script.byte() * 3), loop.now, urgent=script.flag())
+        receiver.send(bytes(min(script.byte() * 3, frames.MAX_UPSTREAM)), loop.now, urgent=script.flag())
         receiver.report_losses(loop.now)
 
     script.play(

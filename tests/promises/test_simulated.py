@@ -14,7 +14,7 @@ from tests.promises.storm import usual_cast
 pytestmark = pytest.mark.slow
 
 STALL_BOUND_MS = 50
-BULK_GAP_MS = 273  # among 96 circuits at 10 Mbit/s; the least that the first version reached
+BULK_GAP_MS = 273  # among 96 circuits at 10 Mbit/s; the least of seeds 1 to 3 at 79e9ced
 WIDE = 30  # relays: far more on each side than a user may enter by
 MIN_LOOKS = 100  # that see a file
 
@@ -71,6 +71,12 @@ def test_a_crowd_in_trouble_stalls_nobody_else():
         assert figures["impaired_cells_each"] >= figures["loaded_cells_each"]
     # About one gap in a hundred follows two lost cells, so a single run's 99th percentile jumps about.
     assert sum(run["impaired_gap_p99_ms"] - run["loaded_gap_p99_ms"] for run in runs) <= 0
+
+
+@pytest.mark.xfail(reason="262 against 261 ms: a known miss, in docs/promises.md")
+def test_a_crowd_in_trouble_lengthens_no_bystanders_gaps():
+    figures = crowding.measure(1)
+    assert figures["impaired_gap_p99_ms"] <= figures["loaded_gap_p99_ms"]
 
 
 def test_the_stall_bound_is_broken_by_plain_round_robin():
