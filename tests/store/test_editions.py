@@ -9,7 +9,8 @@ from random import Random
 import pytest
 
 from lab.memory_disk import MemoryDisk
-from lanternfish.manifest import PIECE
+from lanternfish.manifest import PIECE, merkle
+from lanternfish.manifest.merkle import BLOCK
 from lanternfish.store import REPLACED, STAGING, Destination, SharedPath, StoreError, saved_in
 from lanternfish.store.update import only_download_in
 from tests.store.rig import Stopped, twice
@@ -250,3 +251,12 @@ def test_going_back_and_forth_and_choosing_some_files_loses_nothing():
     assert FIRST.get(disk, "maps", files=[0]) == []
     assert list(disk.contents(FINAL)) == ["a/same"]
     assert disk.contents(FIRST.store.replaced).keys() == SECOND.files.keys() - {"a/same"}
+
+
+def test_a_file_that_only_shares_a_root_does_not_stand_in_for_the_earlier_one():
+    tape = noise(6, 2 * BLOCK)
+    disk, original, forgery = MemoryDisk(), Edition({"tape": tape}), Edition({"tape": merkle.leaves(tape)})
+    assert original.manifest.files[0].root == forgery.manifest.files[0].root
+    original.get(disk)
+    forgery.get(disk, "maps")
+    assert disk.contents(forgery.store.replaced) == {"tape": tape}

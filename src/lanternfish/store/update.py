@@ -17,8 +17,9 @@ from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store.disk import Disk, Kind, below, remove_tree, walk
+from lanternfish.store.removal import Duplicate, displace
 from lanternfish.store.saved import Holding, check_format, records_in, saved_at, saved_in
-from lanternfish.store.source import REPLACED, STAGING, StoreError, has_root
+from lanternfish.store.source import REPLACED, STAGING, StoreError
 
 _MARKER = "updating-"
 
@@ -100,7 +101,7 @@ class Update:
         """Ends the update once the new edition is saved. Returns where anything that it replaced is kept."""
         disk, root = self._disk, self._aside.parent
         if earlier := saved_at(self._aside, disk):
-            self._sort_out(earlier, {self._manifest.files[file].root for file in in_view})
+            self._sort_out(earlier, in_view)
         disk.sync(root)
         if not (kept := disk.stat(self._aside)):
             remove_tree(disk, root)
@@ -110,11 +111,13 @@ class Update:
         disk.sync(self._marker.parent)
         return self._aside if kept else None
 
-    def _sort_out(self, earlier: Holding, roots: Collection[bytes]) -> None:
+    def _sort_out(self, earlier: Holding, in_view: Collection[int]) -> None:
+        """Moves a person's additions back, and deletes the earlier files that the new edition duplicates."""
         disk = self._disk
         listed = {earlier.path_of(index): file for index, file in enumerate(earlier.manifest.files)}
         new = Holding(self._final, self._manifest, range(len(self._manifest.files)))
         files = {new.path_of(file) for file in new.files}
+        duplicates = {self._manifest.files[file][1:]: new.path_of(file) for file in in_view}
         folders = {
             folder for parent in {path.parent for path in files} for folder in (parent, *parent.parents)
         }
@@ -134,8 +137,8 @@ class Update:
                         disk.sync(home)  # what has moved out must not go with the folder, in a power cut
                     disk.remove(path)
             elif file := listed.get(path):
-                if file.root in roots and has_root(disk, path, file.size, file.root):
-                    disk.remove(path)
+                if duplicate := duplicates.get((file.size, file.root)):
+                    displace(disk, path, proof=Duplicate(file.size, file.root, duplicate))
             elif home not in folders and files.isdisjoint([home, *home.parents]):
                 self._bring_back(path, parts)
 
