@@ -5,6 +5,7 @@ their `Host`. A driver carries it out: `runtime` on a real machine, `lab` in vir
 """
 
 from lanternfish.host.bounds import TokenBucket, trim
+from lanternfish.host.coroutines import Semaphore, Signal, Task, TaskGroup
 from lanternfish.host.host import Event, Host, Job, Node, ignore
 from lanternfish.host.timers import Timer, Timers
 
@@ -13,6 +14,10 @@ __all__ = [
     "Host",
     "Job",
     "Node",
+    "Semaphore",
+    "Signal",
+    "Task",
+    "TaskGroup",
     "Timer",
     "Timers",
     "TokenBucket",

@@ -1,11 +1,12 @@
 """What a node may ask of the world, and what a driver may ask of a node."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from random import Random
 from typing import Any, Protocol, TypeVar
 
+from lanternfish.host.coroutines import OnEnd, Task, suspend
 from lanternfish.host.timers import Timer, Timers
 from lanternfish.wire import Address
 
@@ -49,6 +50,8 @@ class Host:
         self.lag = 0.0  # seconds by which the loop's turns are later than on an idle machine; likewise
         self.room = 1.0  # the part of their limits that the large tables may use: see `budget.room`
         self.has_ipv4 = True  # if not, a user can reach only the guards that have an IPv6 address
+        self.now = 0.0  # for coroutines only. Callbacks are told the time
+        self.task: Task | None = None  # the one that is taking a step
         self._memory = dict(memory or {})
 
     def unix_time(self, now: float) -> float:
@@ -69,6 +72,45 @@ class Host:
         failed: Callable[[Exception, float], object] | None = None,
     ) -> None:
         self.jobs.append(Job(queue, work, done, failed))
+
+    def spawn(self, coroutine: Coroutine[Any, Any, Any], on_end: OnEnd | None = None) -> Task:
+        return Task(self, coroutine, on_end)
+
+    def current_task(self) -> Task:
+        assert self.task, "only a coroutine can wait"
+        return self.task
+
+    async def sleep(self, seconds: float) -> None:
+        deadline = self.now + seconds
+        while self.now < deadline:
+            await suspend(deadline)
+
+    async def job(self, queue: str, work: Callable[[], T], undo: Callable[[T], object] = ignore) -> T:
+        """Like `run`, for a coroutine: returns or raises what `work` does.
+
+        If the coroutine is cancelled meanwhile, work that has not begun is skipped. Otherwise `undo` is given
+        the result, on the same queue and before any later job, so that it can release what `work` acquired.
+        """
+        task = self.current_task()
+        results: list[T] = []
+        endings: list[Exception | None] = []
+        abandoned = False
+
+        def end(error: Exception | None, now: float) -> None:
+            endings.append(error)
+            task.wake()
+
+        self.run(queue, lambda: None if abandoned else results.append(work()), end, end)
+        try:
+            while not endings:
+                await suspend()
+        except BaseException:
+            abandoned = True
+            self.run(queue, lambda: results and undo(results[0]), ignore, ignore)
+            raise
+        if endings[0]:
+            raise endings[0]
+        return results[0]
 
     def report(self, event: str, **fields: object) -> None:
         """Reports an event to whoever runs the node. The fields must suit JSON."""
