@@ -40,11 +40,16 @@ def mirrored():
     return disk, copies
 
 
+def drop(copies):
+    copies.withdraw(MAPS.uri)
+    copies.erase(MAPS.uri)
+
+
 def test_its_own_copy_is_found_even_when_unlisted_and_leaves_nothing_behind():
     disk, copies = mirrored()
     [(uri, copy)] = copies.scan({}).items()
     assert (uri, copy.whole, copy.ours) == (MAPS.uri, True, True) and copy.size > 40_012
-    copies.erase(MAPS.uri)
+    drop(copies)
     assert not disk.stat(PLACE) and not disk.contents(FOLDER)
 
 
@@ -56,9 +61,30 @@ def test_a_copy_that_was_there_first_or_is_another_mirrors_is_counted_and_never_
         copies = Copies(disk, FOLDER, OTHER_CATALOGUE)
         copies.claim(MAPS.uri).close()
         assert not copies.scan({MAPS.uri: 1})[MAPS.uri].ours and not copies.scan({})
-        with pytest.raises(OSError):
-            copies.erase(MAPS.uri)
+        with pytest.raises(StoreError):
+            drop(copies)
         assert disk.contents(PLACE / MAPS.name) == MAPS.files
+
+
+@pytest.mark.parametrize("withdrawn", [False, True])
+@pytest.mark.parametrize("keep", [False, True])
+def test_a_copy_that_another_mirror_has_come_to_serve_is_never_deleted(keep, withdrawn):
+    disk, copies = mirrored()
+    if withdrawn:
+        copies.withdraw(MAPS.uri)
+    Copies(disk, FOLDER, OTHER_CATALOGUE).claim(MAPS.uri, keep=keep).close()
+    with pytest.raises(StoreError):
+        copies.erase(MAPS.uri) if withdrawn else drop(copies)
+    assert not copies.scan({})[MAPS.uri].ours
+    assert disk.contents(PLACE / MAPS.name) == MAPS.files
+
+
+def test_a_copy_that_was_withdrawn_when_the_power_failed_comes_back():
+    disk, copies = mirrored()
+    copies.withdraw(MAPS.uri)
+    disk.cut_power(Random(0))
+    assert copies.scan({})[MAPS.uri].ours
+    assert disk.contents(PLACE / MAPS.name) == MAPS.files
 
 
 @pytest.mark.parametrize("edit", [b"rewritten", b"x" * 40_000], ids=["resized", "in place"])
@@ -66,7 +92,7 @@ def test_what_a_person_added_or_rewrote_stays(edit):
     disk, copies = mirrored()
     theirs = {"notes.txt": b"mine", next(iter(MAPS.files)): edit}
     disk.put(PLACE / MAPS.name, theirs)
-    copies.erase(MAPS.uri)
+    drop(copies)
     assert disk.contents(PLACE / MAPS.name) == theirs
 
 
@@ -74,7 +100,7 @@ def test_a_copy_that_another_command_is_using_is_left_whole():
     disk, copies = mirrored()
     other = Destination(MAPS.uri, PLACE, disk=disk)
     with pytest.raises((OSError, StoreError)):
-        copies.erase(MAPS.uri)
+        drop(copies)
     assert copies.scan({})[MAPS.uri].ours
     other.close()
     assert disk.contents(PLACE / MAPS.name) == MAPS.files
@@ -92,7 +118,7 @@ def test_after_a_power_cut_a_copy_is_whole_or_gone(seed):
 
         disk.before = cut
         try:
-            copies.erase(MAPS.uri)
+            drop(copies)
             return
         except PowerCut:
             disk.before = None
@@ -100,4 +126,4 @@ def test_after_a_power_cut_a_copy_is_whole_or_gone(seed):
         if copies.scan({}):
             assert disk.contents(PLACE / MAPS.name) == MAPS.files
         else:
-            assert not disk.stat(PLACE)
+            assert not disk.stat(PLACE) and disk.names(FOLDER) == [".mirror"]

@@ -1,14 +1,17 @@
 """The collections in a mirror's folder, and which of them the mirror may delete. Every call blocks.
 
     DIR/ID/NAME                        a copy, which is a download like any other
-    DIR/.mirror/CATALOGUE-ID           this mirror made DIR/ID
-    DIR/.mirror/CATALOGUE-ID.leaving   and has begun to delete it
+    DIR/ID.withdrawn/NAME              the same copy, while the mirror looks for another seeder that has it
+    DIR/.mirror/CATALOGUE-ID           this mirror made DIR/ID, and may delete it
+    DIR/.mirror/CATALOGUE-ID.keep      this mirror serves DIR/ID and may not delete it, so no other may either
+    DIR/.mirror/CATALOGUE-ID.leaving   another seeder has proved the collection, and deleting has begun
 
-The mark is made before the folder and removed after it, so no crash loses track of a copy. A folder that was
-there first never gets one.
+The mark is made before the folder and removed after it, so no crash loses track of a copy.
+
+A copy changes its name before another seeder is sought. Any program that was serving those very files then
+fails to read them, and so cannot pass for a second copy.
 """
 
-import contextlib
 import hashlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -17,10 +20,14 @@ from pathlib import Path
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.subscriber import place_for
 from lanternfish.manifest import Manifest, ShareUri
-from lanternfish.store import STAGING, Destination, Disk, Holding, Kind, below, staging_name, walk
+from lanternfish.store import STAGING, Destination, Disk, Holding, Kind, StoreError, below, staging_name, walk
 from lanternfish.store.disk import remove_tree
-from lanternfish.store.saved import records_in
-from lanternfish.store.source import has_root
+from lanternfish.store.removal import Witnessed, displace
+from lanternfish.store.saved import Record, records_in
+
+WITHDRAWN = ".withdrawn"
+_KEEP = ".keep"
+_LEAVING = ".leaving"
 
 BLOCK = 4096  # what a file system may waste on each file
 RECORDS = 64 << 10  # a download's folders and its empty ledger
@@ -33,12 +40,16 @@ def footprint(uri: ShareUri, files: int, size: int) -> int:
 
 @dataclass(frozen=True, slots=True)
 class Copy:
+    """One collection in a mirror's folder."""
+
     size: int  # once it is whole
     whole: bool
-    ours: bool
+    ours: bool  # whether this mirror may delete it
 
 
 class Copies:
+    """One catalogue's view of a mirror's folder, which it may share with the mirrors of other catalogues."""
+
     def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri) -> None:
         self._disk = disk
         self._folder = folder
@@ -48,72 +59,97 @@ class Copies:
     def place(self, uri: ShareUri) -> Path:
         return place_for(uri, self._folder)
 
-    def claim(self, uri: ShareUri, earlier: Callable[[str], Holding | None] | None = None) -> Destination:
+    def claim(
+        self, uri: ShareUri, earlier: Callable[[str], Holding | None] | None = None, *, keep: bool = False
+    ) -> Destination:
+        """Opens a copy for fetching and seeding. With `keep`, a new copy is one that no mirror may delete."""
         disk, place = self._disk, self.place(uri)
-        if disk.stat(self._leaving(place)):
-            self._finish(place)
-        if not disk.stat(place):
+        self._recover(place)
+        if not disk.stat(self._mark(place)):
             for folder in [*reversed(self._marks.parents), self._marks]:
                 if not disk.stat(disk.resolve(folder)):
                     disk.make_folder(folder)
-            disk.write(self._mark(place), 0, b"", 0)
-            for path in self._mark(place), self._marks, disk.resolve(self._folder):
+            mark = self._mark(place, _KEEP if keep or disk.stat(place) else "")
+            if not disk.stat(mark):
+                disk.write(mark, 0, b"", 0)
+            for path in mark, self._marks, disk.resolve(self._folder):
                 disk.sync(path)
         return Destination(uri, place, disk=disk, earlier=earlier)
 
     def scan(self, offered: Mapping[ShareUri, int]) -> dict[ShareUri, Copy]:
         """Finds our copies, and anybody's of what is offered, unless they are empty.
 
-        It also finishes deletions.
+        It also finishes deletions, and puts back copies that were withdrawn when the mirror last stopped.
         """
         disk, found = self._disk, {}
         listed = {self.place(uri): uri for uri in offered}
+        marks = self._marks_by_place()
         for name in disk.names(self._folder) if disk.stat(self._folder) else []:
-            place = self._folder / name
-            if disk.stat(self._leaving(place)):
-                self._finish(place)
-                continue
-            ours = bool(disk.stat(self._mark(place)))
+            place = self._folder / name.removesuffix(WITHDRAWN)
+            marked = marks.get(place.name, [])
+            if self._mark(place) in marked or self._mark(place, _LEAVING) in marked:
+                self._recover(place)
             if uri := listed.get(place):
                 size = offered[uri]
-            elif ours and (manifest := self._manifest(place)):
+            elif self._mark(place) in marked and (manifest := self._manifest(place)):
                 uri, size = manifest.uri, footprint(manifest.uri, len(manifest.files), manifest.total_bytes)
             else:
                 continue
             staging = place / STAGING / staging_name(uri)
             contents = walk(disk, place, STAGING), walk(disk, staging / "draft")
             if any(entry.kind is Kind.FILE for entries in contents for _, entry in entries):
-                found[uri] = Copy(size, bool(disk.stat(staging / "saved")), ours)
+                found[uri] = Copy(size, bool(disk.stat(staging / "saved")), marked == [self._mark(place)])
         return found
 
-    def manifest(self, uri: ShareUri) -> Manifest | None:
-        return self._manifest(self.place(uri))
+    def withdraw(self, uri: ShareUri) -> Manifest:
+        """Puts a copy out of every seeder's reach, until `put_back` or `erase`. Returns its manifest.
+
+        Raises, having changed nothing, if the copy is not ours or another command is using it.
+        """
+        disk, place = self._disk, self.place(uri)
+        self._require_ours(place)
+        if not (manifest := self._manifest(place)):
+            raise StoreError("it has no list of files to check another copy against")
+        Destination(uri, place, disk=disk, begin=False).close()
+        disk.rename(place, _withdrawn(place))
+        disk.sync(disk.resolve(self._folder))
+        return manifest
+
+    def put_back(self, uri: ShareUri) -> None:
+        self._recover(self.place(uri))
 
     def erase(self, uri: ShareUri) -> None:
-        """Deletes a copy.
+        """Deletes a withdrawn copy. The caller must have had every piece of it from another seeder since."""
+        disk, place = self._disk, self.place(uri)
+        self._require_ours(place)
+        if not disk.stat(_withdrawn(place)):
+            raise StoreError("another command has begun to use it")
+        disk.rename(self._mark(place), self._mark(place, _LEAVING))
+        disk.sync(self._marks)
+        self._recover(place)
 
-        Raises, having deleted nothing, if it is not ours or another command is using it.
-        """
-        place = self.place(uri)
-        Destination(uri, place, disk=self._disk, begin=False).close()
-        self._disk.rename(self._mark(place), self._leaving(place))
-        self._disk.sync(self._marks)
-        self._finish(place)
-
-    def _finish(self, place: Path) -> None:
-        disk = self._disk
-        if manifest := self._manifest(place):
-            files = range(len(manifest.files))
-            with contextlib.closing(Destination(manifest.uri, place, disk=disk, begin=False)):  # for its lock
-                self._remove_files(Holding(below(place, manifest.name), manifest, files))
-                disk.sync(place)
-        for record in records_in(place, disk):
-            if record.path.name.startswith(place.name):
+    def _recover(self, place: Path) -> None:
+        """Finishes deleting a withdrawn copy if that has begun, and gives what is left its name back."""
+        disk, withdrawn, leaving = self._disk, _withdrawn(place), self._mark(place, _LEAVING)
+        if disk.stat(leaving):
+            if manifest := self._manifest(withdrawn):
+                files = range(len(manifest.files))
+                self._remove_files(Holding(below(withdrawn, manifest.name), manifest, files))
+                disk.sync(withdrawn)
+            for record in self._records(withdrawn):
                 remove_tree(disk, record.path)
-        self._remove_if_empty(place / STAGING)
-        self._remove_if_empty(place)
-        disk.sync(disk.resolve(self._folder))
-        disk.remove(self._leaving(place))
+            self._remove_if_empty(withdrawn / STAGING)
+            self._remove_if_empty(withdrawn)
+        if disk.stat(withdrawn):
+            if not disk.stat(place):
+                disk.rename(withdrawn, place)
+            elif disk.stat(self._mark(place)):
+                disk.remove(self._mark(place))  # somebody else has made a new copy under that name
+            disk.sync(disk.resolve(self._folder))
+        if disk.stat(leaving):
+            disk.sync(disk.resolve(self._folder))
+            disk.remove(leaving)
+            disk.sync(self._marks)
 
     def _remove_files(self, holding: Holding) -> None:
         """Removes a copy's files, but not what a person has added or changed.
@@ -123,21 +159,35 @@ class Copies:
         files = {holding.path_of(file): holding.manifest.files[file] for file in holding.files}
         for parts, entry in reversed(list(walk(self._disk, holding.path))):
             path = holding.path.joinpath(*parts)
-            if (file := files.get(path)) and has_root(self._disk, path, file.size, file.root):
-                self._disk.remove(path)
-            elif entry.kind is Kind.FOLDER:
+            if entry.kind is Kind.FOLDER:
                 self._remove_if_empty(path)
+            elif file := files.get(path):
+                displace(self._disk, path, proof=Witnessed(file.size, file.root))
 
     def _remove_if_empty(self, folder: Path) -> None:
         if self._disk.stat(folder) and not self._disk.names(folder):
             self._disk.remove(folder)
 
+    def _records(self, place: Path) -> list[Record]:
+        return [each for each in records_in(place, self._disk) if each.path.name.startswith(place.stem)]
+
     def _manifest(self, place: Path) -> Manifest | None:
-        records = (each for each in records_in(place, self._disk) if each.path.name.startswith(place.name))
-        return next((record.manifest() for record in records), None)
+        return next((record.manifest() for record in self._records(place)), None)
 
-    def _mark(self, place: Path) -> Path:
-        return self._marks / f"{self.name}-{place.name}"
+    def _mark(self, place: Path, suffix: str = "") -> Path:
+        return self._marks / f"{self.name}-{place.name}{suffix}"
 
-    def _leaving(self, place: Path) -> Path:
-        return self._marks / f"{self.name}-{place.name}.leaving"
+    def _marks_by_place(self) -> dict[str, list[Path]]:
+        """Every mirror's marks, by the name of the copy's folder."""
+        marks: dict[str, list[Path]] = {}
+        for name in self._disk.names(self._marks) if self._disk.stat(self._marks) else []:
+            marks.setdefault(Path(name).stem.partition("-")[2], []).append(self._marks / name)
+        return marks
+
+    def _require_ours(self, place: Path) -> None:
+        if self._marks_by_place().get(place.name) != [self._mark(place)]:
+            raise StoreError("this mirror did not make it, or another mirror serves it too")
+
+
+def _withdrawn(place: Path) -> Path:
+    return place.with_suffix(WITHDRAWN)

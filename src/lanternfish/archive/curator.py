@@ -1,7 +1,7 @@
 """Keeps a mirror within its disk: once a period it surveys the ring, asks the policy, and makes room.
 
 It acts by its own clock, and on the ring's old and blurred figures, so no fetch can be traced to one reader.
-A copy is withdrawn first, and deleted only when another seeder has then served a sample of it. So of two
+A copy is withdrawn first, and deleted only when another seeder has then served every piece of it. So of two
 mirrors that give up one collection together, neither relies on the other's copy.
 """
 
@@ -17,12 +17,13 @@ from lanternfish.archive.mirror_policy import Estimate, Policy
 from lanternfish.archive.order import QUEUE
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.directory import Side
+from lanternfish.host import ignore
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import Survey
 from lanternfish.rendezvous.messages import Tally
 from lanternfish.store import StoreError
-from lanternfish.swarm.download import Witness
+from lanternfish.swarm.download import Witness, store_queue
 
 RETRY = 10.0  # after a survey that nobody answered, or a disk that could not be read
 KEEP_FOR = 6  # periods before we try again to give up a copy that we could not
@@ -78,6 +79,9 @@ class Curator:
         self._timer.cancel()
         if self._step:
             self._step.close(now)
+        if self._to_drop:
+            uri = self._to_drop[0]
+            self._host.run(store_queue(uri), partial(self._copies.put_back, uri), ignore, ignore)
 
     def _begin(self, now: float) -> None:
         self._began_at = now
@@ -134,18 +138,15 @@ class Curator:
     def _drop_next(self, now: float) -> None:
         self._instruct(now)
         if self._to_drop:
-            self._run(partial(self._copies.manifest, self._to_drop[0]), self._seek_witness, self._keep)
+            self._run(partial(self._copies.withdraw, self._to_drop[0]), self._seek_witness, self._keep)
         else:
             assert self._began_at is not None
             self._timer.set(max(now, self._began_at + self._period))
             self.has_chosen = True
             self._report_holdings()
 
-    def _seek_witness(self, manifest: Manifest | None, now: float) -> None:
-        if manifest:
-            self._step = self._user.witness(manifest, now, self._on_verdict)
-        else:
-            self._keep("it has no list of files to check another copy against", now)
+    def _seek_witness(self, manifest: Manifest, now: float) -> None:
+        self._step = self._user.witness(manifest, now, self._on_verdict)
 
     def _on_verdict(self, proven: bool, now: float) -> None:
         self._step = None
@@ -162,6 +163,11 @@ class Curator:
         self._drop_next(now)
 
     def _keep(self, cause: str, now: float) -> None:
+        # If the copy cannot be put back now, the next claim or scan does it.
+        kept = partial(self._on_kept, cause)
+        self._run(partial(self._copies.put_back, self._to_drop[0]), kept, kept)
+
+    def _on_kept(self, cause: str, _: object, now: float) -> None:
         uri = self._to_drop.pop(0)
         self._kept_until[uri] = now + KEEP_FOR * self._period
         message = f"Kept the copy in {self._copies.place(uri)}, though its room is wanted: {cause}."
@@ -211,4 +217,5 @@ class Curator:
             if not self._closed:
                 failed(str(error), now)
 
-        self._host.run(QUEUE, work, on_done, on_error)  # so no copy is claimed meanwhile
+        # A scan must not overlap a claim, and a copy may be moved only once its download has let go of it.
+        self._host.run(store_queue(self._to_drop[0]) if self._to_drop else QUEUE, work, on_done, on_error)

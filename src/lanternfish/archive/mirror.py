@@ -16,12 +16,11 @@ from lanternfish.archive.editions import Editions
 from lanternfish.archive.order import Order
 from lanternfish.archive.pointer import CatalogueUri, Pointer, time_of
 from lanternfish.archive.publisher import CataloguePublisher
-from lanternfish.archive.subscriber import Subscriber, place_for
+from lanternfish.archive.subscriber import Subscriber
 from lanternfish.archive.subscriptions import Subscriptions
 from lanternfish.host import ignore
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
-from lanternfish.store import Destination
 
 AT_ONCE = 3
 STALL_TIMEOUT = 60.0  # a download that receives nothing for this long gives up its turn
@@ -47,7 +46,6 @@ class CatalogueMirror:
         self._user = user
         self._uri = uri
         self._disk = subscriptions.disk
-        self._folder = folder
         self._items: dict[ShareUri, Item] = {}
         self._wanted: dict[ShareUri, None] = {}
         self._copies = Copies(self._disk, folder, uri)
@@ -144,11 +142,9 @@ class CatalogueMirror:
             self._report("mirrored", f"{what} is saved, and is being seeded.")
 
     def _order(self, uri: ShareUri, now: float) -> Order:
-        earlier = self._editions.latest
-        claim = partial(Destination, uri, place_for(uri, self._folder), disk=self._disk, earlier=earlier)
-        largest = None
-        if self._curator:  # it has set aside only the room that the catalogue says is needed
-            claim, largest = partial(self._copies.claim, uri, earlier), self._items[uri].bytes
+        claim = partial(self._copies.claim, uri, self._editions.latest, keep=not self._curator)
+        # A curator has reserved only the room that the catalogue says is needed.
+        largest = self._items[uri].bytes if self._curator else None
         on_end = partial(self._on_end, uri)
         return Order(self._user, uri, claim, now, on_end, seed=True, public=self.public, largest=largest)
 

@@ -12,7 +12,7 @@ from lanternfish.link import Links
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.onion import Circuits, SeedGuards
 from lanternfish.rendezvous.client import PreemptiveCircuits
-from lanternfish.rendezvous.service import Listener
+from lanternfish.rendezvous.service import Listener, seeder_keys_of
 from lanternfish.store import Destination, Source
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import (
@@ -134,7 +134,8 @@ class UserNode:
     def witness(self, manifest: Manifest, now: float, on_verdict: Callable[[bool, float], object]) -> Witness:
         circuits = self.circuits(Side.DOWNLOAD)
         new_pool = partial(ConnectionPool, self.host, circuits, self.directory_client, manifest.uri)
-        return Witness(self.host, manifest, new_pool, self._throttle, now, on_verdict)
+        is_own_key = partial(self._is_own_key, manifest.uri)
+        return Witness(self.host, manifest, new_pool, self._throttle, now, is_own_key, on_verdict)
 
     def on_demand(self, uri: ShareUri, now: float, on_news: Callable[[float], object]) -> OnDemand:
         new_pool = partial(
@@ -169,6 +170,14 @@ class UserNode:
         sides = self._sides or self._circuits
         return [relay for side in sides for relay in self._circuits[side].paths.guards(now)]
 
+    def _seeder_secret(self, slot: int) -> bytes:
+        return self.host.secret(f"{SECRET} {slot}" if slot else SECRET)
+
+    def _is_own_key(self, uri: ShareUri, key: bytes) -> bool:
+        """Whether a seeder is this node, or another process that uses the same home."""
+        slots = [0, *(slot for _, slot in self._listeners)]
+        return any(key in seeder_keys_of(self._seeder_secret(slot), uri) for slot in slots)
+
     def _seed(
         self,
         source: Source,
@@ -185,7 +194,7 @@ class UserNode:
         if other:
             other.close(now)
         if (public, slot) not in self._listeners:
-            secret = self.host.secret(f"{SECRET} {slot}" if slot else SECRET)
+            secret = self._seeder_secret(slot)
             circuits = self.circuits(Side.SEED)
             self._listeners[public, slot] = Listener(
                 self.host, circuits, self.directory_client, secret, public

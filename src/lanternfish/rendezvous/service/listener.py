@@ -27,6 +27,16 @@ MAX_JOINS = 1024  # circuits still on their way to a rendezvous point; further i
 Admit = Callable[[bytes, float], bytes | None]
 
 
+def _secret_for(secret: bytes, public: bool) -> bytes:
+    """The keys differ, so that whoever saw a public seeder's address cannot recognise it once hidden."""
+    return derive(secret, b"public" if public else b"hidden")
+
+
+def seeder_keys_of(secret: bytes, uri: ShareUri) -> list[bytes]:
+    """The keys under which a listener with this secret offers a collection, hidden or in public."""
+    return [SeederKeys(_secret_for(secret, public), uri).key for public in (False, True)]
+
+
 class Listener:
     def __init__(
         self, host: Host, circuits: Circuits, directory_client: DirectoryClient, secret: bytes, public: bool
@@ -34,9 +44,7 @@ class Listener:
         self._host = host
         self._circuits = circuits
         self._directory_client = directory_client
-        # The keys differ, so that whoever saw a public seeder's address cannot recognise it when it is
-        # hidden.
-        self._secret = derive(secret, b"public" if public else b"hidden")
+        self._secret = _secret_for(secret, public)
         self._public = public
         self._announcer = Announcer(host, circuits, directory_client, public)
         self._offers: dict[bytes, Offer] = {}  # by label

@@ -1,6 +1,7 @@
-"""Finds out whether somebody else really has a collection, by fetching a few pieces drawn at random.
+"""Finds out whether one other seeder has a whole collection, by fetching every piece and storing none.
 
-Anybody with the share URI can forge descriptors and greetings, but not pieces.
+Anybody with the share URI can forge descriptors and greetings, but not pieces. A sample would not do: an
+honest seeder claims a piece until it fails to read it, and one lost file may be a single piece in thousands.
 """
 
 from collections.abc import Callable
@@ -8,18 +9,21 @@ from collections.abc import Callable
 from lanternfish.host import Host, ignore
 from lanternfish.manifest import Manifest
 from lanternfish.swarm import bits
+from lanternfish.swarm.download.connection import PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.fetch import Fetch
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.messages import manifest_parts
 
-SAMPLE = 16  # pieces, or 4 MB at most. A liar who has half of them passes once in 65,000 tries
+# A seeder fails once it is PATIENCE behind MIN_RATE, so one that trickles cannot drag the proof out.
 PATIENCE = 120.0
+MIN_RATE = 20_000
+MAX_SEEDERS_TRIED = 4  # when this many have failed, the verdict is that nobody has the collection
 REVIEW_INTERVAL = 0.5
 
 
 class Witness:
-    """Calls `on_verdict` once: with True if the sample has arrived, and a peer claims every piece."""
+    """Calls `on_verdict` once: with True if a single seeder, not one of our own, has served every piece."""
 
     def __init__(
         self,
@@ -28,39 +32,76 @@ class Witness:
         new_pool: Callable[[PoolOwner, float], ConnectionPool],
         throttle: Throttle,
         now: float,
+        is_own_key: Callable[[bytes], bool],
         on_verdict: Callable[[bool, float], object],
     ) -> None:
-        uri, count = manifest.uri, manifest.piece_count
+        self._host = host
+        self._manifest = manifest
+        self._new_pool = new_pool
+        self._throttle = throttle
+        self._is_own_key = is_own_key
         self._on_verdict = on_verdict
-        self._everything = bits.first(manifest_parts(uri) + count)
-        self._missing = bits.of(host.random.sample(range(count), min(SAMPLE, count)))
-        self._deadline = now + PATIENCE
-        self._fetch = Fetch(
-            host,
-            uri,
-            new_pool,
-            throttle,
-            now,
-            seeding=False,
-            on_manifest=ignore,
-            on_piece=self._on_piece,
-        )
-        self._fetch.want(manifest, self._missing, now)
+        self._everything = bits.first(manifest_parts(manifest.uri) + manifest.piece_count)
+        self._tried: list[bytes] = []  # seeders' keys
+        self._begin_attempt(now)
         self._timer = host.timer(self._review, now)
 
     def close(self, now: float) -> None:
         self._timer.cancel()
         self._fetch.close(now)
 
+    def _begin_attempt(self, now: float) -> None:
+        """Starts afresh, so that nothing which one seeder sent is credited to the next."""
+        self._seeder: PeerState | None = None
+        self._missing = bits.first(self._manifest.piece_count)
+        self._deadline = now + PATIENCE
+        self._fetch = Fetch(
+            self._host,
+            self._manifest.uri,
+            self._new_pool,
+            self._throttle,
+            now,
+            seeding=False,
+            on_manifest=ignore,
+            on_piece=self._on_piece,
+        )
+        self._fetch.be_thrifty()
+
+    def _choose_seeder(self, now: float) -> None:
+        candidates = [
+            peer
+            for peer in self._fetch.pool.peers
+            if self._claims_everything(peer)
+            and peer.descriptor.key not in self._tried
+            and not self._is_own_key(peer.descriptor.key)
+        ]
+        if candidates:
+            self._seeder = self._fetch.table.only = self._host.random.choice(candidates)
+            self._tried.append(self._seeder.descriptor.key)
+            self._deadline = now + PATIENCE
+            self._fetch.want(self._manifest, self._missing, now)
+
+    def _claims_everything(self, peer: PeerState) -> bool:
+        return peer.has & self._everything == self._everything
+
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
         self._missing &= ~(1 << piece)
+        self._deadline = min(self._deadline + len(parcel) / MIN_RATE, now + PATIENCE)
         self._fetch.table.finish()
 
     def _review(self, now: float) -> None:
-        whole = any(peer.has & self._everything == self._everything for peer in self._fetch.pool.peers)
-        proven = whole and not self._missing
-        if proven or now > self._deadline:
-            self.close(now)
-            self._on_verdict(proven, now)
-        else:
-            self._timer.set(now + REVIEW_INTERVAL)
+        self._timer.set(now + REVIEW_INTERVAL)
+        if not self._seeder:
+            if now > self._deadline or len(self._tried) >= MAX_SEEDERS_TRIED:
+                self._conclude(False, now)
+            else:
+                self._choose_seeder(now)
+        elif now > self._deadline or (self._seeder.connections and not self._claims_everything(self._seeder)):
+            self._fetch.close(now)
+            self._begin_attempt(now)
+        elif not self._missing:
+            self._conclude(True, now)
+
+    def _conclude(self, proven: bool, now: float) -> None:
+        self.close(now)
+        self._on_verdict(proven, now)

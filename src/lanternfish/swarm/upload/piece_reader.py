@@ -66,6 +66,10 @@ class PieceReader:
         if not self._rechecking:
             self._recheck_next(now)
 
+    def clear_cache(self) -> None:
+        for key in [key for key in self._cache if key[0] == self._hash]:
+            del self._cache[key]
+
     def at_hand(self, number: int) -> bytes | None:
         if number < self.parts:
             return self._source.manifest.encoded[number * MAX_PARCEL : (number + 1) * MAX_PARCEL]

@@ -252,6 +252,10 @@ class Seeding:
             on_introduction=self._offer.introduce,
             on_close=self._on_close,
         )
+        if all(other.token != connection.token for other in self._connections):
+            # A mirror may delete its copy on the strength of what it is served, so whatever a downloader gets
+            # must have been on our disk since it arrived.
+            self._piece_reader.clear_cache()
         self._connections.append(connection)
         self._seeder.add(connection, now)
 

@@ -1,0 +1,88 @@
+"""A mirror that is given less room deletes a copy only if one other seeder has all of it."""
+
+import pytest
+
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import SHARED, Original, World
+from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.mirror import CatalogueMirror
+from lanternfish.archive.subscriber import place_for
+from lanternfish.manifest import PIECE
+from lanternfish.store import SharedPath
+from lanternfish.swarm.download import witness
+from tests.archive.test_catalogues import HOME, URI, Person, signed
+
+VOICES = Original.make("voices", [40 * PIECE, 1000])
+TAPE, TRANSCRIPT = VOICES.files
+COPY = place_for(VOICES.uri, HOME) / VOICES.name
+
+
+@pytest.fixture
+def world(monkeypatch):
+    monkeypatch.setattr(witness, "PATIENCE", 30)
+    return World(1, ROUGH_WITHOUT_JITTER, relays=10)
+
+
+def start_mirror(keeper, disk, also=lambda user, now: None):
+    def begin(user, now):
+        also(user, now)
+        return CatalogueMirror(user, URI, keeper.subscriptions, HOME, now, public=True, disk=disk)
+
+    keeper.start(begin)
+
+
+@pytest.fixture
+def keeper(world):
+    """Holds the only copy."""
+    origin, keeper = world.seeder(VOICES, public=True), Person(world)
+    item = Item(VOICES.name, str(VOICES.uri), 2, 40 * PIECE + 1000)
+    Person(world).announce(*signed(100, Catalogue("Harbour", "The Trust", (item,))))
+    start_mirror(keeper, 1000 * PIECE)
+    world.sim.run_until(lambda: keeper.has(VOICES), 200)
+    origin.machine.kill()
+    return keeper
+
+
+def keeps_its_copy(keeper, **options):
+    start_mirror(keeper, PIECE, **options)
+    reported = keeper.machine.reported
+    keeper.world.sim.run_until(lambda: reported("kept") or reported("released"), 300)
+    return keeper.has(VOICES)
+
+
+def test_a_whole_copy_elsewhere_lets_it_go(world, keeper):
+    world.seeder(VOICES, public=True)
+    assert not keeps_its_copy(keeper)
+    assert not keeper.disk.stat(COPY.parent)
+
+
+def test_a_seeder_that_has_lost_one_small_file_is_no_witness(world, keeper):
+    world.seeder(VOICES, public=True).disk.remove(SHARED / VOICES.name / TRANSCRIPT)
+    assert keeps_its_copy(keeper)
+
+
+def test_a_seeder_that_has_a_lost_file_in_its_cache_is_no_witness(world, keeper):
+    seeder = world.seeder(VOICES, public=True)
+    keeper.machine.kill()
+    reader = world.downloader(VOICES)
+    world.sim.run_until(lambda: reader.saved_at, 200)
+    seeder.disk.remove(SHARED / VOICES.name / TRANSCRIPT)
+    assert keeps_its_copy(keeper)
+
+
+def test_seeders_that_each_have_one_rotten_piece_are_no_witnesses(world, keeper):
+    for piece in 7, 31:
+        world.seeder(VOICES, public=True).disk.rot(SHARED / VOICES.name / TAPE, piece * PIECE)
+    assert keeps_its_copy(keeper)
+
+
+def test_the_mirrors_own_node_is_no_witness(keeper):
+    keeper.disk.put(SHARED / VOICES.name, VOICES.files)
+    source = SharedPath.open(SHARED / VOICES.name, disk=keeper.disk)
+    assert keeps_its_copy(keeper, also=lambda user, now: user.share(source, now, public=True))
+
+
+def test_another_node_that_serves_the_very_same_files_is_no_witness(world, keeper):
+    source = SharedPath.open(COPY, disk=keeper.disk)
+    Person(world).start(lambda user, now: user.share(source, now, public=True))
+    assert keeps_its_copy(keeper)
