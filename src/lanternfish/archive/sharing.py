@@ -41,16 +41,26 @@ class Offering:
 
 
 def rules_for(path: Path, cache: Path, asked: Rules = AS_BEFORE) -> Rules:
-    return asked.over(recall_rules(LOCAL, cache, LOCAL.resolve(path)) or AS_BEFORE)
+    try:
+        return asked.over(recall_rules(LOCAL, cache, LOCAL.resolve(path)) or AS_BEFORE)
+    except StoreError:
+        if asked.exclude is None:
+            raise
+        return asked  # it replaces the exclusions that were lost, and the other choices default to safety
+
+
+def unless_recorded(path: Path, cache: Path, rules: Rules) -> Rules:
+    """A transfer's own copy of its rules may be out of date, so it counts only if the record has gone."""
+    return AS_BEFORE if recall_rules(LOCAL, cache, LOCAL.resolve(path)) else rules
 
 
 def resume(path: Path, cache: Path, uri: str, public: bool, rules: Rules = AS_BEFORE) -> Offering:
     """Resumes the link that was being served, whatever has happened to the files or their disk."""
     given = _given(path, cache)
     shared_path = next((one.shared_path for one in given if str(one.shared_path.manifest.uri) == uri), None)
-    if shared_path is None:
+    if shared_path is None or _has_excluded(shared_path.manifest, rules_for(path, cache, rules)):
         return offer(path, cache, public, rules)
-    rules = rules_for(path, cache)
+    rules = rules_for(path, cache, rules)
     remarks = filter(None, [_additions(shared_path, rules), _exposure(shared_path.manifest, rules)])
     return _offering(shared_path, given, cache, public, " ".join(remarks) or None)
 
@@ -60,6 +70,7 @@ def offer(path: Path, cache: Path, public: bool, rules: Rules = AS_BEFORE) -> Of
 
     A link with a file that is now excluded is forgotten, since its owner wants that file kept in.
     """
+    is_new_choice = rules != AS_BEFORE
     given, rules = _given(path, cache), rules_for(path, cache, rules)
     last = given[0] if given else None
     given = [one for one in given if not _has_excluded(one.shared_path.manifest, rules)]
@@ -72,7 +83,8 @@ def offer(path: Path, cache: Path, public: bool, rules: Rules = AS_BEFORE) -> Of
             notice = f"It is shared as it was before, since {error}."
             return _offering(last.shared_path, given, cache, public, notice)
         raise
-    remember_rules(LOCAL, cache, shared_path.path, rules)
+    if is_new_choice:
+        remember_rules(cache, shared_path.path, rules)
     offering = _offering(shared_path, given, cache, public, None)
     manifest, earlier = shared_path.manifest, [one.shared_path.manifest for one in offering.earlier]
     remarks = []

@@ -107,16 +107,17 @@ class Publication(Transfer):
         last = known and known.catalogue
         if not (title := asked.name or (last and last.title)):
             raise Refused("A new catalogue needs a title. Give one with --title.")
+        rules = {
+            path: sharing.unless_recorded(Path(path), cache, asked.rules_of(path)) for path in asked.paths
+        }
         if asked.links and last:
             offerings = [
-                sharing.resume(Path(path), cache, link, asked.public, asked.rules_of(path))
+                sharing.resume(Path(path), cache, link, asked.public, rules[path])
                 for path, link in zip(asked.paths, asked.links, strict=True)
             ]
             catalogue = last
         else:
-            offerings = [
-                sharing.offer(Path(path), cache, asked.public, asked.rules_of(path)) for path in asked.paths
-            ]
+            offerings = [sharing.offer(Path(path), cache, asked.public, rules[path]) for path in asked.paths]
             described = {item.name: item.description for item in last.collections} if last else {}
             room = min(MAX_NAMES_EACH, MAX_NAMES // len(offerings))
             items = {

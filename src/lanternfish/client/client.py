@@ -100,6 +100,10 @@ class Client:
             old.insist(now)
         elif isinstance(old, Share):
             old.read_again(resume_data.rules, now)
+        excluding = {path for path in resume_data.offered if resume_data.rules_of(path).exclude}
+        for other in self.transfers.values():
+            if other is not old and excluding.intersection(other.resume_data.offered):
+                other.stop(now)  # it starts again at once, and then obeys the new exclusions
         self.pause(old, False, now)
         return old
 

@@ -81,6 +81,11 @@ class ResumeData:
         return self.choices.get(path, AS_BEFORE).over(self.rules)
 
     @property
+    def offered(self) -> list[str]:
+        """The owner's own files and folders that it gives out."""
+        return [self.path] if self.kind == "share" else self.paths
+
+    @property
     def visibility(self) -> Role | None:
         """How it seeds, if it does."""
         if self.kind == "get" and not self.seed:
@@ -216,11 +221,11 @@ class Share(Transfer):
         from lanternfish.archive import sharing  # not above, where every download would wait for it
 
         resume_data, cache = self.resume_data, self._owner.storage.folder("hashes")
+        path = Path(resume_data.path)
+        rules = sharing.unless_recorded(path, cache, resume_data.rules)
         if resume_data.link and not self._afresh:
-            return sharing.resume(
-                Path(resume_data.path), cache, resume_data.link, resume_data.public, resume_data.rules
-            )
-        return sharing.offer(Path(resume_data.path), cache, resume_data.public, resume_data.rules)
+            return sharing.resume(path, cache, resume_data.link, resume_data.public, rules)
+        return sharing.offer(path, cache, resume_data.public, rules)
 
     def _on_open(self, offering: "Offering", now: float) -> None:
         resume_data, shared_path, manifest = (

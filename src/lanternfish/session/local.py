@@ -11,18 +11,39 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.session.storage import HomeStorage
-from lanternfish.store import LOCAL, StoreError
-from lanternfish.store.selection import select
+from lanternfish.store import AS_BEFORE, LOCAL, StoreError
+from lanternfish.store.selection import remember_rules, select
 
 
 def vet(resume_data: ResumeData, home: Home) -> None:
-    """Raises Refused for a transfer that must not be added. It blocks."""
-    for path in [resume_data.path] if resume_data.kind == "share" else resume_data.paths:
+    """Raises Refused for a transfer that must not be added, and otherwise records its rules. It blocks."""
+    for path in resume_data.offered:
         home.refuse_to_share(Path(path))
     if strays := sorted({*resume_data.descriptions, *resume_data.choices} - {*resume_data.paths}):
         raise Refused(f"{strays[0]} is not among the paths to publish.")
-    if resume_data.kind == "publish":
-        _vet_additions(resume_data, home.folder("hashes"))
+    try:
+        if resume_data.kind == "publish":
+            _vet_additions(resume_data, home.folder("hashes"))
+        if resume_data.offered:
+            _record_rules(resume_data, home.folder("hashes"))
+    except StoreError as error:
+        raise Refused(str(error)) from None
+
+
+def _record_rules(asked: ResumeData, cache: Path) -> None:
+    """Records an exclusion before it is confirmed, and not when the folder's turn to be hashed comes."""
+    from lanternfish.archive.sharing import rules_for
+
+    chosen = {
+        LOCAL.resolve(Path(path)): rules_for(Path(path), cache, asked.rules_of(path))
+        for path in asked.offered
+        if asked.rules_of(path) != AS_BEFORE
+    }
+    for root, rules in chosen.items():
+        if not (selection := select(LOCAL, root, rules)).files:
+            selection.require_usable(root, rules)
+    for root, rules in chosen.items():
+        remember_rules(cache, root, rules)
 
 
 def _vet_additions(asked: ResumeData, cache: Path) -> None:
