@@ -1,5 +1,6 @@
 """Publishing a catalogue, and mirroring one. A daemon keeps both across restarts."""
 
+import math
 from collections.abc import Collection
 from dataclasses import dataclass
 from functools import partial
@@ -79,6 +80,16 @@ class Publication(Transfer):
         self._edition, self._startup, self._seedings, self._earlier = None, None, {}, []
         self._announced = self._published = False
 
+    def fail(self, message: str, now: float) -> None:
+        """If a new edition could not be made, the client's next review starts the last edition again."""
+        super().fail(message, now)
+        asked = self.resume_data
+        if asked.signed:
+            asked.paths, asked.links = list(asked.signed), list(asked.signed.values())
+            asked.path = asked.paths[0]
+            asked.signed = {}
+            self.failed_at = -math.inf
+
     def activity(self, now: float) -> dict[str, Any]:
         state = "seeding" if self._published else "announcing" if self._edition else "reading"
         return {
@@ -136,6 +147,7 @@ class Publication(Transfer):
         resume_data, user, self._edition = self.resume_data, self._owner.user, edition
         resume_data.link, resume_data.name = str(CatalogueUri(edition.pointer.key)), edition.catalogue.title
         resume_data.links = [str(one.shared_path.manifest.uri) for one in edition.offerings]
+        resume_data.signed = {}
         resume_data.total_bytes = resume_data.verified_bytes = sum(
             item.bytes for item in edition.catalogue.collections
         )

@@ -89,6 +89,9 @@ class Client:
             old = self._admit(resume_data)
         elif resume_data.kind == "publish":
             old.stop(now)
+            last = old.resume_data
+            resume_data.signed = dict(zip(last.paths, last.links, strict=False)) or last.signed
+            resume_data.link, resume_data.name = last.link, resume_data.name or last.name
             resume_data.id, old.resume_data = old.id, resume_data
         elif (old.resume_data.kind, old.resume_data.path) != (resume_data.kind, resume_data.path):
             raise Refused(f"That collection is already in {old.resume_data.path}. First: remove {old.id}")

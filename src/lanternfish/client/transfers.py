@@ -70,6 +70,7 @@ class ResumeData:
     notice: str | None = None  # of a changed file that was set aside, or of a share's new link
     paths: list[str] = field(default_factory=list)  # all that a catalogue is to list; its title is `name`
     links: list[str] = field(default_factory=list, repr=False)  # theirs, once the edition has been signed
+    signed: dict[str, str] = field(default_factory=dict, repr=False)  # the last edition's links, until then
     publisher: str | None = None
     replace: str | None = None  # the name of the download in `path` of which this is a new edition
     disk: int | None = None  # the bytes that a mirror may fill
