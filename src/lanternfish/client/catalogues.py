@@ -31,6 +31,7 @@ from lanternfish.client.transfers import ResumeData, Transfer
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
+from lanternfish.store.selection import some
 from lanternfish.swarm.upload import Seeding
 
 STOCK_INTERVAL = 5
@@ -155,7 +156,8 @@ class Publication(Transfer):
             if (link := str(shared_path.manifest.uri)) not in self._seedings:
                 self._seedings[link] = user.share(shared_path, now, public=resume_data.public)
         # As one event, since a command that begins to listen late hears only the last of each kind.
-        resume_data.notice = " ".join(one.notice for one in edition.offerings if one.notice) or None
+        notices = [_unserved(edition), *(one.notice for one in edition.offerings)]
+        resume_data.notice = " ".join(filter(None, notices)) or None
         if resume_data.notice:
             self.report(Changed(resume_data.link, resume_data.notice))
         for offering in edition.offerings:
@@ -187,6 +189,21 @@ class Publication(Transfer):
         # Once the newer pointer is remembered, another try would outrank it. That is for the owner to decide.
         self._startup, self.resume_data.paused = None, True
         self._host.run("catalogues", lambda: self._owner.storage.subscriptions().see(newer), refuse, refuse)
+
+
+def _unserved(edition: _Edition) -> str | None:
+    """Names what the edition lists and this home does not serve, as when it was signed without the daemon."""
+    served = {
+        str(one.shared_path.manifest.uri)
+        for offering in edition.offerings
+        for one in (offering, *offering.earlier)
+    }
+    if names := [shown(item.name) for item in edition.catalogue.collections if item.link not in served]:
+        return (
+            f"The latest edition lists collections that are not being served: {some(names, sharing.NAMES_SHOWN)}."
+            " Run `lanternfish catalogue publish` again, with every path."
+        )
+    return None
 
 
 def _item(shared_path: SharedPath, text: str | None, earlier: dict[str, str], room: int) -> Item:
