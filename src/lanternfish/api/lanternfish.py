@@ -109,7 +109,7 @@ class Lanternfish:
 
     def _forget(self, transfer: Transfer, now: float) -> None:
         if self._background.client.task(transfer.id) is transfer:
-            self._background.client.remove(transfer, now)
+            self._background.client.remove(transfer, now, withdraw=False)
 
 
 def _checked(link: str) -> str:

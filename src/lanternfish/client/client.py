@@ -123,10 +123,12 @@ class Client:
         transfer.resume_data.paused, transfer.error = paused, None
         self.changed(now)
 
-    def remove(self, task: Task, now: float) -> None:
+    def remove(self, task: Task, now: float, *, withdraw: bool = True) -> None:
+        """With `withdraw`, a share's links are ended for good, unless another transfer gives them out."""
         task.stop(now)
-        if isinstance(task, Share):
-            task.withdraw()
+        if isinstance(task, Share) and withdraw:
+            others = [one.resume_data for one in self.transfers.values() if one is not task]
+            task.withdraw([path for other in others for path in (*other.offered, *other.signed)])
         del (self.errands if isinstance(task, Errand) else self.transfers)[task.id]
         self.changed(now)
 

@@ -174,11 +174,15 @@ class Share(Transfer):
             self.stop(now)
             self._afresh, self.resume_data.notice = True, None
 
-    def withdraw(self) -> None:
+    def withdraw(self, still_offered: list[str]) -> None:
         from lanternfish.archive.sharing import withdraw
 
-        storage, path = self._owner.storage, Path(self.resume_data.path)
-        self._host.run("hashing", lambda: withdraw(path, storage.folder("hashes")), ignore, ignore)
+        def forget_links() -> None:
+            path = Path(self.resume_data.path).resolve()
+            if all(Path(other).resolve() != path for other in still_offered):
+                withdraw(path, self._owner.storage.folder("hashes"))
+
+        self._host.run("hashing", forget_links, ignore, ignore)
 
     @property
     def settled(self) -> bool:
