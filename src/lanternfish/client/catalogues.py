@@ -1,6 +1,5 @@
 """Publishing a catalogue, and mirroring one. A daemon keeps both across restarts."""
 
-import math
 from collections.abc import Collection
 from dataclasses import dataclass
 from functools import partial
@@ -14,6 +13,7 @@ from lanternfish.archive.pointer import CatalogueUri, Pointer, date_of, time_of
 from lanternfish.archive.publisher import issue
 from lanternfish.archive.publisher_startup import PublisherStartup
 from lanternfish.archive.subscriptions import Subscriptions
+from lanternfish.client.client import RETRY_AFTER
 from lanternfish.client.events import (
     Changed,
     Event,
@@ -35,6 +35,7 @@ from lanternfish.store.selection import some
 from lanternfish.swarm.upload import Seeding
 
 STOCK_INTERVAL = 5
+FAILURE_SHOWN_FOR = 5  # so that the command which asked for a refused edition hears why
 MAX_TITLE = 200  # of a mirrored catalogue, which a stranger chose
 
 
@@ -89,7 +90,7 @@ class Publication(Transfer):
             asked.paths, asked.links = list(asked.signed), list(asked.signed.values())
             asked.path = asked.paths[0]
             asked.signed = {}
-            self.failed_at = -math.inf
+            self.failed_at = now - RETRY_AFTER + FAILURE_SHOWN_FOR
 
     def activity(self, now: float) -> dict[str, Any]:
         state = "seeding" if self._published else "announcing" if self._edition else "reading"
@@ -193,14 +194,11 @@ class Publication(Transfer):
 
 def _unserved(edition: _Edition) -> str | None:
     """Names what the edition lists and this home does not serve, as when it was signed without the daemon."""
-    served = {
-        str(one.shared_path.manifest.uri)
-        for offering in edition.offerings
-        for one in (offering, *offering.earlier)
-    }
+    served = {str(one.shared_path.manifest.uri) for one in edition.offerings}
+    served |= {str(old.shared_path.manifest.uri) for one in edition.offerings for old in one.earlier}
     if names := [shown(item.name) for item in edition.catalogue.collections if item.link not in served]:
         return (
-            f"The latest edition lists collections that are not being served: {some(names, sharing.NAMES_SHOWN)}."
+            f"The latest edition lists collections that are not served: {some(names, sharing.NAMES_SHOWN)}."
             " Run `lanternfish catalogue publish` again, with every path."
         )
     return None

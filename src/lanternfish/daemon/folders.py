@@ -51,8 +51,9 @@ def browse(folder: Path) -> dict[str, Any]:
 def preview(path: Path, asked: Rules, home: Home) -> dict[str, Any]:
     """What sharing it would take and leave. No file is read, and nothing is changed."""
     home.refuse_to_share(path)
-    root, rules, trouble = LOCAL.resolve(path), rules_for(path, home.folder("hashes"), asked), None
+    root, trouble = LOCAL.resolve(path), None
     try:
+        rules = rules_for(path, home.folder("hashes"), asked)
         selection = select(LOCAL, root, rules)
     except (StoreError, OSError) as error:
         raise Refused(explain(error) if isinstance(error, OSError) else str(error)) from None
