@@ -1,0 +1,101 @@
+"""Makes three people's homes with an earlier release, kills their daemons, and packs up what is left.
+
+    python -m tests.upgrade.make_homes PATH/TO/OLD/lanternfish NETWORK_FILE tests/upgrade/NAME.tar.xz
+
+The network must be running; `make playground` starts one. A home names files by their absolute paths and by
+hashes of those paths, so the archive is made in `ROOT` and is usable only there.
+"""
+
+import contextlib
+import json
+import os
+import shutil
+import sys
+import tarfile
+from pathlib import Path
+
+from tests.defects.rig import User
+
+ROOT = Path("/tmp/lanternfish-upgrade")
+PRIVATE = "informants.csv"
+DATE = 1_700_000_000  # in whole seconds, which an archive keeps exactly
+
+
+def write(user, name, *paths):
+    root = user.write(name, {path: f"{name}/{path}\n".encode() * 100 for path in paths})
+    for path in paths:
+        os.utime(root / path, (DATE, DATE))
+    return root
+
+
+def share_alone(user, *arguments):
+    running = user.start("share", *arguments)
+    link = running.wait_for("sharing")["link"]
+    running.terminate()
+    return link
+
+
+def record(archivist, reader, keeper):
+    """Returns the links that were given out."""
+    links = {}
+    letters = write(archivist, "letters", "1901.txt", PRIVATE)
+    links["letters, earlier"] = share_alone(archivist, letters, "--exclude", PRIVATE)
+    links["letters"] = share_alone(archivist, write(archivist, "letters", "1902.txt"))
+
+    for user in archivist, reader, keeper:
+        user.daemon()
+    voices = write(archivist, "voices", "tape1.wav", PRIVATE)
+    links["voices, earlier"] = archivist.ask("share", voices, "--exclude", PRIVATE)["link"]
+    links["voices"] = archivist.ask("share", write(archivist, "voices", "tape2.wav"))["link"]
+    maps = write(archivist, "maps", "harbour.tif", "drafts/quay.tif")
+    photos = write(archivist, "photos", "pier.jpg", "boats.jpg")
+    archivist.api(
+        "publish",
+        paths=[str(maps), str(photos)],
+        title="Harbour",
+        publisher="The Harbour Trust",
+        descriptions={str(maps): "Street maps"},
+        choices={str(maps): {"exclude": ["drafts"]}},
+    )
+    links["catalogue"] = archivist.settled("Harbour")["link"]
+    for collection in archivist.api("show", id="Harbour")["collections"]:
+        links[Path(collection["path"]).name] = collection["link"]
+    archivist.ask("verify", voices, "--every", "30d")
+
+    reader.ask("catalogue", "subscribe", links["catalogue"])
+    reader.ask("get", links["voices"], "--to", reader.folder / "room", "--only", "tape2.wav")
+    choosing = reader.api("get", link=links["photos"], to=str(reader.folder / "room"), files=[])
+    reader.transfer(id=choosing["id"], state="choosing")
+    reader.api("pause", id=choosing["id"])
+
+    keeper.ask("catalogue", "mirror", links["catalogue"], "--to", keeper.folder / "mirror", "--disk", "50MB")
+    keeper.wait_for(
+        lambda: len([*keeper.folder.glob("mirror/*/maps"), *keeper.folder.glob("mirror/*/photos")]) == 2
+    )
+    return links
+
+
+def main(command, network_file, archive):
+    def keep(entry):
+        entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
+        return None if Path(entry.name).name.startswith("events-") else entry
+
+    ROOT.mkdir(0o700)
+    try:
+        with contextlib.ExitStack() as running:
+            names = "archivist", "reader", "keeper"
+            users = [running.enter_context(User(ROOT / name, network_file)) for name in names]
+            for user in users:
+                user.command = [command]
+                del user.environment["PYTHONPATH"]
+            links = record(*users)
+        (ROOT / "links.json").write_text(json.dumps(links, indent=1))
+        with tarfile.open(archive, "w:xz") as tar:
+            for path in sorted(ROOT.iterdir()):
+                tar.add(path, path.name, filter=keep)
+    finally:
+        shutil.rmtree(ROOT)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,100 @@
+"""Every choice that people made with an earlier release survives the upgrade.
+
+`c5145e2.tar.xz` holds the homes and files that `make_homes.py` made with that commit.
+"""
+
+import contextlib
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from lanternfish import system
+from tests.cli.conftest import network_file as network_file
+from tests.cli.conftest import wait_for
+from tests.defects.rig import User
+from tests.upgrade.make_homes import ROOT
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def unpacked():
+    """The archive works only in one folder, so two runs on one machine must take turns."""
+
+    def take_turn():
+        with contextlib.suppress(BlockingIOError):
+            return system.lock(ROOT.with_suffix(".lock"))
+
+    unlock = wait_for(take_turn, patience=400)
+    shutil.rmtree(ROOT, ignore_errors=True)
+    ROOT.mkdir(0o700)
+    yield
+    shutil.rmtree(ROOT)
+    unlock()
+
+
+@pytest.fixture
+def people(unpacked, network_file):
+    with contextlib.ExitStack() as stack:
+        names = "archivist", "reader", "keeper", "stranger"
+        users = [stack.enter_context(User(ROOT / name, network_file)) for name in names]
+        with tarfile.open(Path(__file__).with_name("c5145e2.tar.xz")) as tar:
+            tar.extractall(ROOT, filter="tar")
+        yield users
+
+
+def test_homes_of_c5145e2_keep_their_links_exclusions_selections_and_catalogues(people):
+    archivist, reader, keeper, stranger = people
+    links = json.loads((ROOT / "links.json").read_text())
+    stranger.daemon()
+
+    # The mirror serves the catalogue and its collections while their publisher is still away.
+    mirroring = keeper.daemon()
+    assert keeper.settled(links["catalogue"])["state"] == "seeding"
+    assert stranger.ask("catalogue", "subscribe", links["catalogue"])["title"] == "Harbour"
+    assert stranger.can_fetch(links["maps"])
+    assert "disk allowed" in wait_for(lambda: keeper.api("summary", id=links["catalogue"])["notice"])
+    keeper.stop_daemon(mirroring)
+
+    # The reader's subscription, selection and pause are as they were.
+    reader.daemon()
+    [followed] = reader.api("catalogues")
+    assert (followed["link"], followed["title"], followed["collections"]) == (
+        links["catalogue"],
+        "Harbour",
+        2,
+    )
+    assert reader.api("summary", id="photos")["state"] == "paused"
+    assert reader.api("summary", id="voices")["saved"] == str(reader.folder / "room" / "voices")
+    assert reader.ask("verify", reader.folder / "room" / "voices", "--no-repair")
+    assert list(reader.has("room/voices")) == ["tape2.wav"]
+
+    # Every link is served again, although the files have been added to since.
+    for name in "voices", "maps", "letters":
+        archivist.write(name, {"new.txt": 10})
+    archivist.daemon()
+    assert archivist.settled("voices")["link"] == links["voices"]
+    assert archivist.settled("Harbour")["link"] == links["catalogue"]
+    assert archivist.api("summary", id="voices")["fixity"]["every_s"] == 30 * 86400
+    for name in "voices", "voices, earlier", "photos":
+        assert stranger.can_fetch(links[name]), name
+    assert list(reader.has("room/voices")) == ["tape2.wav"]
+
+    # Exclusions hold without being repeated, even for a folder that was shared without the daemon.
+    voices = archivist.ask("share", archivist.folder / "voices")["link"]
+    assert stranger.files_behind(voices) == ["new.txt", "tape1.wav", "tape2.wav"]
+    letters = archivist.ask("share", archivist.folder / "letters")["link"]
+    assert stranger.files_behind(letters) == ["1901.txt", "1902.txt", "new.txt"]
+    assert stranger.can_fetch(links["letters, earlier"])
+
+    # The next edition has the same link, title and descriptions, and the reader accepts it.
+    published = archivist.ask("catalogue", "publish", archivist.folder / "maps", archivist.folder / "photos")
+    assert published["link"] == links["catalogue"]
+    assert reader.ask("catalogue", "update")["publisher"] == "The Harbour Trust"
+    maps, _ = [event for event in reader.events("catalogue", "browse") if event["event"] == "collection"]
+    assert maps["description"] == "Street maps"
+    assert stranger.files_behind(maps["link"]) == ["harbour.tif", "new.txt"]
+    assert not list(ROOT.rglob("*.damaged-*"))
