@@ -6,6 +6,8 @@ from lanternfish.directory import Side
 from tests.attackers.side_channels import (
     load_reports,
     rations,
+    replayed_create,
+    ring_round_trips,
     round_trips,
     same_seeder,
     seeding_daemon,
@@ -25,6 +27,7 @@ SEEDS = 1, 2, 3
         pytest.param(round_trips, Side.SEED, 300, 100, marks=pytest.mark.slow),
         pytest.param(warm_links, Side.DOWNLOAD, 200, 1500, marks=pytest.mark.slow),
         pytest.param(round_trips, Side.DOWNLOAD, 300, 100, marks=pytest.mark.slow),
+        pytest.param(ring_round_trips, Side.DOWNLOAD, 300, 100, marks=pytest.mark.slow),
         pytest.param(load_reports, Side.SEED, 200, 400, marks=pytest.mark.slow),
         pytest.param(load_reports, Side.DOWNLOAD, 200, 400, marks=pytest.mark.slow),
     ],
@@ -47,6 +50,14 @@ def test_an_adapted_attack_finds_a_guard_only_without_its_fix(attack, seconds):
         return attack.attack(Setting(1, 3000, seconds, fixed=fixed)).hits
 
     assert hits(fixed=True) == 0 < hits(fixed=False)
+
+
+@pytest.mark.parametrize("seeding", [True, False], ids=["seeder", "reader"])
+def test_a_replayed_create_names_the_collection_only_without_the_fix(seeding):
+    def hits(fixed: bool) -> int:
+        return sum(replayed_create.attack(Setting(seed, 30, 0, fixed=fixed), seeding).hits for seed in SEEDS)
+
+    assert hits(fixed=True) == 0 and hits(fixed=False) >= 2
 
 
 @pytest.mark.slow

@@ -174,6 +174,9 @@ class Puppet(Circuit):
     def wake(self, now: float) -> None:
         self.woken = True
 
+    def confirm(self, now: float, on_confirmed=lambda *_: None) -> None:
+        on_confirmed(bytes(sizes.PAYLOAD), now)
+
     def watch(self, interval: float, now: float) -> None: ...
 
     def suspects(self, now: float) -> tuple:

@@ -23,6 +23,7 @@ BUILD_TIMEOUT = 8.0  # hops give up on each other sooner, so only a faulty guard
 # A ping fails one time in four on the worst links, so this many in a row fail once in 50,000.
 PINGS = 8
 MIN_PING_GAP = 0.4
+CONFIRM_PATIENCE = 1.25  # round trips that we wait for a confirmation before we ping again
 
 VOUCHES_FOR = 0.6  # a good delay report from the first hop clears it of suspicion for this long
 
@@ -85,6 +86,7 @@ class Circuit:
         self._host = host
         self._owner = owner
         self._on_open = on_open
+        self._on_confirmed: Callable[[bytes, float], object] | None = None  # while we wait for that PONG
         self._proposal: Proposal | None = Proposal(path, request, host.random, padded)
         self._sealers: list[Sealer] = []  # innermost first
         self._openers: list[Opener] = []  # outermost first
@@ -130,6 +132,14 @@ class Circuit:
         """
         if self.is_open:
             self._flow_queue.wake(now)
+
+    def confirm(self, now: float, on_confirmed: Callable[[bytes, float], object] = ignore) -> None:
+        """Shows the last hop that the CREATE was no replay, by pinging it until it answers.
+
+        `on_confirmed` is given the payload of the PONG. If none comes, the circuit closes as silent.
+        """
+        self._on_confirmed = on_confirmed
+        self._ping(now)
 
     def watch(self, interval: float, now: float) -> None:
         """Pings the last hop after this much silence, and closes the circuit if it stays silent."""
@@ -217,24 +227,36 @@ class Circuit:
                 return
             body = inner
         self._heard_at = now
-        self._pings = 0
+        if self._on_confirmed is None:
+            self._pings = 0
         if body[0] != PONG:
             self.on_cell(body[0], body[1:], now)
+        elif self._on_confirmed is not None:
+            on_confirmed, self._on_confirmed = self._on_confirmed, None
+            self._pings = 0
+            on_confirmed(body[1:], now)
 
     def _check_alive(self, now: float) -> None:
         due = min(self._heard_at + self._quiet_allowed, self._sent_at + KEEPALIVE)
-        gap = max(MIN_PING_GAP, self.rtt / 2, self._quiet_allowed / (2 * PINGS))
         if self._pings:
-            due = self._pinged_at + gap + (self.rtt if self._pings == PINGS else 0)
+            due = self._pinged_at + self._ping_gap() + (self.rtt if self._pings == PINGS else 0)
         if now < due:
             self._timer.set(due)
         elif self._pings == PINGS:
             self._end(Closed.SILENT, now)
         else:
-            self._pings += 1
-            self._pinged_at = now
-            self._timer.set(now + gap)
-            self.send(PING, b"", now)
+            self._ping(now)
+
+    def _ping(self, now: float) -> None:
+        self._pings += 1
+        self._pinged_at = now
+        self._timer.set(now + self._ping_gap())
+        self.send(PING, b"", now)
+
+    def _ping_gap(self) -> float:
+        if self._on_confirmed is not None:
+            return max(MIN_PING_GAP, CONFIRM_PATIENCE * self.rtt)
+        return max(MIN_PING_GAP, self.rtt / 2, self._quiet_allowed / (2 * PINGS))
 
     def _lose_link(self, now: float) -> None:
         self._fail(Closed.GUARD_LOST, 0, now)
@@ -253,7 +275,7 @@ class Circuit:
             self._flow_queue.push(Kind.DESTROY, b"", now)
         self._flow_queue.close()
         on_close = self.on_close
-        self._proposal = self.source = self._flow_queue.source = None
+        self._proposal = self._on_confirmed = self.source = self._flow_queue.source = None
         self._on_open = self.on_cell = self.on_close = ignore
         self._owner.ended(self, why, now)
         if why is not None:

@@ -5,8 +5,13 @@ from typing import Protocol
 
 
 class CircuitEnd(Protocol):
+    """What a service holds of one circuit that ends at its relay."""
+
     on_cell: Callable[[int, bytes, float], object]  # (command, padded payload, now)
     on_close: Callable[[float], object]
+    # Called at the originator's first cell, which shows that the CREATE was no replay. Every PONG then
+    # carries the bytes that it returned.
+    on_confirmed: Callable[[float], bytes] | None
 
     def send(self, command: int, payload: bytes, now: float) -> None:
         """Sends one cell, unreliably. It does nothing until the service has returned its reply."""

@@ -13,12 +13,13 @@ from lanternfish.relay.hop import Hop, Table
 class LastHop(Hop):
     """Answers pings, and gives everything else to its service or to the circuit it is spliced with."""
 
-    __slots__ = ("end", "partner")
+    __slots__ = ("_pong", "end", "partner")
 
     def __init__(self, table: Table, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
         super().__init__(table, link, circuit_id, proposed, now)
         self.end: End | None = None  # None once the service has closed it
         self.partner: LastHop | None = None
+        self._pong = b""  # the outcome of a request that waited for the originator's first cell
 
     def serve(self, service: Service | None, request: bytes, now: float) -> None:
         self.end = End(self)
@@ -41,8 +42,11 @@ class LastHop(Hop):
             self._release(now)  # the service is still answering, and its reply has yet to get through
 
     def _forward(self, inner: bytes, now: float) -> None:
+        if self.end is not None and self.end.on_confirmed is not None:
+            action, self.end.on_confirmed = self.end.on_confirmed, None
+            self._pong = action(now)
         if inner[0] == PING:
-            self.send_back(core(PONG, b""), now)
+            self.send_back(core(PONG, self._pong), now)
         elif self.partner is not None:
             self.partner.send_back(inner, now)
         elif self.end is not None:
@@ -63,12 +67,13 @@ class LastHop(Hop):
 class End:
     """The `CircuitEnd` that a service holds."""
 
-    __slots__ = ("_hop", "on_cell", "on_close")
+    __slots__ = ("_hop", "on_cell", "on_close", "on_confirmed")
 
     def __init__(self, hop: LastHop) -> None:
         self._hop = hop
         self.on_cell: Callable[[int, bytes, float], object] = ignore
         self.on_close: Callable[[float], object] = ignore
+        self.on_confirmed: Callable[[float], bytes] | None = None
 
     def send(self, command: int, payload: bytes, now: float) -> None:
         self._hop.send_back(core(command, payload), now)
@@ -84,3 +89,4 @@ class End:
     def forget_service(self) -> None:
         """Drops the service's callbacks, whose reference cycle would keep the hop until a full collection."""
         self.on_cell = self.on_close = ignore
+        self.on_confirmed = None

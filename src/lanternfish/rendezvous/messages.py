@@ -13,6 +13,11 @@ from lanternfish.wire import Malformed, Reader, sizes
 CLAIM_SIZE = 16  # a secret that proves who owns a slot or an introduction circuit
 COOKIE_SIZE = 16  # a secret by which a rendezvous point matches two circuits
 
+# A guard can record a CREATE and deliver it again, or for the first time, days later. So a request whose
+# effect others could see ends with this byte, which asks the relay to act only once the originator has
+# confirmed the circuit. Earlier releases neither send nor read it.
+DEFERRED = b"\1"
+
 ADMISSION_SCORE = 16  # the least work behind any announcement
 ALARM_LASTS = 20.0  # longer than the interval at which origins announce to a full topic
 DESCRIPTORS_PER_REPLY = 3
@@ -59,6 +64,19 @@ def service(host: Host, handle: Callable[[CircuitEnd, Reader, float], bytes | No
             return None
 
     return serve
+
+
+def act_when_confirmed(
+    circuit_end: CircuitEnd, rest_of_request: Reader, action: Callable[[float], bytes], now: float
+) -> bytes:
+    """Runs a request's action now, or once the circuit is confirmed if the request ends with `DEFERRED`.
+
+    Returns the reply for the CREATED, which is empty if the action was deferred.
+    """
+    if not rest_of_request.rest().startswith(DEFERRED):
+        return action(now)
+    circuit_end.on_confirmed = action
+    return b""
 
 
 def last_hop_failed(circuit: Circuit, why: Closed) -> bool:

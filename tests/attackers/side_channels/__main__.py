@@ -13,7 +13,7 @@ from lab.weather import ROUGH
 from lanternfish.directory import Side
 from tests.attackers.side_channels.rig import BEST, Cities, Setting
 
-ATTACKS = ["warm_links", "round_trips", "load_reports"]
+ATTACKS = ["warm_links", "round_trips", "load_reports", "ring_round_trips"]
 ATTACKS += ["rations", "spare_handshakes", "slow_handshakes", "lost_handshakes", "long_links"]  # on seeders
 
 

@@ -134,6 +134,8 @@ class Spy:
         theirs = paths.guards(net.sim.now) + (paths._middles.members if side is Side.SEED else [])
         self.relay = min((r for r in net.machines if r not in theirs), key=lambda relay: relay.capacity)
         self.round_trips: defaultdict[Relay, list[float]] = defaultdict(list)  # by middle
+        self.host = net.machines[self.relay].host
+        self.meddle = self._time  # given a last hop and its middle, returns what receives the hop's cells
         self._net, self._side = net, side
         links = net.machines[self.relay].node.links
         self._honestly, links.on_stray = links.on_stray, self._on_stray
@@ -142,9 +144,12 @@ class Spy:
         self._honestly(link, kind, circuit_id, body, now)
         middle, hop = self._net.at.get(link.address), link.circuits.get(circuit_id)
         if middle and hop and body[0] == 0:
-            # Once its circuit opens, a seeder waits and then greets. A downloader closes an introduction's.
-            sign, pause = (Kind.DATA, MIN_GREETING_GAP) if self._side is Side.SEED else (Kind.DESTROY, 0)
-            link.circuits[circuit_id] = _Stopwatch(hop, sign, now + pause, self.round_trips[middle])
+            link.circuits[circuit_id] = self.meddle(hop, middle, now)
+
+    def _time(self, hop, middle: Relay, now: float) -> "_Stopwatch":
+        # Once its circuit opens, a seeder waits and then greets. A downloader closes an introduction's.
+        sign, pause = (Kind.DATA, MIN_GREETING_GAP) if self._side is Side.SEED else (Kind.DESTROY, 0)
+        return _Stopwatch(hop, sign, now + pause, self.round_trips[middle])
 
 
 class _Stopwatch:

@@ -112,7 +112,11 @@ def test_a_hot_topic_sends_readers_on_and_its_origin_follows(monkeypatch):
     world, _, offer = seeded(14, relays=16)
     readers = [Downloader(world).search() for _ in range(4)]
     world.sim.run_until(lambda: all(reader.peers for reader in readers), 10)
-    assert any(sum(reader.circuits.busy.values()) < 9 for reader in readers)  # some were sent away
+    # Readers count only once they have confirmed their circuits, so a crowd is sent away a round trip later.
+    world.sim.run_until(lambda: any(sum(reader.circuits.busy.values()) < 9 for reader in readers), 1)
+    replicas = [machine.node.circuit_table._services[Request.LOOK_UP] for machine in ring_of(world)]
+    position = topic_of(world).position
+    assert any(Page.read(Reader(look_up(End(), position, world.sim.now))).hot for look_up in replicas)
     monkeypatch.setattr(descriptor_store, "HOT_READERS", -1)
     world.sim.run(45)
     further = ring_of(world, 16)[4:]

@@ -10,7 +10,7 @@ from lanternfish.host import Host, TokenBucket, trim
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.descriptors import Descriptor, SeederDescriptor
-from lanternfish.rendezvous.messages import Command, Page, Request, last_hop_failed
+from lanternfish.rendezvous.messages import DEFERRED, Command, Page, Request, last_hop_failed
 from lanternfish.rendezvous.topic import HOT_REPLICAS, REPLICAS, RESERVES, Topic, day_of
 from lanternfish.wire import Malformed, Reader
 
@@ -285,14 +285,23 @@ class _Reader:
             if path := circuits.paths.choose(now, last=relay, busy=circuits.busy):
                 self.relay_id, self._built_at = relay.id, now
                 self._cursor, self._unanswered, self._found, self._rationed = 0, 0, False, False
-                request = (
-                    bytes([Request.LOOK_UP]) + self._topic.position + bytes([lookup.alarmed, self._first])
-                )
+                flags = bytes([lookup.alarmed, self._first])
                 self._circuit = circuits.build(
-                    path, request, now, on_open=self._read, on_cell=self._receive, on_close=self._broke
+                    path,
+                    bytes([Request.LOOK_UP]) + self._topic.position + flags + DEFERRED,
+                    now,
+                    on_open=self._opened,
+                    on_cell=self._receive,
+                    on_close=self._broke,
+                    padded=True,  # the author of a link can vary it until its own relay is a replica
                 )
                 return
         self._timer.set(now + NO_PATH_PAUSE)
+
+    def _opened(self, first_page: bytes, now: float) -> None:
+        assert self._circuit is not None
+        self._circuit.confirm(now)
+        self._read(first_page, now)
 
     def _receive(self, command: int, payload: bytes, now: float) -> None:
         if command == Command.PAGE:

@@ -83,6 +83,7 @@ class Survey:
                 on_open=partial(self._answered, number, question),
                 on_cell=ignore,
                 on_close=partial(self._broke, number),
+                padded=True,
             )
 
     def _answered(self, number: int, question: Question, reply: bytes, now: float) -> None:

@@ -24,6 +24,7 @@ from lanternfish.rendezvous.messages import (
     Page,
     Receipt,
     Tally,
+    act_when_confirmed,
 )
 from lanternfish.rendezvous.relay.demand import Demand
 from lanternfish.rendezvous.topic import POSITION_SIZE
@@ -89,8 +90,10 @@ class _Board:
         if any(flag):
             self.alarm_until = now + ALARM_LASTS
 
-    def is_hot(self, now: float) -> bool:
-        return len(self.readers) > HOT_READERS or self._lookups_per_second(now) > HOT_LOOKUPS_PER_SECOND
+    def is_hot(self, now: float, arriving: int = 0) -> bool:
+        """`arriving` is the number of readers that are asking, and have not been added yet."""
+        crowded = len(self.readers) + arriving > HOT_READERS
+        return crowded or self._lookups_per_second(now) > HOT_LOOKUPS_PER_SECOND
 
     def price(self, same_topic: bool, now: float) -> int:
         """The median bid among the slots that can be displaced.
@@ -130,7 +133,12 @@ class DescriptorStore:
         if score < ADMISSION_SCORE:
             self._host.drops["announcement without work"] += 1
             return None
-        lapses_at = self._salts.lapses_at(proof.salt, now)
+        return act_when_confirmed(circuit_end, request, partial(self._store, announcement, score), now)
+
+    def _store(self, announcement: Announcement, score: int, now: float) -> bytes:
+        """Stores an announcement unless it is outbid, and returns the receipt."""
+        position, claim = announcement.position, announcement.claim
+        lapses_at = self._salts.lapses_at(announcement.proof.salt, now)
         bid = score if lapses_at > now else 0
 
         board = self._board(position, now)
@@ -149,10 +157,20 @@ class DescriptorStore:
         return Receipt(stored, board.is_hot(now), quote, now < board.alarm_until).encode()
 
     def look_up(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
+        """Replies with a first page. That changes nothing here, so it need not wait for a confirmation."""
         position = request.take(POSITION_SIZE)
+        flags = request.take(min(2, request.remaining))
+        page = self._first_page(self._boards.get(position) or _Board(now), now)
+        add_reader = partial(self._add_reader, circuit_end, position, flags, page.hot, page.through)
+        act_when_confirmed(circuit_end, request, add_reader, now)
+        return page.encode()
+
+    def _add_reader(
+        self, circuit_end: CircuitEnd, position: bytes, flags: bytes, hot: bool, through: int, now: float
+    ) -> bytes:
+        """Counts a lookup, and sends its reader whatever follows the first page."""
         board = self._board(position, now)
         board.count_lookup(now)
-        flags = request.rest()
         board.hear_alarm(flags[:1], now)
         if any(flags[1:2]):  # a download's first lookup
             self._demand.count(position, now)
@@ -160,10 +178,11 @@ class DescriptorStore:
         board.readers[reader] = None
         circuit_end.on_cell = reader.on_cell
         circuit_end.on_close = partial(self._reader_left, position, reader)
-        page = self._first_page(board, now)
-        if not page.hot:
-            reader.follow_up(page.through, now)
-        return page.encode()
+        if not hot:
+            reader.follow_up(through, now)
+            if board.is_hot(now):  # a crowd came together, so its first pages could not say so
+                reader.tell(now)
+        return b""
 
     def tally(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         positions, reply = Reader(request.sized()[: MAX_TALLIES * POSITION_SIZE]), b""
@@ -179,7 +198,7 @@ class DescriptorStore:
         crowded = len(board.slots) > DESCRIPTORS_PER_REPLY
         public = [random.choice(public_slots).sealed] if public_slots and crowded else []
         room = DESCRIPTORS_PER_REPLY - len(public)
-        if board.is_hot(now):
+        if board.is_hot(now, arriving=1):
             # The sample is random, or every downloader would go to the same few seeders.
             others = [slot.sealed for slot in board.slots.values() if slot.sealed not in public]
             sample = random.sample(others, min(len(others), room))

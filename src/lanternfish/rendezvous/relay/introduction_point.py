@@ -13,7 +13,7 @@ from lanternfish.onion import CircuitEnd
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.descriptors import INTRO_CIRCUIT_ID_SIZE, intro_circuit_id
 from lanternfish.rendezvous.introduction import MAX_INTRODUCTION, MIN_INTRODUCTION, weight
-from lanternfish.rendezvous.messages import CLAIM_SIZE, Command, Delivery
+from lanternfish.rendezvous.messages import CLAIM_SIZE, Command, Delivery, act_when_confirmed
 from lanternfish.wire import Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
 
@@ -50,8 +50,11 @@ class IntroductionPoint:
         self.waiting_count = 0
 
     def listen(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
-        """Opens an introduction circuit, or replaces one, since a seeder may notice a break before we do."""
         id = intro_circuit_id(request.take(CLAIM_SIZE))
+        return act_when_confirmed(circuit_end, request, partial(self._register, id, circuit_end), now)
+
+    def _register(self, id: bytes, circuit_end: CircuitEnd, now: float) -> bytes:
+        """Opens an introduction circuit, or replaces one, since a seeder may notice a break before we do."""
         if id in self._intro_circuits:
             self._intro_circuits[id].circuit_end = circuit_end
         else:

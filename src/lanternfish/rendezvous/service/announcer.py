@@ -1,7 +1,8 @@
 """Keeps a seeder's descriptors at their ring relays.
 
-Every announcement has a circuit of its own, which carries it in the CREATE and closes on the reply. So a ring
-relay cannot tell that two collections have the same seeder, and a seeder at rest holds nothing open there.
+Every announcement has a circuit of its own, which carries it in the CREATE and closes on the receipt. So a
+ring relay cannot tell that two collections have the same seeder, and a seeder at rest holds nothing open
+there.
 
 A seeder cannot tell a crowd of honest rivals from a flood, and need not: only a downloader knows whether
 those who hold the slots serve it. So it does not bid merely because a topic is full. It bids when a
@@ -23,6 +24,7 @@ from lanternfish.rendezvous.messages import (
     ADMISSION_SCORE,
     ALARM_LASTS,
     CLAIM_SIZE,
+    DEFERRED,
     Announcement,
     Receipt,
     Request,
@@ -277,11 +279,18 @@ class _Placement:
         announcement = Announcement(
             self.topic.position, self._claim, lifetime, self._proof, self._sent, announcer.public
         )
-        request = bytes([Request.ANNOUNCE]) + announcement.encode()
+        request = bytes([Request.ANNOUNCE]) + announcement.encode() + DEFERRED
         self._circuit = announcer.circuits.build(
-            path, request, now, on_open=self._answered, on_cell=ignore, on_close=self._broke
+            path, request, now, on_open=self._opened, on_cell=ignore, on_close=self._broke
         )
         return True
+
+    def _opened(self, reply: bytes, now: float) -> None:
+        assert self._circuit is not None
+        if reply:  # a relay of an earlier release stores the announcement at once
+            self._answered(reply, now)
+        else:
+            self._circuit.confirm(now, self._answered)
 
     def _answered(self, reply: bytes, now: float) -> None:
         self._land(now)

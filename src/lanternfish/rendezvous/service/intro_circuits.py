@@ -7,7 +7,7 @@ from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.host import Host
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.descriptors import INTRO_CIRCUITS, IntroCircuitAddress, intro_circuit_id
-from lanternfish.rendezvous.messages import CLAIM_SIZE, Command, Request, last_hop_failed
+from lanternfish.rendezvous.messages import CLAIM_SIZE, DEFERRED, Command, Request, last_hop_failed
 from lanternfish.wire import Malformed, Reader
 
 WATCH_INTERVAL = 5.0
@@ -95,13 +95,14 @@ class _OwnIntroCircuit:
         self.claim = b""
         self.circuit: Circuit | None = None
         self._owner = owner
+        self._confirmed = False  # the introduction point has registered the present circuit
         self._failures = 0  # in a row, at this relay
         self._built_at = now
         self._timer = owner._host.timer(self._build, now)
 
     @property
     def is_open(self) -> bool:
-        return self.circuit is not None and self.circuit.is_open
+        return self._confirmed and self.circuit is not None and self.circuit.is_open
 
     def move(self, now: float) -> None:
         self.close(now)
@@ -130,7 +131,8 @@ class _OwnIntroCircuit:
                 return
             self.relay, self.claim, self._failures = path[-1], owner._host.random.randbytes(CLAIM_SIZE), 0
         self._built_at = now
-        request = bytes([Request.LISTEN]) + self.claim
+        self._confirmed = False
+        request = bytes([Request.LISTEN]) + self.claim + DEFERRED
         self.circuit = owner._circuits.build(
             path, request, now, on_open=self._opened, on_cell=self._receive, on_close=self._broke
         )
@@ -138,7 +140,13 @@ class _OwnIntroCircuit:
         owner._on_change(owner, now)
 
     def _opened(self, _reply: bytes, now: float) -> None:
-        owner, self._failures = self._owner, 0
+        assert self.circuit is not None
+        self.circuit.confirm(now, self._registered)
+
+    def _registered(self, _reply: bytes, now: float) -> None:
+        owner = self._owner
+        self._confirmed = True
+        self._failures = 0
         owner.spells += not any(member.is_open for member in owner._members if member is not self)
         owner._on_change(owner, now)
 
