@@ -50,12 +50,16 @@ class World:
 
 @dataclass
 class Wire:
-    """One direction between two stations. Jitter keeps the order, and losses come in runs of mean `burst`."""
+    """One direction between two stations. Losses come in runs of mean `burst`.
+
+    Jitter keeps the order of cells, unless the wire `reorders`.
+    """
 
     delay: float
     loss: float
     jitter: float = 0.005
     burst: float = 1
+    reorders: bool = False
     last_arrival: float = 0
     losing: bool = False
 
@@ -70,8 +74,9 @@ class Wire:
             self.losing = draw < self.loss / (self.burst * (1 - self.loss))
         if self.losing:
             return None
-        self.last_arrival = max(self.last_arrival, now + self.delay + random.random() * self.jitter)
-        return self.last_arrival
+        arrival = now + self.delay + random.random() * self.jitter
+        self.last_arrival = max(self.last_arrival, arrival)
+        return arrival if self.reorders else self.last_arrival
 
 
 class Fifo:

@@ -10,6 +10,7 @@ import pytest
 from lab.path_model import scenarios
 from lab.path_model.model import MBIT, Connection, Fifo, Station, Wire, World
 from lab.path_model.scenarios import AMPLE, between
+from lanternfish.crypto import sealing
 from lanternfish.transport import MAX_UPSTREAM, receiver, sender
 from lanternfish.transport.frames import Ack
 from lanternfish.wire.sizes import PAYLOAD
@@ -150,6 +151,46 @@ def test_a_connection_outlives_an_outage_and_sends_little_into_it():
     path.downstream.loss = path.upstream.loss = 0
     path.run(15)
     assert path.run(3) > 250
+
+
+def test_probes_grow_rarer_while_an_outage_lasts():
+    path = Path()
+    path.run(5)
+    path.downstream.loss = path.upstream.loss = 1
+    path.run(5)
+    probes = []
+    for _ in range(2):
+        before = path.connection.down.sent
+        path.run(20)
+        probes.append(path.connection.down.sent - before)
+    assert 0 < probes[1] < probes[0] / 2
+
+
+def test_cells_that_overtake_each_other_are_not_taken_for_lost():
+    path = Path(500)
+    path.downstream.reorders, path.downstream.jitter = True, 0.02
+    assert path.run(20) > 400
+    assert path.connection.duplicates < len(path.connection.arrivals) / 1000
+
+
+def test_a_connection_ends_when_its_key_has_sealed_too_many_cells(monkeypatch):
+    monkeypatch.setattr(sealing, "CELLS_PER_KEY", 1000)
+    path = Path()
+    path.run(20)
+    assert len(path.deaths) == 1
+    assert 900 < path.connection.down.sent < 1100
+
+
+def test_a_receiver_that_reports_nothing_new_cannot_make_the_flight_grow_without_limit(lie, monkeypatch):
+    """Withdrawn messages leave room for new ones, although their cells are still remembered."""
+    monkeypatch.setattr(sender, "MAX_IN_FLIGHT", 50)
+    lie(lambda ack: {"end": 0, "bitmap": bytes(len(ack.bitmap)), "marks": ()})
+    path = Path()
+    for _ in range(300):
+        path.sender.withdraw(lambda message: True)
+        path.run(0.1)
+    assert len(path.deaths) == 1
+    assert path.connection.down.sent < 4 * 50
 
 
 def test_a_silent_receiver_is_given_up():
