@@ -57,6 +57,15 @@ def test_in_a_full_table_the_largest_holder_gives_way(monkeypatch):
     assert (still_open(hog), still_open(newcomer), bed.held[0]) == (25, 5, 30)
 
 
+def test_the_largest_holder_loses_its_newest_circuits_and_keeps_those_from_before_a_flood(monkeypatch):
+    monkeypatch.setattr(admission, "MAX_HOPS", 30)
+    bed = Bed()
+    before_the_flood = many(bed, 5)
+    flood = many(bed, 25)
+    many(bed, 5, bed.add_user("newcomer"))
+    assert (still_open(before_the_flood), still_open(flood)) == (5, 20)
+
+
 def test_a_crowded_uplink_refuses_new_circuits():
     bed = Bed(upload=20_000)  # a fair share for sixteen circuits
     attempts = []
