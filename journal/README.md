@@ -17,6 +17,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [thin-flows](thin-flows.md) | And with many links, or too few cores? |
 | [circuit-building](circuit-building.md) | Build a circuit in one pass, or hop by hop? |
 | [crowd](crowd.md) | What goes wrong with 2,000 circuits on one relay? |
+| [pauses](pauses.md) | Why does a relay pause, and what holds a seeder's memory? |
 | [relay-memory](relay-memory.md) | What can strangers make a relay hold? |
 | **Channels** | |
 | [congestion](congestion.md) | How fast may a channel send, when loss says nothing and feedback is old? |

@@ -21,3 +21,11 @@ def test_idle_connections_get_no_thread_each_and_are_hung_up_on(monkeypatch):
         assert threading.active_count() < before + STRANGERS - 1
         with build_opener(ProxyHandler({})).open(f"http://127.0.0.1:{address[1]}/metrics") as response:
             assert b"lanternfish_circuits 3" in response.read()
+
+
+def test_pauses_are_counted_by_cause():
+    status = defaultdict(dict, pauses={"longest_s": 0.285, "by_cause": {"host": 2}})
+    with contextlib.closing(metrics.Metrics(0, lambda: status)) as server:
+        samples = [(s.name, s.labels, s.value) for family in server.collect() for s in family.samples]
+    assert ("lanternfish_longest_pause_seconds", {}, 0.285) in samples
+    assert ("lanternfish_pauses_total", {"reason": "host"}, 2) in samples

@@ -252,6 +252,7 @@ def measure(home: Path, other_relays: int) -> float:
             siege.phase("flood, with junk to fill the socket", 50_000, siege.ping(25))
         status = victim.status()
         print({name: status.get(name) for name in ("circuits", "links", "circuits_refused", "memory_room")})
+        print("pauses:", json.dumps(status["pauses"]))
         print("peak MiB:", siege.peak)
         # A relay that turned an attack away at the door would be light for the wrong reason.
         assert status["circuits"] > 0.9 * CIRCUITS, "the circuits were not held"

@@ -102,6 +102,17 @@ def test_timers_never_fire_early(driver):
     assert fired[0] >= due
 
 
+def test_a_timer_that_holds_up_the_loop_is_recorded_by_name(driver):
+    def slow_sweep(now):
+        time.sleep(0.05)
+        driver.stop(now)
+
+    driver.host.timer(slow_sweep, driver.now())
+    driver.run(Echo(driver.host))
+    recorded = driver.pauses.status(driver.now())["longest"]
+    assert slow_sweep.__qualname__ in [pause["longest_step"] for pause in recorded]
+
+
 def test_a_datagram_is_never_stamped_before_it_was_read(driver, monkeypatch):
     """As it would be if the process were stopped between reading the clock and reading the socket."""
     receive, read_at, stamps = driver.udp.receive, [], []

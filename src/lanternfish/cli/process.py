@@ -103,6 +103,7 @@ class Process(contextlib.ExitStack):
             "pid": os.getpid(),
             "uptime_s": round(now - self._started, 1),
             "load": round(self.host.load, 3),
+            "pauses": self.driver.pauses.status(now),
             "datagrams": {"sent": self.driver.udp.sent, "received": self.driver.udp.received},
             "drops": dict(self.host.drops),
         }

@@ -57,8 +57,11 @@ class Timers:
         """When `expire` should next be called; infinity if never."""
         return self._heap[0][0] if self._heap else math.inf
 
-    def expire(self, now: float) -> None:
-        """Fires all that is due, including timers that the callbacks set for `now`."""
+    def expire(self, now: float, after_each: Callable[[object], None] | None = None) -> None:
+        """Fires all that is due, including timers that the callbacks set for `now`.
+
+        `after_each` is given each callback once it has returned, so that the driver can time it.
+        """
         heap = self._heap
         while heap and heap[0][0] <= now:
             queued, _, timer = heapq.heappop(heap)
@@ -67,7 +70,10 @@ class Timers:
             timer._queued = math.inf
             if timer.due <= now:
                 timer.due = math.inf
-                timer._callback(now)
+                callback = timer._callback
+                callback(now)
+                if after_each:
+                    after_each(callback)
             elif timer.due != math.inf:
                 self._enqueue(timer)
 

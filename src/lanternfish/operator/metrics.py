@@ -1,7 +1,7 @@
 """A relay's figures for Prometheus, on loopback only.
 
-They are totals for the whole relay. The only labels are our own fixed words for refusals and drops, so
-nothing here names a user, a neighbour or a circuit.
+They are totals for the whole relay. The only labels are our own fixed words for refusals, drops and pauses,
+so nothing here names a user, a neighbour or a circuit.
 """
 
 import contextlib
@@ -31,6 +31,10 @@ GAUGES = {
     "uplink_utilisation_ratio": ("links.uplink_utilisation", "How much of that is in use."),
     "share_bytes_per_second": ("share", "What one more bulk circuit would get."),
     "load_ratio": ("load", "The share of time in which the loop is busy."),
+    "longest_pause_seconds": (
+        "pauses.longest_s",
+        "The longest time in the last day that every cell had to wait.",
+    ),
     "month_used_bytes": ("month.used_bytes", "Sent and received in this calendar month."),
     "month_limit_bytes": ("month.limit_bytes", "The monthly quota."),
 }
@@ -42,6 +46,7 @@ COUNTERS = {
 COUNTERS_BY_REASON = {
     "circuits_refused": ("circuits_refused", "Requests for circuits that were answered with 'busy'."),
     "drops": ("drops", "Cells and datagrams dropped."),
+    "pauses": ("pauses.by_cause", "Times that every cell had to wait for 10 ms or more."),
 }
 
 
@@ -92,7 +97,7 @@ class Metrics(Collector):
                     yield family(f"lanternfish_{name}", meaning, value)
         for name, (place, meaning) in COUNTERS_BY_REASON.items():
             counter = CounterMetricFamily(f"lanternfish_{name}", meaning, labels=["reason"])
-            for reason, count in sorted(status[place].items()):
+            for reason, count in sorted((_find(status, place) or {}).items()):
                 counter.add_metric([reason], count)
             yield counter
 

@@ -18,6 +18,7 @@ from typing import TypeVar
 
 from lanternfish.host import Event, Host, Node
 from lanternfish.runtime.loop_pacer import LoopPacer
+from lanternfish.runtime.pauses import RECEIVING, REPORTING, SENDING, PauseLog
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.runtime.udp import BATCH, Udp
 from lanternfish.runtime.workers import Callback, Workers
@@ -41,6 +42,7 @@ class Driver:
         self.udp = udp
         self.host = Host(SystemRandom(), time() - monotonic(), memory.load())
         self.listeners: list[Callable[[Event, float], object]] = []  # each hears all that the node reports
+        self.pauses = PauseLog(self.host)
         self._memory = memory
         self._saving = False
         self._save_timer = self.host.timer(self._save)
@@ -89,7 +91,8 @@ class Driver:
             gc.set_threshold(*GC_THRESHOLDS)
             gc.enable()
         try:
-            self._loop(node)
+            with self.pauses:
+                self._loop(node)
         finally:
             self._memory.note(self.host.unsaved)
             self._memory.save()
@@ -105,20 +108,25 @@ class Driver:
         poll = waiter([bell, *udp.sockets])
         rest_until = began = monotonic()
         pacer = LoopPacer(host, began)
+        pauses = self.pauses
         self._empty_host(began)
         while not self._halted:
             now = monotonic()
             pacer.busy += now - began
+            overslept = 0.0
             if now < rest_until:
                 sleep(rest_until - now)
                 now = monotonic()
-                pacer.woke(now - rest_until)
+                overslept = now - rest_until
+                pacer.woke(overslept)
             wait = timers.deadline() - now
             wait_ms = math.ceil(1000 * min(wait, 1)) if wait > 0 else 0
             ready = poll(wait_ms)
             began = monotonic()
+            overwaited = max(0, began - now - wait_ms / 1000)
             if wait_ms and not ready:
-                pacer.woke(began - now - wait_ms / 1000)
+                pacer.woke(overwaited)
+            pauses.woke(overslept + overwaited, began)
             rest_until = began + pacer.turn
 
             if began >= pacer.review_at:
@@ -137,11 +145,15 @@ class Driver:
                 now = monotonic()
                 for datagram, source in batch:
                     receive(datagram, source, now)
+                pauses.finished(RECEIVING)
             for _ in range(len(posted)):
-                posted.popleft()(monotonic())
+                callback = posted.popleft()
+                callback(monotonic())
+                pauses.finished(callback)
             now = monotonic()
-            timers.expire(now)
+            timers.expire(now, pauses.finished)
             self._empty_host(now)
+            pauses.end_turn(monotonic())
 
     def _empty_host(self, now: float) -> None:
         host = self.host
@@ -151,9 +163,11 @@ class Driver:
             for event in events:
                 for listener in self.listeners:
                     listener(event, now)
+            self.pauses.finished(REPORTING)
         if host.outbox:
             self.udp.send(host.outbox, host.drops)
             host.outbox.clear()
+            self.pauses.finished(SENDING)
         if host.unsaved:
             self._memory.note(host.unsaved)
             host.unsaved.clear()

@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Callable
+from functools import partial
 from queue import Empty, SimpleQueue
 
 from lanternfish.host import Job
@@ -52,4 +53,4 @@ def _perform(job: Job) -> Callback:
             job.failed(error, now)
 
         return fail
-    return lambda now: job.done(result, now)
+    return partial(job.done, result)

@@ -42,6 +42,7 @@ STOP_SIGNALS = _this.STOP_SIGNALS
 DETACHED = _this.DETACHED
 prepare_process = _this.prepare_process
 resident_bytes = _this.resident_bytes
+major_page_faults = _this.major_page_faults
 
 
 def touch_private(path: Path) -> None:

@@ -163,6 +163,11 @@ def resident_bytes() -> int:
         return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * (1 if sys.platform == "darwin" else 1024)
 
 
+def major_page_faults() -> int:
+    """How often the process has waited for its memory to be read from the disk, where that is known."""
+    return resource.getrusage(resource.RUSAGE_SELF).ru_majflt
+
+
 @contextlib.contextmanager
 def _opened(path: Path, flags: int) -> Iterator[int]:
     # Without O_NONBLOCK, a pipe put in a file's place would hang the thread.

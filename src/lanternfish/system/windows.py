@@ -193,6 +193,10 @@ def how_to_make_private(folder: Path) -> str:
     return f'icacls "{folder}" /inheritance:r /grant:r "{os.getlogin()}:(OI)(CI)F"'
 
 
+def major_page_faults() -> int:
+    return 0  # Windows counts them together with the faults that need no disk
+
+
 def prepare_process() -> None:
     for name in "stdout", "stderr":
         stream = getattr(sys, name)
