@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Callable
 
 from lanternfish.crypto import Keys, Opener, Sealer
-from lanternfish.host import Host
+from lanternfish.host import Host, ignore
 from lanternfish.transport.backlog import BacklogController
 from lanternfish.transport.congestion import Controller
 from lanternfish.transport.frames import ANSWER, DATA, PING, PLAINTEXT, PONG, SPACINGS, Ack, header
@@ -148,8 +148,11 @@ class Sender:
 
     def close(self) -> None:
         self._closed = True
-        self._timer.cancel()
-        self._death.cancel()
+        self._timer.close()
+        self._death.close()
+        # The callbacks refer to the owner. That reference cycle would keep the whole flight in memory until
+        # the next full garbage collection, which may be hours away.
+        self._supply = self._on_message = self._on_dead = ignore
 
     def poll(self, now: float) -> bytes | None:
         """The next payload, if one may leave now. Otherwise `wake` will be called when it is worth asking."""
@@ -287,5 +290,6 @@ class Sender:
         self._window = min(MAX_IN_FLIGHT, self._controller.window + 4 * every)
 
     def _die(self, now: float) -> None:
+        on_dead = self._on_dead
         self.close()
-        self._on_dead(now)
+        on_dead(now)

@@ -1,11 +1,14 @@
 """How a seeder divides itself among downloaders."""
 
+import gc
+import weakref
 from unittest.mock import Mock
 
 from lab import MBIT, Weather
 from lab.world import Original, User, World
 from lanternfish.node.user import UserNode
 from lanternfish.swarm.upload import seeding
+from lanternfish.transport.sender import DEAD_AFTER
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 FILM = Original.make("film", [12_000_000])
@@ -35,6 +38,19 @@ def test_a_full_seeder_stays_within_its_limit_and_still_lets_a_newcomer_in(monke
     newcomer = world.downloader(FILM, circuits=2)
     world.sim.run_until(lambda: newcomer.verified or connections(world, seeder) > 8, 30)
     assert connections(world, seeder) <= 8
+
+
+def test_a_closed_connection_is_freed_without_waiting_for_the_collector(request):
+    """Downloads replace connections all the time, and a seeder may go for hours between full collections."""
+    world, seeder = seeded(3 * MBIT)
+    downloader = world.downloader(FILM, circuits=4)
+    world.sim.run(8)
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    senders = [weakref.ref(connection._sender) for connection in seeder.seedings[0]._connections]
+    downloader.download.close(world.sim.now)
+    world.sim.run(2 * DEAD_AFTER)
+    assert [sender() for sender in senders] == [None] * 4
 
 
 def connections(world: World, seeder: User) -> int:

@@ -134,7 +134,7 @@ class UploadConnection:
     def close(self, now: float) -> None:
         if not self._closed:
             self._closed = True
-            self._purge_timer.cancel()
+            self._purge_timer.close()
             self._sender.close()
             self.circuit.close(now)
             self._on_close(self, now)
