@@ -260,3 +260,22 @@ def test_a_file_that_only_shares_a_root_does_not_stand_in_for_the_earlier_one():
     original.get(disk)
     forgery.get(disk, "maps")
     assert disk.contents(forgery.store.replaced) == {"tape": tape}
+
+
+@pytest.mark.parametrize("abandoned", [True, False])
+def test_permission_to_replace_one_edition_does_not_extend_to_a_later_one(abandoned):
+    disk, third = MemoryDisk(), Edition(SAME | {"new": b"newer"})
+    FIRST.get(disk)
+    destination = Destination(SECOND.manifest.uri, OUT, disk=disk, replace="maps")
+    store = destination.open(SECOND.manifest)
+    store.commit({piece: SECOND.source.read(piece) for piece in store.wanted()})
+    if abandoned:
+        destination.close()
+    third.get(disk, "maps")
+    with pytest.raises(StoreError, match="--update"):
+        SECOND.get(disk) if abandoned else store.publish()
+    assert disk.contents(FINAL) == third.files
+    if not abandoned:
+        destination.close()
+    SECOND.get(disk, "maps")
+    assert disk.contents(FINAL) == SECOND.files

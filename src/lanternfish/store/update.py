@@ -1,6 +1,6 @@
 """Puts a new edition in the place of an earlier one, so that no moment shows a mixture of the two.
 
-    DIR/.lanternfish/ID/updating-N              this download may replace what is under its name
+    DIR/.lanternfish/ID/updating-N              names the one edition that this download may replace
     DIR/.lanternfish/replaced/ID-earlier-N/     the earlier edition and its record, once they have made way
 
 The earlier edition is not touched until the new one is whole in its draft. Then it leaves by one rename, and
@@ -18,8 +18,8 @@ from pathlib import Path
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store.disk import Disk, Kind, below, remove_tree, walk
 from lanternfish.store.removal import Duplicate, displace
-from lanternfish.store.saved import Holding, check_format, records_in, saved_at, saved_in
-from lanternfish.store.source import REPLACED, STAGING, StoreError
+from lanternfish.store.saved import Holding, check_format, records_in, saved_at, saved_in, staging_name
+from lanternfish.store.source import REPLACED, STAGING, StoreError, read_or_nothing
 
 _MARKER = "updating-"
 
@@ -39,6 +39,8 @@ def only_download_in(folder: Path, disk: Disk) -> str | None:
 
 
 class Update:
+    """Permission to replace one particular edition, and the steps that carry it out."""
+
     def __init__(self, disk: Disk, manifest: Manifest, staging: Path, number: int) -> None:
         self._disk = disk
         self._manifest = manifest
@@ -48,23 +50,47 @@ class Update:
 
     @classmethod
     def under_way(cls, disk: Disk, manifest: Manifest, staging: Path) -> "Update | None":
-        markers = (re.fullmatch(f"{_MARKER}([0-9]+)", name) for name in disk.names(staging))
-        return next((cls(disk, manifest, staging, int(marker[1])) for marker in markers if marker), None)
+        """The update that an earlier run began, unless another edition has been saved in its place since."""
+        for name in disk.names(staging):
+            if marker := re.fullmatch(f"{_MARKER}([0-9]+)", name):
+                update = cls(disk, manifest, staging, int(marker[1]))
+                if update._may_replace(update._occupant()):
+                    return update
+                disk.remove(update._marker)
+        return None
 
     @classmethod
     def begin(cls, disk: Disk, manifest: Manifest, staging: Path) -> "Update | None":
         """Begins an update, or returns None if there is no earlier edition to replace."""
         updates = (cls(disk, manifest, staging, number) for number in itertools.count(1))
         update = next(update for update in updates if not disk.stat(update._aside.parent))
-        if not update.earlier():
+        if not (earlier := update._occupant()):
             return None
-        disk.write(update._marker, 0, b"", 0)
+        name = _name_of(earlier)
+        disk.write(update._marker, 0, name, len(name))
+        disk.sync(update._marker)
         return update
 
     def earlier(self) -> Holding | None:
         """The earlier edition, for as long as it still has the collection's name."""
+        occupant = self._occupant()
+        if not self._may_replace(occupant):
+            raise StoreError(
+                f"another edition was saved as {shown(self._final)} meanwhile, so nothing was changed;"
+                " to replace that one too, use --update again"
+            )
+        return occupant
+
+    def _occupant(self) -> Holding | None:
+        """Whichever other edition has the collection's name now."""
         latest = saved_at(self._final, self._disk) if self._disk.stat(self._final) else None
         return latest if latest and latest.manifest.uri != self._manifest.uri else None
+
+    def _may_replace(self, occupant: Holding | None) -> bool:
+        if not occupant:
+            return True
+        name = _name_of(occupant)
+        return read_or_nothing(self._disk, self._marker, 0, len(name)) == name
 
     def make_way(self) -> None:
         disk, staging, root = self._disk, self._marker.parent, self._aside.parent
@@ -152,3 +178,7 @@ class Update:
         if not disk.stat(home):
             disk.rename(path, home)
             disk.sync(home.parent)
+
+
+def _name_of(edition: Holding) -> bytes:
+    return staging_name(edition.manifest.uri).encode()
