@@ -117,6 +117,16 @@ def test_a_repair_that_an_update_overtook_changes_nothing(archive, tmp_path, pre
     assert not repair.scratch.exists()
 
 
+def test_a_collection_named_like_a_record_is_repaired_like_any_other(archive):
+    neighbour = archive.download()
+    archive.shared_path = SharedPath.open(put(archive.root / "origin/saved", {"a": b"a"}))
+    archive.download()
+    rot(neighbour.with_name("saved") / "a")
+    archive.mend(neighbour.with_name("saved"))
+    assert contents(neighbour.with_name("saved")) == {"a": b"a"}
+    assert not check(archive.expected(neighbour)).unsound
+
+
 def test_a_lone_file_that_has_gone_is_fetched_again(tmp_path):
     archive = Archive(tmp_path, {"": b"one file"})
     archive.download().unlink()

@@ -4,6 +4,7 @@ Both can be read without the download's lock, so a collection can be verified wh
 """
 
 import hashlib
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -14,6 +15,7 @@ from lanternfish.store.source import STAGING, StoreError, read_or_nothing
 from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, read_stamp
 
 FORMAT = 1  # of a staging folder
+_RECORD_NAME = re.compile("[0-9a-f]{32}")
 
 
 @dataclass(frozen=True, slots=True)
@@ -97,6 +99,7 @@ def records_in(folder: Path, disk: Disk = LOCAL) -> list[Record]:
     parent, records = folder / STAGING, []
     entry = disk.stat(parent)
     for name in disk.names(parent) if entry and entry.kind is not Kind.FILE else []:
-        saved = disk.stat(parent / name / "saved")
-        records.append(Record(disk, parent / name, saved and max(1, saved.modified)))
+        if _RECORD_NAME.fullmatch(name):  # repairs and replaced files have folders here too
+            saved = disk.stat(parent / name / "saved")
+            records.append(Record(disk, parent / name, saved and max(1, saved.modified)))
     return sorted(records, key=lambda record: (record.saved or 0, record.path.name), reverse=True)
