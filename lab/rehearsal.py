@@ -32,7 +32,7 @@ class Rehearsal:
         self.machines = dict(zip(cast.of("directory"), world.authorities, strict=True))
         self.users: dict[Member, User] = {}
         for member in cast.of("relay"):
-            self.machines[member] = world.relay(side=Side(member.side), **_shape(member))
+            self.machines[member] = world.relay(side=Side(member.side), nat=member.nat, **_shape(member))
             self.machines[member].mtu = member.mtu
         world.settle()
         for member in cast.of("seeder") + cast.of("idler"):
@@ -44,6 +44,8 @@ class Rehearsal:
         self.sim.weather = weather
         self.epoch = self.sim.now
         self._traffic: dict[Member, tuple[int, int]] = {}
+        self._busy_samples: list[tuple[int, Member, float, float]] = []  # downloads, relay, sent, capacity
+        self._sent: dict[Member, int] = {}
         for machine in self.machines.values():
             for fifo in machine.up, machine.down:
                 fifo.bytes = fifo.packets = fifo.dropped = 0
@@ -129,11 +131,23 @@ class Rehearsal:
             **{f"seconds_p{p}": column("seconds", p) for p in (50, 95)},
             "first_verified_s_p95": column("first_verified_s", 95),
             "relay_utilisation": carried / (sum(relay.up_mbit for relay in relays) * MBIT * self.now),
+            "relays_busy": self._busy(relays),
+            "nat_relays_busy": self._busy([relay for relay in relays if relay.nat]),
             "relay_bytes_per_verified_byte": carried
             / max(1, sum(user.verified for user in self.users.values())),
             "violations": [f"{late} downloads were not saved by the deadline"] * bool(late),
         }
         return rounded(figures)
+
+    def _busy(self, relays: list[Member]) -> float | None:
+        """The share of these relays' live capacity that was used at the peak, as the judge counts it."""
+        most = max((running for running, *_ in self._busy_samples), default=0)
+        used = offered = 0.0
+        for running, relay, sent, capacity in self._busy_samples:
+            if 2 * running >= most and relay in relays:
+                used += sent
+                offered += capacity
+        return used / offered if offered else None
 
     def _enter(self, member: Member, user: User) -> None:
         user.machine.mtu = member.mtu
@@ -159,6 +173,13 @@ class Rehearsal:
                         self.users[member].disk.rot(SHARED / name / path, at)
 
     def _sample(self) -> None:
+        running = sum(m.role == "downloader" and self._took(m) == math.inf for m in self.users)
+        for relay in self.cast.of("relay"):
+            sent = self.machines[relay].up.bytes
+            if relay in self._sent:
+                capacity = relay.capacity(self.now - TRAFFIC_WINDOW)[0] * MBIT * TRAFFIC_WINDOW
+                self._busy_samples.append((running, relay, sent - self._sent[relay], capacity))
+            self._sent[relay] = sent
         for member, machine in self.machines.items():
             self._traffic[member] = (
                 self._traffic.get(member, (0, 0))[1],

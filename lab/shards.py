@@ -14,7 +14,7 @@ from multiprocessing.connection import Connection
 from typing import Any, TypeVar
 
 from lab.internet import Weather
-from lab.simulator import Machine, Simulator
+from lab.simulator import Machine, Simulator, main_address
 from lanternfish.wire import Address
 
 T = TypeVar("T")
@@ -52,7 +52,7 @@ class Shard(Simulator):
     def _swap(self) -> None:
         mail: list[list[Any]] = [[] for _ in range(len(self._pipes) + 1)]
         for arrival, _, _, packet in self._in_flight:
-            mail[self._owners[packet[2]]].append((arrival, packet))
+            mail[self._owners[main_address(packet[2])]].append((arrival, packet))
         self._in_flight.clear()
         for other, pipe in sorted(self._pipes.items()):
             # One of each pair speaks first, or both could block on a full pipe.
@@ -63,7 +63,8 @@ class Shard(Simulator):
                 pipe.send_bytes(marshal.dumps(mail[other], 2))
             mail[self._index] += marshal.loads(received)
         for arrival, packet in mail[self._index]:
-            heappush(self._agenda, (arrival, next(self._order), self._at_address[packet[2]]._arrive, packet))
+            receiver = self._at_address[main_address(packet[2])]
+            heappush(self._agenda, (arrival, next(self._order), receiver._arrive, packet))
 
 
 def in_shards(

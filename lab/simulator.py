@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from heapq import heappop, heappush
 from random import Random
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 from lab.internet import HEADERS, MBIT, Fifo, Route, Weather
 from lanternfish.host import Event, Host, Job, Node
@@ -14,10 +14,13 @@ from lanternfish.wire import Address
 
 N = TypeVar("N", bound=Node)
 Tap = Callable[["Machine", Address, bytes, float], object]
+Nat = Literal["", "firewall", "symmetric"]
 
 UNIX_TIME_AT_START = 1_800_000_000
 PORT = 7000
 NAT_TIMEOUT = 120.0  # the least that RFC 4787 allows
+SHORT_NAT_TIMEOUT = 30.0  # what many routers really allow, and what the yardstick uses
+TEMPORARY_PORTS = range(32768, 65536)  # a machine's other ports: its NAT's mappings, and its fresh ports
 SOCKET_BUFFER = 2048  # datagrams that the kernel keeps for a paused process
 LATEST_DUPLICATE = 0.5
 CALM = Weather()
@@ -34,7 +37,7 @@ class Simulator:
         self.random = Random(seed)  # for the scenario; nodes and routes have their own
         self.now = 0.0
         self.machines: dict[str, Machine] = {}
-        self.taps: list[Tap] = []  # see each datagram as it is sent; one that returns False drops it
+        self.taps: list[Tap] = []  # see each datagram and its `main_address`; returning False drops it
         self.listeners: list[Callable[[Machine, Event], object]] = []
         self._chance = Random(f"{seed} routes")
         self._at_address: dict[Address, Machine] = {}
@@ -122,14 +125,14 @@ class Simulator:
         up, chance, agenda, order = sender.up, self._chance, self._agenda, self._order
         mangling = self.weather.garble or self.weather.duplicate
         for datagram, address in outbox:
-            if self.taps and False in [tap(sender, address, datagram, now) for tap in self.taps]:
+            owner = address if address[1] not in TEMPORARY_PORTS else main_address(address)
+            if self.taps and False in [tap(sender, owner, datagram, now) for tap in self.taps]:
                 continue
             size = len(datagram) + HEADERS
             if sender.is_cut or up.admit(size, now) is None:
                 continue
-            receiver = self._at_address.get(address)
-            if sender.nat:
-                sender._spoke_to[address] = now
+            receiver = self._at_address.get(owner)
+            source = sender._map(address, now) if sender.nat else sender._fresh_address or sender.address
             if receiver is None or size > sender.mtu or size > receiver.mtu:
                 continue
             route = sender._routes.get(receiver) or self.route(sender, receiver)
@@ -140,7 +143,7 @@ class Simulator:
             arrival += size / receiver.down.rate
             if mangling and datagram and chance.random() < self.weather.garble:
                 datagram = _flip_a_bit(datagram, chance)
-            packet = (datagram, sender.address, address)
+            packet = (datagram, source, address)
             heappush(agenda, (arrival, next(order), receiver._arrive, packet))
             if mangling and chance.random() < self.weather.duplicate:
                 self._schedule(arrival + chance.random() * LATEST_DUPLICATE, receiver._arrive, packet)
@@ -157,6 +160,8 @@ class Machine:
         self.up = up
         self.down = down
         self.nat = nat  # hears only from addresses that it has lately sent to
+        self.nat_timeout = NAT_TIMEOUT
+        self.keeps_port = False  # across restarts behind NAT, as a relay does and a user does not
         self.mtu = math.inf  # larger packets are lost in silence, in both directions
         self.node = None
         self.memory: dict[str, bytes] = {}
@@ -170,6 +175,10 @@ class Machine:
         self._lives = 0
         self._routes: dict[Machine, Route] = {}
         self._spoke_to: dict[Address, float] = {}
+        self._symmetric = False
+        self._mappings: dict[Address, Address] = {}  # by peer: the address that a symmetric NAT shows it
+        self._temporary_ports = itertools.count()
+        self._fresh_address: Address | None = None  # set only while the fresh port's datagrams are sent
         self._queues: dict[str, deque[Job]] = {}
         self._held: list[tuple[Callable[[Any], object], Any]] = []  # what came during a pause
         self._wake_at = math.inf
@@ -192,7 +201,7 @@ class Machine:
         self._make = make
         self._lives += 1
         simulator = self._simulator
-        if self.nat and self._lives > 1:
+        if self.nat and self._lives > 1 and not self.keeps_port:
             self._move((self.address[0], self.address[1] + 1))
         random = Random(f"{simulator.seed} {self.name} {self._lives}")
         self.host = Host(random, UNIX_TIME_AT_START + self.clock_error, self.memory)
@@ -234,6 +243,16 @@ class Machine:
     def heal(self) -> None:
         self.is_cut = False
 
+    def hide(self, kind: Nat) -> None:
+        """Puts a relay behind a router that lets in only replies, or with "" takes the router away.
+
+        A "symmetric" router also shows each peer a different port.
+        """
+        self.nat = bool(kind)
+        self.nat_timeout = SHORT_NAT_TIMEOUT
+        self.keeps_port = True
+        self._symmetric = kind == "symmetric"
+
     def change_address(self) -> None:
         """As when a laptop joins another network. The node is not told."""
         self._move(next(self._simulator._addresses))
@@ -244,12 +263,26 @@ class Machine:
         self.address = address
         self._spoke_to = {}
 
+    def _map(self, peer: Address, now: float) -> Address:
+        """Opens or renews the NAT's mapping for a peer. Returns the address that the peer sees."""
+        if self._symmetric and now - self._spoke_to.get(peer, -math.inf) > self.nat_timeout:
+            self._mappings[peer] = self._temporary_address()
+        self._spoke_to[peer] = now
+        return self._mappings[peer] if self._symmetric else self.address
+
+    def _temporary_address(self) -> Address:
+        assert self.address[1] == PORT, "`main_address` could not find this machine"
+        return self.address[0], TEMPORARY_PORTS[next(self._temporary_ports) % len(TEMPORARY_PORTS)]
+
     def _arrive(self, packet: tuple[bytes, Address, Address]) -> None:
         datagram, source, destination = packet
         now = self._simulator.now
-        if self.is_cut or destination != self.address:
+        if self.is_cut or (self.nat and now - self._spoke_to.get(source, -math.inf) > self.nat_timeout):
             return
-        if self.nat and now - self._spoke_to.get(source, -math.inf) > NAT_TIMEOUT:
+        if self._symmetric:
+            if destination != self._mappings[source]:
+                return
+        elif destination != self.address and main_address(destination) != self.address:
             return
         turn = self.down.admit(len(datagram) + HEADERS, now)
         if turn == now:
@@ -324,6 +357,11 @@ class Machine:
         self.events += events
         for event, listener in itertools.product(events, self._simulator.listeners):
             listener(self, event)
+
+
+def main_address(address: Address) -> Address:
+    """The address of the machine that holds this one, which may be one of its temporary ports."""
+    return (address[0], PORT) if address[1] in TEMPORARY_PORTS else address
 
 
 def _flip_a_bit(datagram: bytes, random: Random) -> bytes:

@@ -16,6 +16,7 @@ from typing import Any, Literal
 import msgspec
 
 from lab.internet import Range, Weather, draw
+from lab.simulator import Nat
 
 Role = Literal["directory", "relay", "seeder", "downloader", "idler"]
 Harm = Literal["kill", "wipe", "pause", "cut", "throttle"]
@@ -52,6 +53,7 @@ class Group(msgspec.Struct, frozen=True, omit_defaults=True):
     down_mbit: Range
     buffer_ms: float = 250
     mtu: float = math.inf  # larger packets are lost in silence
+    nat: Nat = ""  # relays
     collections: list[str] = []  # seeders
     public: bool = False
     corrupt_pct: float = 0
@@ -125,6 +127,7 @@ class Member:
     start_s: float = 0
     stay: bool = False
     mtu: float = math.inf
+    nat: Nat = ""
     outages: list[Outage] = field(default_factory=list)
 
     @property
@@ -155,7 +158,7 @@ class Cast:
             for collection in workload.collections
         }
         relays = [self._add("relay", group) for group in workload.relays for _ in range(group.count)]
-        for rank, relay in enumerate(sorted(relays, key=lambda relay: -relay.up_mbit)):
+        for rank, relay in enumerate(sorted(relays, key=lambda relay: (relay.nat, -relay.up_mbit))):
             relay.side = ("seed", "download")[rank % 2]
         for group in workload.seeders:
             for _ in range(group.count):
@@ -192,6 +195,7 @@ class Cast:
         up, down = (draw(mbit, self.random) * self.scale for mbit in (group.up_mbit, group.down_mbit))
         member = Member(f"{role}{self._counts[role]}", role, up, down, group.buffer_ms)
         member.start_s, member.mtu = start_s, group.mtu
+        member.nat = group.nat
         member.public, member.corrupt_pct, member.stay = group.public, group.corrupt_pct, group.stay
         self._counts[role] += 1
         self.members.append(member)

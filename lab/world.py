@@ -16,7 +16,7 @@ from typing import Any
 from lab import originals
 from lab.internet import MBIT, Weather
 from lab.memory_disk import MemoryDisk
-from lab.simulator import CALM, Machine, Simulator, Tap
+from lab.simulator import CALM, Machine, Nat, Simulator, Tap
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side, public_word, show_address
 from lanternfish.host import Event, Host, Node
@@ -122,8 +122,10 @@ class World:
         down: float = 100 * MBIT,
         buffer: float = 0.25,
         side: Side | None = None,
+        nat: Nat = "",
     ) -> Machine:
         machine = self._machine("relay", up, down, buffer)
+        machine.hide(nat)
         its_side = side or (Side.SEED, Side.DOWNLOAD)[len(self.relays) % 2]
         self.relays.append(machine)
 

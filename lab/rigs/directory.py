@@ -88,8 +88,11 @@ class Federation:
             lambda host, now: AuthorityNode(host, network, secret(name), now, **options)
         )
 
-    def relay(self, up=2 * MBIT, *, claim=None, side=None, family=None, address=None, **options) -> Machine:
+    def relay(
+        self, up=2 * MBIT, *, claim=None, side=None, family=None, address=None, nat="", **options
+    ) -> Machine:
         machine = self.sim.machine(f"relay{len(self.relays)}", up=up, down=100 * MBIT, buffer=0.25)
+        machine.hide(nat)
         if address:
             machine._move(address)
         self.run_relay(machine, side or list(Side)[len(self.relays) % 2], claim or up, family, **options)

@@ -92,6 +92,27 @@ def test_nat_lets_in_only_answers_and_only_until_the_address_changes():
     assert len(b.node.heard) == 1
 
 
+def test_a_symmetric_nat_shows_each_peer_its_own_port_until_the_mapping_expires():
+    sim, a, b = pair()
+    c = sim.machine("c")
+    c.start(type(a.node))
+    b.hide("symmetric")
+    for peer in a, c:
+        b.node.send(peer)
+    sim.run(1)
+    seen_by_a, seen_by_c = a.node.heard[0][1], c.node.heard[0][1]
+    assert len({b.address, seen_by_a, seen_by_c}) == 3
+
+    for address in b.address, seen_by_c, seen_by_a:
+        a.host.outbox.append((b"cell", address))
+    sim.run(31)
+    assert len(b.node.heard) == 1
+    a.host.outbox.append((b"cell", seen_by_a))
+    b.node.send(a)
+    sim.run(1)
+    assert len(b.node.heard) == 1 and a.node.heard[-1][1] != seen_by_a
+
+
 def test_a_pause_holds_datagrams_timers_and_jobs():
     sim, a, b = pair()
     seen = []
