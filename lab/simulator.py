@@ -340,10 +340,15 @@ class Machine:
             outbox = host.outbox.copy()
             host.outbox.clear()
             simulator._send(self, outbox, now)
-        if host.jobs or host.events or host.unsaved:
+        if host.jobs or host.events or host.unsaved or host.fresh_port_outbox:
             self._do_chores(host, now)
 
     def _do_chores(self, host: Host, now: float) -> None:
+        if host.fresh_port_outbox:
+            outbox, host.fresh_port_outbox = host.fresh_port_outbox, []
+            self._fresh_address = self._temporary_address()
+            self._simulator._send(self, outbox, now)
+            self._fresh_address = None
         for job in host.jobs:
             queue = self._queues.setdefault(job.queue, deque())
             queue.append(job)

@@ -32,7 +32,7 @@ class Job:
 class Host:
     """A node's timers, randomness, saved state and pending output.
 
-    The driver empties `outbox`, `jobs`, `events` and `unsaved` after every turn, which bounds them.
+    The driver empties the outboxes, `jobs`, `events` and `unsaved` after every turn, which bounds them.
     """
 
     def __init__(
@@ -42,6 +42,8 @@ class Host:
         self.unix_offset = unix_offset
         self.timers = Timers()
         self.outbox: list[tuple[bytes, Address]] = []
+        # These leave from a port that nobody has been sending to. Prompt answers reach the node as usual.
+        self.fresh_port_outbox: list[tuple[bytes, Address]] = []
         self.jobs: list[Job] = []
         self.events: list[Event] = []
         self.unsaved: dict[str, bytes] = {}

@@ -119,6 +119,11 @@ class Links:
             self._outgoing[address, key] = OutgoingLink(self, address, key, now, gently=gently)
         return self._outgoing[address, key]
 
+    def expect_calls(self, is_call: Callable[[bytes], bool]) -> None:
+        """Gives the RESETs for datagrams that pass this test a ration of their own."""
+        assert self._gate, "only a node that accepts links can be called"
+        self._gate.is_call = is_call
+
     def hang_up(self, address: Address, key: bytes, now: float) -> None:
         """Closes the link to that neighbour, unless a circuit is using it."""
         if (link := self._outgoing.get((address, key))) and not link.circuits:

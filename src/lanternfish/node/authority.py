@@ -37,7 +37,8 @@ class AuthorityNode:
         host.report("ready")
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
-        self.links.receive(datagram, source, now)
+        if not self.authority.reachability.calls.receive(datagram, now):
+            self.links.receive(datagram, source, now)
 
     def status(self, now: float) -> dict[str, Any]:
         return {

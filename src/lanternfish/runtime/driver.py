@@ -105,7 +105,8 @@ class Driver:
     def _loop(self, node: Node) -> None:
         host, udp, timers, posted, receive = self.host, self.udp, self.host.timers, self._posted, node.receive
         bell = self._bell.fileno()
-        poll = waiter([bell, *udp.sockets])
+        polled = udp.sockets
+        poll = waiter([bell, *polled])
         rest_until = began = monotonic()
         pacer = LoopPacer(host, began)
         pauses = self.pauses
@@ -119,6 +120,9 @@ class Driver:
                 now = monotonic()
                 overslept = now - rest_until
                 pacer.woke(overslept)
+            if udp.sockets is not polled:
+                polled = udp.sockets
+                poll = waiter([bell, *polled])
             wait = timers.deadline() - now
             wait_ms = math.ceil(1000 * min(wait, 1)) if wait > 0 else 0
             ready = poll(wait_ms)
@@ -168,6 +172,9 @@ class Driver:
             self.udp.send(host.outbox, host.drops)
             host.outbox.clear()
             self.pauses.finished(SENDING)
+        if host.fresh_port_outbox:
+            self.udp.send_from_fresh_port(host.fresh_port_outbox, host.drops, now)
+            host.fresh_port_outbox.clear()
         if host.unsaved:
             self._memory.note(host.unsaved)
             host.unsaved.clear()

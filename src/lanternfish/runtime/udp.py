@@ -8,6 +8,7 @@ Where `_batches.c` could be built, it moves a turn's IPv4 datagrams in one syste
 
 import contextlib
 import errno
+import math
 import socket
 import struct
 from collections import Counter
@@ -35,6 +36,9 @@ _READ_BYTES = sizes.CELL + 1
 _SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if CAN_SEGMENT else []
 MAX_SEGMENTS = 44
 
+# A fresh port is replaced after this long. Answers that are on their way to the old one are then lost.
+FRESH_PORT_LASTS = 10.0
+
 _ADVICE = {
     errno.EADDRINUSE: "Stop the program that uses it, or choose another port.",
     errno.EADDRNOTAVAIL: "Give an address that belongs to this machine.",
@@ -43,6 +47,8 @@ _ADVICE = {
 
 
 class Udp:
+    """A node's sockets. Whenever one opens or closes, `sockets` becomes a new dictionary."""
+
     def __init__(self, listen: Address | None = None, listen6: Address | None = None) -> None:
         """Without `listen`, and in the family that it is not in, the system picks the port."""
         if listen6 and (":" not in listen6[0] or not listen or ":" in listen[0]):
@@ -53,7 +59,9 @@ class Udp:
         self.received = 0
         self._v4 = _open(socket.AF_INET, listen)
         self._v6 = _open(socket.AF_INET6, listen6 or listen)
-        self.sockets = {sock.fileno(): sock for sock in (self._v4, self._v6) if sock}
+        self._fresh: list[socket.socket] = []
+        self._fresh_until = -math.inf
+        self._index_sockets()
         if not self.sockets:
             raise Refused("Cannot open a UDP socket. Check that this program may use the network.")
 
@@ -74,7 +82,7 @@ class Udp:
             except OSError:  # a datagram that was too long, or an ICMP error for an earlier one
                 continue
         self.received += len(batch)
-        if sock is self._v6:
+        if sock.family == socket.AF_INET6:
             return [(datagram, source[:2]) for datagram, source in batch]
         return batch
 
@@ -102,6 +110,34 @@ class Udp:
                     self.sent += 1
                 except OSError as error:
                     drops[f"send: {error.strerror}"] += 1
+
+    def send_from_fresh_port(
+        self, outbox: list[tuple[bytes, Address]], drops: Counter[str], now: float
+    ) -> None:
+        """Sends the datagrams from a port that was opened just now, or a few seconds ago."""
+        if now >= self._fresh_until:
+            self._replace_fresh_ports()
+            self._fresh_until = now + FRESH_PORT_LASTS
+        by_ipv6 = {sock.family == socket.AF_INET6: sock for sock in self._fresh}
+        for datagram, address in outbox:
+            try:
+                by_ipv6[":" in address[0]].sendto(datagram, address)
+                self.sent += 1
+            except (KeyError, OSError):
+                drops["send: no fresh port"] += 1
+
+    def _replace_fresh_ports(self) -> None:
+        # The old ports close last, or the system might hand out the same ones again.
+        old, self._fresh = self._fresh, []
+        for sock in filter(None, (self._v4, self._v6)):
+            with contextlib.suppress(OSError):
+                self._fresh.append(_bound(sock.family, (sock.getsockname()[0], 0)))
+        for sock in old:
+            sock.close()
+        self._index_sockets()
+
+    def _index_sockets(self) -> None:
+        self.sockets = {sock.fileno(): sock for sock in (self._v4, self._v6, *self._fresh) if sock}
 
     def _send_segmented(self, sock: socket.socket, datagrams: list[bytes], address: Address) -> int:
         """Hands the system many cells in one call, where it can take them. Returns how many it took."""

@@ -1,20 +1,25 @@
 """Tests which relays are reachable at their addresses, and so get this authority's vote.
 
-A KNOCK proves nothing. The authority opens a link of its own to the address and key that it names, and
-believes only what comes back over that. Silence is counted in unanswered probes, not in seconds, and only
-while somebody else is heard, so an authority that was paused or cut off does not blame the relays.
+A KNOCK proves nothing. The authority first calls the address from a fresh port, which shows that strangers
+can reach it. It then opens a link of its own to that address and key, sends probes, and believes only what
+comes back over that link. It calls again every few probes, in case a firewall has appeared.
+
+Silence is counted in unanswered calls and probes, not in seconds, and only while somebody else is heard. So
+an authority that was paused or cut off does not blame the relays.
 """
 
 import math
 from collections import Counter
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
-from lanternfish.crypto import KEY_SIZE
+from lanternfish.crypto import KEY_SIZE, PrivateKey
 from lanternfish.directory.addresses import is_public, machine
 from lanternfish.directory.authority.bandwidth import BandwidthScanner, Rating
 from lanternfish.directory.authority.history import History
 from lanternfish.directory.authority.known_relays import KnownRelays
+from lanternfish.directory.calls import Calls, call_secret
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import (
     RULINGS,
@@ -37,6 +42,7 @@ MAX_WEIGHT = 250_000_000 // 8  # however fast a relay is, it should not see more
 MAX_CANDIDATES = 4096
 MAX_CANDIDATES_PER_MACHINE = 4
 CANDIDATE_MISSES = 6
+PROBES_PER_CALL = 5
 MAX_RULINGS = 4096  # then the oldest is forgotten
 RECENT_PROBES = 32
 BUSY_LOAD = 0.9
@@ -57,6 +63,7 @@ class Watch:
         self.link6: Link | None = None
         self.address6: Address | None = None  # as claimed
         self.misses = 0
+        self.probes_before_call = 0  # the answered probes that may pass before the next call
         self.misses6 = IPV6_MISSES
         self.since = now  # when it was admitted
         self.candidate = False
@@ -76,6 +83,8 @@ class ReachabilityTester:
         self._answer_rate = 1.0
         self._host, self._links, self._directory_client, self._secret = host, links, directory_client, secret
         self._periods, self._testing = directory_client.periods, directory_client.network.testing
+        self._link_key = PrivateKey(secret.link_secret)
+        self.calls = Calls(host, links)
         self._known_relays = KnownRelays(self._testing)
         self.history = History(host, self._periods, self._known_relays.relays, now)
         self._scanner = BandwidthScanner(host, links, self._periods, bandwidth, self._badge)
@@ -178,21 +187,36 @@ class ReachabilityTester:
                 return
         seat = self._directory_client.network.seat(self._secret.public)
         if seat is not None:
-            probe = bytes([seat]) + watch.credential + self._directory_client.consensus.serial.to_bytes(8)
-            watch.link = self._links.connect(watch.address, watch.key, now)
-            watch.link.send_message(Heading.PROBE, probe, now)
-            if (
-                watch.address6
-                and not watch.misses
-                and self._directory_client.network.authorities[seat].address6
-            ):
-                if watch.misses6 < IPV6_SELDOM or not watch.misses6 % IPV6_SELDOM:
-                    watch.link6 = self._links.connect(watch.address6, watch.key, now)
-                    watch.link6.send_message(Heading.PROBE, probe, now)
-                watch.misses6 += 1
+            if watch.probes_before_call:
+                self._send_probe(watch, seat, now)
+            else:
+                self._call(watch)
             self._note_outcome(watch, answered=False)
             watch.misses += watch.candidate or now - self._heard_at < self._periods.consensus
         watch.timer.set(now + (self._interval() if dead or self._strained() else self._periods.retry))
+
+    def _call(self, watch: Watch) -> None:
+        def answered(now: float) -> None:
+            if not watch.probes_before_call and self._watches.get((watch.key, watch.address)) is watch:
+                self.hear(now)
+                self._note_outcome(watch, answered=True)
+                watch.misses = 0
+                watch.probes_before_call = PROBES_PER_CALL
+                watch.timer.set(now)
+
+        watch.link = None  # until the call is answered, nothing that comes over the link counts
+        with suppress(Malformed):  # a key that no relay can have is simply never called
+            self.calls.call(watch.address, call_secret(self._link_key, watch.key), answered)
+
+    def _send_probe(self, watch: Watch, seat: int, now: float) -> None:
+        probe = bytes([seat]) + watch.credential + self._directory_client.consensus.serial.to_bytes(8)
+        watch.link = self._links.connect(watch.address, watch.key, now)
+        watch.link.send_message(Heading.PROBE, probe, now)
+        if watch.address6 and not watch.misses and self._directory_client.network.authorities[seat].address6:
+            if watch.misses6 < IPV6_SELDOM or not watch.misses6 % IPV6_SELDOM:
+                watch.link6 = self._links.connect(watch.address6, watch.key, now)
+                watch.link6.send_message(Heading.PROBE, probe, now)
+            watch.misses6 += 1
 
     def _note_outcome(self, watch: Watch, answered: bool) -> None:
         if watch.misses == 1 and not watch.candidate:  # only a relay that answered its last probe counts
@@ -227,7 +251,9 @@ class ReachabilityTester:
             return
         self._note_outcome(watch, answered=True)
         watch.misses = 0
-        watch.timer.set(now + self._interval() * self._host.random.uniform(0.9, 1))
+        if watch.probes_before_call:  # otherwise unasked descriptions could put the call off for ever
+            watch.probes_before_call -= 1
+            watch.timer.set(now + self._interval() * self._host.random.uniform(0.9, 1))
         if not reader.remaining:
             self._strike_off(watch, Ruling.CHECKING)  # it is leaving
             return

@@ -6,6 +6,7 @@ from statistics import mode
 from typing import Any
 
 from lanternfish.crypto import SIGNATURE_SIZE, PrivateKey
+from lanternfish.directory.calls import call_secret, is_call
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import RULINGS, Ruling, credential, describe, encode_any_address
 from lanternfish.directory.forgeries import Forgeries
@@ -36,6 +37,7 @@ NO_ANSWER = (
 class Contact:
     """The relay's state with one authority."""
 
+    call_secret: bytes
     knock_link: Link | None = None
     probe_link: Link | None = None
     credential: bytes = b""  # its signature, once checked
@@ -64,6 +66,7 @@ class RelayPublisher:
         self._host, self._links, self._directory_client = host, links, directory_client
         self._periods = directory_client.periods
         capacity = max(1, min(round(upload), MAX_CAPACITY))
+        self._identity = identity
         self._family = family
         self.onion_keys = OnionKeys(host, directory_client, identity)
         self.onion_keys.on_change = lambda: self._present(self._relay)
@@ -76,6 +79,7 @@ class RelayPublisher:
         self._cause: str | None = None
         self._timer = host.timer(self._tend, now)
         directory_client.listeners.append(self._timer.set)
+        links.expect_calls(self._is_call)
         listen(host, links, Heading.PROBE, self._on_probe)
         listen(host, links, Heading.GAUGE, self._on_gauge)
         listen(host, links, Heading.RULING, self._on_ruling)
@@ -119,7 +123,12 @@ class RelayPublisher:
         return self._directory_client.network.authorities
 
     def _contact(self, member: AuthorityInfo) -> Contact:
-        return self._contacts.setdefault(member.key, Contact())
+        if member.key not in self._contacts:
+            self._contacts[member.key] = Contact(call_secret(self._identity, member.key.link))
+        return self._contacts[member.key]
+
+    def _is_call(self, datagram: bytes) -> bool:
+        return any(is_call(contact.call_secret, datagram) for contact in self._contacts.values())
 
     def _listing(self) -> Relay | None:
         listed = self._directory_client.current and self._directory_client.current.get(self._relay.id)

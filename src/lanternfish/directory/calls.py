@@ -1,0 +1,61 @@
+"""Calls: how an authority finds out whether strangers can reach a relay.
+
+A firewall lets in replies, and a relay that knocks has just opened the way for replies from the authority's
+usual port. So a call leaves from a fresh port, which the relay has never sent anything to.
+
+    CALL    an unused link index | mac | noise
+
+To a relay a call is a cell for an unknown link, which every release answers with a RESET. RESETs are
+rate-limited, so a flood of junk could leave calls unanswered. The mac lets a relay tell the two apart.
+"""
+
+import hmac
+from collections.abc import Callable
+
+from lanternfish.crypto import PrivateKey, derive
+from lanternfish.host import Host, trim
+from lanternfish.link import Links, handshake
+from lanternfish.link.cell import INDEX
+from lanternfish.wire import Address
+
+COPIES = 2
+MAX_UNANSWERED = 16_384  # then the oldest call is forgotten
+
+
+def call_secret(ours: PrivateKey, theirs: bytes) -> bytes:
+    """The secret that one relay and one authority share. Raises `Malformed` if their key is unusable."""
+    return derive(ours.exchange(theirs), b"lanternfish call")
+
+
+def is_call(secret: bytes, datagram: bytes) -> bool:
+    """Whether a datagram is a call from the authority that shares this secret."""
+    return hmac.compare_digest(datagram[: INDEX + handshake.MAC], _start(secret, datagram[:INDEX]))
+
+
+def _start(secret: bytes, index: bytes) -> bytes:
+    return index + handshake.mac(secret, b"call", index)
+
+
+class Calls:
+    """An authority's calls that are waiting for an answer."""
+
+    def __init__(self, host: Host, links: Links) -> None:
+        self._host = host
+        self._links = links
+        self._unanswered: dict[bytes, Callable[[float], object]] = {}  # by index
+
+    def call(self, address: Address, secret: bytes, on_answer: Callable[[float], object]) -> None:
+        """Calls an address once. Nothing reports a call that goes unanswered."""
+        index = self._links.new_index()
+        self._unanswered[index] = on_answer
+        trim(self._unanswered, MAX_UNANSWERED)
+        for _ in range(COPIES):
+            datagram = handshake.pad(_start(secret, index), self._host.random)
+            self._host.fresh_port_outbox.append((datagram, address))
+
+    def receive(self, datagram: bytes, now: float) -> bool:
+        """Handles the datagram if it answers a call, and says whether it did."""
+        if datagram[:INDEX] not in self._unanswered or not handshake.read_reset(datagram):
+            return False
+        self._unanswered.pop(datagram[:INDEX])(now)
+        return True
