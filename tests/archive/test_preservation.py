@@ -150,6 +150,26 @@ def test_accepting_takes_edits_but_not_rot(archive):
     assert check(archive.expected(path)).damaged == [0]
 
 
+def test_a_file_that_was_published_after_the_first_check_is_checked_too(archive):
+    path = archive.own_copy()
+    archive.expected(path)
+    shared = SharedPath.open(put(path, {"zz": b"later"}), archive.home / "hashes").manifest
+    rot(path / "zz")
+    assert check(archive.expected(path, shared=shared)).damaged == [4]
+    (path / "zz").unlink()
+    assert check(archive.expected(path, shared=shared)).missing == [4]
+    archive.expected(path, shared=shared, accept=True)
+    assert not check(archive.expected(path, shared=shared)).unsound
+
+
+def test_publishing_more_files_does_not_hide_the_loss_of_an_earlier_one(archive):
+    path = archive.own_copy()
+    archive.expected(path)
+    (path / "z").unlink()
+    shared = SharedPath.open(put(path, {"zz": b"later"}), archive.home / "hashes").manifest
+    assert check(archive.expected(path, shared=shared)).missing == [3]
+
+
 def test_an_unplugged_disk_is_not_taken_for_lost_files(archive):
     path = archive.own_copy()
     archive.expected(path)

@@ -15,8 +15,19 @@ from lanternfish import system
 from lanternfish.archive.downloads import download_at, refuse_near_downloads, spelled
 from lanternfish.manifest import HASH, MAX_MANIFEST, Manifest, Tree
 from lanternfish.manifest.names import likeness
-from lanternfish.store import LOCAL, STAGING, Holding, Kind, SharedPath, StoreError, named, saved_at, walk
-from lanternfish.store.source import DAMAGE, hash_pieces
+from lanternfish.store import (
+    LOCAL,
+    STAGING,
+    Holding,
+    Kind,
+    SharedPath,
+    StoreError,
+    named,
+    saved_at,
+    staging_name,
+    walk,
+)
+from lanternfish.store.source import DAMAGE, hash_pieces, read_or_nothing
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,7 +46,8 @@ def expected_at(
 ) -> Holding:
     """A download is held to its manifest. Anything else is held to a baseline, made at its first check.
 
-    That is the manifest under which it was last `shared`, or failing that, what is there.
+    The baseline is the manifest under which it was last `shared`, or failing that, what is there. A later
+    link that adds files becomes the baseline, unless that would hide a change to an earlier file.
     With `accept`, files that were edited, added or removed since then make a new baseline.
     """
     record, path = _baseline(path, baselines), spelled(path)
@@ -47,24 +59,51 @@ def expected_at(
     # Early versions made baselines of downloads that they failed to recognise, so those are vetted too.
     if not (accept or (baseline and (LOCAL.stat(vetted) or saved_at(path)))):
         refuse_near_downloads(spelled(LOCAL.resolve(path)))
+    # The note names the latest link that the baseline takes account of.
+    noted = read_or_nothing(LOCAL, vetted, 0, HASH)
+    link = staging_name(shared.uri).encode() if shared else b""
     if accept or not baseline:
         manifest = shared if shared and not accept else SharedPath.open(path, cache).manifest
-        draft, stored = record.with_suffix(".new"), manifest.uri.info_hash + manifest.encoded
-        LOCAL.write(draft, 0, stored, len(stored))
-        LOCAL.sync(draft)
-        system.replace(draft, record)
-        LOCAL.sync(baselines)
+        _save_baseline(record, manifest)
     else:
-        stored = LOCAL.read(record, 0, HASH + MAX_MANIFEST)
-        if hashlib.sha256(stored[HASH:]).digest() != stored[:HASH]:
-            raise StoreError("its record is itself damaged; make a new one with --accept")
-        manifest = Manifest(stored[HASH:])
-    vetted.touch()
+        manifest = _load_baseline(record)
+        if shared and link != noted and _extends(shared, manifest, LOCAL.resolve(path)):
+            manifest = shared
+            _save_baseline(record, manifest)
+        else:
+            link = noted
+    if link != noted or not LOCAL.stat(vetted):
+        LOCAL.write(vetted, 0, link, len(link))
+        LOCAL.sync(vetted)
     holding = Holding(LOCAL.resolve(path), manifest, range(len(manifest.files)))
     # It may be a bare mount point, and a repair would fill the disk underneath.
     if not any(LOCAL.stat(holding.path_of(file)) for file in holding.files):
         raise StoreError("none of its files is there; check that its disk is connected")
     return holding
+
+
+def _save_baseline(record: Path, manifest: Manifest) -> None:
+    draft, stored = record.with_suffix(".new"), manifest.uri.info_hash + manifest.encoded
+    LOCAL.write(draft, 0, stored, len(stored))
+    LOCAL.sync(draft)
+    system.replace(draft, record)
+    LOCAL.sync(record.parent)
+
+
+def _load_baseline(record: Path) -> Manifest:
+    stored = LOCAL.read(record, 0, HASH + MAX_MANIFEST)
+    if hashlib.sha256(stored[HASH:]).digest() != stored[:HASH]:
+        raise StoreError("its record is itself damaged; make a new one with --accept")
+    return Manifest(stored[HASH:])
+
+
+def _extends(shared: Manifest, baseline: Manifest, path: Path) -> bool:
+    """Whether a link adds files to the baseline, and the baseline's files that it leaves out are intact."""
+    if {file.path for file in shared.files} <= {file.path for file in baseline.files}:
+        return False
+    carried_over = set(shared.files)
+    left_out = [index for index, file in enumerate(baseline.files) if file not in carried_over]
+    return not check(Holding(path, baseline, left_out)).unsound
 
 
 def is_known(path: Path, baselines: Path) -> bool:
