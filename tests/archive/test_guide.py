@@ -115,7 +115,8 @@ def test_the_archivists_guide(desks, tmp_path):
     sound = (voices / "data/Inês.wav").read_bytes()
     (voices / "data/Inês.wav").write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
     assert "NOT INTACT" in output(desks.start("archivist", "lanternfish verify holdings/* --no-repair"), 1)
-    assert "repaired" in output(desks.start("archivist", "lanternfish verify holdings/*"))
+    assert "nothing was undone" in output(desks.start("archivist", "lanternfish verify holdings/*"), 1)
+    assert "repaired" in output(desks.start("archivist", "lanternfish verify holdings/* --repair"))
     assert (voices / "data/Inês.wav").read_bytes() == sound
 
     (maps / "1920.tif").write_bytes(b"a better scan")

@@ -15,7 +15,7 @@ from lanternfish.archive import bags
 from lanternfish.archive.editions import Editions
 from lanternfish.archive.fixity import Findings, Log, check, expected_at
 from lanternfish.archive.pointer import CatalogueUri
-from lanternfish.archive.repair import Repair
+from lanternfish.archive.repair import Repair, deliberate_changes
 from lanternfish.manifest import PIECE, Manifest
 from lanternfish.store import LOCAL, STAGING, Destination, SharedPath, StoreError, staging_name
 from tests.store.rig import contents, put, rot
@@ -87,6 +87,47 @@ def test_edits_and_losses_are_mended_and_additions_left(archive, kind):
     _, kept = archive.mend(path)
     assert contents(path) == FILES | {"new": b"new"}
     assert contents(kept) == {"maps/z": b"my notes"}
+
+
+@pytest.mark.parametrize("kind", [Archive.download, Archive.own_copy])
+def test_edits_and_removals_are_told_from_rot(archive, kind):
+    path = kind(archive)
+    holding = archive.expected(path)
+    rot(path / "a 100%")
+    (path / "data/empty").unlink()
+    (path / "z").write_bytes(b"my notes")
+    assert deliberate_changes(holding, check(holding).unsound, archive.home / "hashes") == [1, 3]
+
+
+def test_a_change_to_ones_own_file_is_rot_only_if_its_date_is_known_to_be_the_same(archive):
+    path = archive.own_copy()
+    holding = archive.expected(path)
+    rot(path / "a 100%")
+    rot(path / "z")
+    os.utime(path / "z", (1, 1))
+    assert deliberate_changes(holding, [0, 3], archive.home / "hashes") == [3]
+    shutil.rmtree(archive.home / "hashes")
+    assert deliberate_changes(holding, [0, 3], archive.home / "hashes") == [0, 3]
+
+
+def test_a_file_that_an_interrupted_repair_had_moved_aside_is_not_taken_for_a_removal(archive):
+    path = archive.own_copy()
+    holding = archive.expected(path)
+    archive.fetch(Repair(holding, [3], archive.home / "hashes").claim(), [3])
+    (path / "z").unlink()
+    assert deliberate_changes(holding, [3], archive.home / "hashes") == []
+
+
+def test_an_edit_that_is_made_while_a_repair_fetches_is_not_undone(archive):
+    path = archive.own_copy()
+    rot(path / "z")
+    repair = Repair(archive.expected(path), [3], archive.home / "hashes")
+    repair.prepare()
+    archive.fetch(repair.claim(), [3])
+    (path / "z").write_bytes(b"retyped")
+    with pytest.raises(StoreError, match="changed meanwhile"):
+        repair.finish("today")
+    assert (path / "z").read_bytes() == b"retyped"
 
 
 def test_a_download_is_mended_while_another_process_has_it(archive):

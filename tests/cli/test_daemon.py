@@ -274,7 +274,7 @@ def test_commands_beside_the_daemon_keep_to_its_limits(reader, archivist):
     (copy := reader.folder / "tape").write_bytes(content)
     reader.ask("verify", copy)
     copy.write_bytes(b"")
-    assert "--monthly-limit" in reader.run("verify", copy).stdout
+    assert "--monthly-limit" in reader.run("verify", copy, "--repair").stdout
     assert "--monthly-limit" in reader.refusal("catalogue", "update")
     assert daemon.terminate() == 0
-    assert reader.ask("verify", copy)["event"] == "repaired"
+    assert reader.ask("verify", copy, "--repair")["event"] == "repaired"

@@ -1,18 +1,19 @@
 """Replaces a collection's damaged files with copies from the swarm.
 
 Nothing is mended in place. The files are downloaded on the side, starting from whatever pieces are still
-good, and exchanged by renaming. What they replace is kept: the "damage" may have been somebody's edit.
-Every call blocks.
+good, and exchanged by renaming. What they replace is kept, and what looks like an edit is replaced only on
+request. Every call blocks.
 """
 
 import contextlib
 import shutil
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 from lanternfish import system
 from lanternfish.archive.downloads import download_at
-from lanternfish.manifest import ShareUri, shown
+from lanternfish.manifest import ShareUri, Tree, shown
 from lanternfish.store import (
     LOCAL,
     REPLACED,
@@ -30,22 +31,52 @@ from lanternfish.store import (
     staging_name,
 )
 from lanternfish.store.disk import remove_tree
+from lanternfish.store.hashes import looks_untouched, recall
+from lanternfish.store.removal import displace, make_folders
+from lanternfish.store.source import has_root
 from lanternfish.store.update import SWAP_LOCK
 
 SALVAGE_BATCH = 64  # pieces in memory at once
 
 
+def deliberate_changes(holding: Holding, unsound: Sequence[int], cache: Path) -> list[int]:
+    """The unsound files that a person may have edited or removed. A repair must not undo those unasked.
+
+    Rot leaves a file's size and date as they were. No dates are recorded for a download, so there the size
+    alone decides. If the `cache` has lost the dates of a person's own files, every change counts.
+    """
+    manifest = holding.manifest
+    known = {} if holding.downloaded else recall(LOCAL, cache, holding.path)
+    # A file is also missing while its download mends it, or if a repair was killed between two renames.
+    drafts = _record_of(holding) / "draft", below(_scratch_of(holding), manifest.name)
+
+    def is_accident(index: int) -> bool:
+        file, path = manifest.files[index], holding.path_of(index)
+        if not (entry := LOCAL.stat(path)):
+            return any(LOCAL.stat(replace(holding, path=draft).path_of(index)) for draft in drafts)
+        if holding.downloaded:
+            return entry[:2] == (Kind.FILE, file.size)
+        old = known.get("/".join(file.path) if manifest.is_folder else "")
+        if not old or (old.size, Tree(old.tops).root) != (file.size, file.root):
+            return False
+        return looks_untouched(LOCAL, path, old)
+
+    return [index for index in unsound if not is_accident(index)]
+
+
 class Repair:
+    """One repair of some files: `prepare`, then a download into `claim`, then `finish`."""
+
     def __init__(self, holding: Holding, files: Sequence[int], cache: Path) -> None:
         self._holding = holding
         self._was_there = bool(LOCAL.stat(holding.path))
         self._last_saved = _uri_of(saved_at(holding.path))
         self._files = files
+        self._as_found = {file: LOCAL.stat(holding.path_of(file)) for file in files}
         self._cache = cache
         self._uri = holding.manifest.uri
         self._staging = holding.path.parent / STAGING
-        self.scratch = self._staging / f"repair-{staging_name(self._uri)}"
-        self._record = self._staging / staging_name(self._uri)
+        self.scratch = _scratch_of(holding)
 
     def prepare(self) -> None:
         """Copies the good pieces of the damaged files to the side."""
@@ -68,7 +99,7 @@ class Repair:
         with contextlib.ExitStack() as stack:
             # Fetching may have taken hours, and an update must not come between this look and the renames.
             try:
-                stack.callback(LOCAL.lock(self._record / SWAP_LOCK))
+                stack.callback(LOCAL.lock(_record_of(self._holding) / SWAP_LOCK))
             except BlockingIOError:
                 raise StoreError("another command is replacing its files; verify again") from None
             except FileNotFoundError:
@@ -93,17 +124,29 @@ class Repair:
         manifest, kept = self._holding.manifest, self._staging / REPLACED / label
         mended = Holding(below(self.scratch, manifest.name), manifest, self._files)
         replaced = Holding(below(kept, manifest.name), manifest, self._files)
-        for file in self._files:
+        files = [file for file in self._files if self._still_needs_repair(file)]
+        for file in files:
+            make_folders(LOCAL, self._holding.path_of(file).parent, inside=self._staging.parent)
+        for file in files:
             path, new = self._holding.path_of(file), mended.path_of(file)
-            self._make_way(path)
             if entry := LOCAL.stat(path):
                 if entry.kind is Kind.FILE:
                     shutil.copymode(system.native(path), system.native(new))
-                self._make_way(replaced.path_of(file))
-                _move(path, replaced.path_of(file))
-            _move(new, path)
+                displace(LOCAL, path, aside=replaced.path_of(file))
+            LOCAL.rename(new, path)
+            LOCAL.sync(path.parent)
         remove_tree(LOCAL, self.scratch)
         return kept
+
+    def _still_needs_repair(self, file: int) -> bool:
+        """Refuses if a person has written to the file since the repair was decided on."""
+        path, (_, size, root) = self._holding.path_of(file), self._holding.manifest.files[file]
+        # A download that finds the same damage takes the file away, and later puts a sound one back.
+        if LOCAL.stat(path) in (self._as_found[file], None):
+            return True
+        if has_root(LOCAL, path, size, root):
+            return False
+        raise StoreError(f"{shown(path)} was changed meanwhile, so nothing was repaired; verify again")
 
     def _source(self, stack: contextlib.ExitStack) -> Source | None:
         """Whatever has the proofs that tell good pieces from bad. Without it, whole files are fetched."""
@@ -116,22 +159,17 @@ class Repair:
             source = SharedPath.open(holding.path, self._cache)
         return source if source and source.manifest.uri == self._uri else None
 
-    def _make_way(self, path: Path) -> None:
-        for folder in reversed(path.parents[: len(path.parts) - len(self._staging.parts)]):
-            if not (entry := LOCAL.stat(folder)):
-                LOCAL.make_folder(folder)
-                LOCAL.sync(folder.parent)
-            elif entry.kind is not Kind.FOLDER:
-                raise StoreError(f"{shown(folder)} is in the way of a folder; move it, and verify again")
+
+def _record_of(holding: Holding) -> Path:
+    return holding.path.parent / STAGING / staging_name(holding.manifest.uri)
+
+
+def _scratch_of(holding: Holding) -> Path:
+    return holding.path.parent / STAGING / f"repair-{staging_name(holding.manifest.uri)}"
 
 
 def _uri_of(holding: Holding | None) -> ShareUri | None:
     return holding.manifest.uri if holding else None
-
-
-def _move(old: Path, new: Path) -> None:
-    LOCAL.rename(old, new)
-    LOCAL.sync(new.parent)
 
 
 def _salvage(source: Source, store: PieceStore) -> None:

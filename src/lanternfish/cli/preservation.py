@@ -30,7 +30,9 @@ MAX_SLEEP = 60  # a sleep does not count the time for which the machine is suspe
 @click.command()
 @click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(path_type=Path))
 @click.option(
-    "--repair/--no-repair", default=True, help="Fetch damaged files again. What they replace is kept."
+    "--repair/--no-repair",
+    default=True,
+    help="Undo edits and removals too, or only report. With neither, rot alone is repaired.",
 )
 @click.option("--every", type=DURATION, help="Check each path this often, such as 30d, until stopped.")
 @click.option("--unschedule", is_flag=True, help="Have the daemon stop checking these paths.")
@@ -145,9 +147,8 @@ def _lines(entry: dict[str, Any]) -> list[str]:
     if entry["event"] == "failed":
         return [f"{path}: {entry['message']}"]
     if entry["event"] == "repaired":
-        return [
-            f"{path}: repaired." + f" What was replaced is in {entry['kept_in']}" * bool(entry["kept_in"])
-        ]
+        kept = f" What was replaced is in {entry['kept_in']}" if entry["kept_in"] else ""
+        return [f"{path}: repaired.{kept}", *_listing({"mended": entry["files"]})]
     verdict = {True: "intact", False: "NOT INTACT", None: "recorded"}[entry["intact"]]
     lines = [f"{path}: {verdict} ({describe_size(entry['file_count'], entry['bytes'])})"]
     lines += _listing({kind: entry[kind] for kind in ("damaged", "missing", "added")})

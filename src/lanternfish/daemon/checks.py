@@ -207,7 +207,11 @@ class Checks:
                 state = {True: "intact", False: "damaged", None: "recorded"}[entry["intact"]]
                 if unsound := entry["damaged"] + entry["missing"]:
                     message = f"damaged or missing: {some(unsound, 3)}"
-            elif state == "failed" and last and last["state"] == "damaged":
+            elif state == "repaired":
+                message = f"replaced with sound copies: {some(entry['files'], 3)}."
+                if entry["kept_in"]:
+                    message += f" The old files are in {entry['kept_in']}"
+            elif state == "failed" and ("changed" in entry or (last and last["state"] == "damaged")):
                 state = "damaged"  # a repair that fails must not hide why it was needed
             if state in WORST_FIRST:
                 self._results[path] = _result(path, state, entry["time"], message)

@@ -10,12 +10,12 @@ from typing import Any
 from lanternfish import system
 from lanternfish.archive.downloads import spelled
 from lanternfish.archive.fixity import Log, check, expected_at, is_known
-from lanternfish.archive.repair import Repair
+from lanternfish.archive.repair import Repair, deliberate_changes
 from lanternfish.archive.sharing import last_shared, rules_for
 from lanternfish.client.errands import FetchCopies
-from lanternfish.manifest import Manifest
 from lanternfish.runtime import Home, Refused, explain
 from lanternfish.store import Holding, StoreError
+from lanternfish.store.selection import some
 
 LOG = "fixity.log"
 
@@ -25,7 +25,7 @@ Entry = dict[str, Any]  # a line of the log
 @dataclass(frozen=True, slots=True)
 class Terms:
     repair: bool = True
-    insist: bool = False  # on repairing even what has since been shared with its changes
+    insist: bool = False  # on undoing even what looks like a deliberate edit or removal
     accept: bool = False
     patience: float = 600
     log: str | None = None  # instead of the home's
@@ -98,14 +98,17 @@ class Inspector:
                 " alone; `touch` them and accept again, or mend them by verifying without --accept"
             )
         if findings.unsound and terms.repair:
-            if shared and not terms.insist and _published_since(holding, findings.unsound, shared):
-                raise Refused(
-                    "it has been shared since with changes, so nothing was undone; keep them with"
-                    " --accept, or undo them with --repair"
+            changed = [] if terms.insist else deliberate_changes(holding, findings.unsound, self._cache)
+            if files := sorted(set(findings.unsound) - set(changed)):
+                with self._exclusively(str(holding.manifest.uri)):
+                    kept = self._mend(holding, files)
+                self._record("repaired", path, files=_names(holding, files), kept_in=kept)
+            if names := _names(holding, changed):
+                message = (
+                    f"{some(names, 3)} may have been changed on purpose, so nothing was undone there; keep"
+                    " the changes with --accept, or undo them with --repair"
                 )
-            with self._exclusively(str(holding.manifest.uri)):
-                kept = self._mend(holding, findings.unsound)
-            self._record("repaired", path, files=_names(holding, findings.unsound), kept_in=kept)
+                self._record("failed", path, message=message, changed=names)
 
     def _mend(self, holding: Holding, files: list[int]) -> str | None:
         """Returns where the replaced files are kept, if there were any."""
@@ -121,11 +124,6 @@ class Inspector:
         entry = {"event": event, "time": datetime.now(UTC).isoformat(timespec="seconds"), "path": str(path)}
         self._log.add(entry | fields)
         self._tell(entry | fields)
-
-
-def _published_since(holding: Holding, files: list[int], shared: Manifest) -> bool:
-    """Whether mending these files would break the link that their owner gave out last."""
-    return not {holding.manifest.files[file] for file in files} <= set(shared.files)
 
 
 def _names(holding: Holding, files: list[int]) -> list[str]:

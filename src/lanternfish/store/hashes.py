@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from lanternfish.manifest import HASH, shown
-from lanternfish.store.disk import Disk, Stat, below
+from lanternfish.store.disk import Disk, Kind, Stat, below
 from lanternfish.store.source import StoreError, hash_pieces, read_or_nothing
 
 
@@ -54,6 +54,12 @@ def hash_files(disk: Disk, root: Path, entries: Mapping[tuple[str, ...], Stat], 
     if cache and hashes != known:
         save(disk, record_of(cache, root, ".files"), hashes)
     return hashes
+
+
+def looks_untouched(disk: Disk, path: Path, old: Hashed) -> bool:
+    """Whether it is still the file that was hashed, with the same size and date."""
+    same = disk.stat(path) == (Kind.FILE, old.size, old.modified)
+    return same and not _is_another_file(old, disk.identity(path))
 
 
 def _is_another_file(old: Hashed, identity: tuple[int, int]) -> bool:

@@ -5,12 +5,12 @@ be the last copy anywhere. `displace` deletes such a file only with proof that t
 proof it moves the file into `.lanternfish/replaced`, from where only a person removes it.
 """
 
-import errno
 from dataclasses import dataclass
 from pathlib import Path
 
+from lanternfish.manifest import shown
 from lanternfish.store.disk import Disk, Kind
-from lanternfish.store.source import STAGING, has_root
+from lanternfish.store.source import STAGING, StoreError, has_root
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,7 +79,7 @@ def make_folders(disk: Disk, folder: Path, *, inside: Path) -> None:
     for name in folder.relative_to(inside).parts:
         entry = disk.stat(parent / name)
         if entry and entry.kind is not Kind.FOLDER:
-            raise OSError(errno.ENOTDIR, "it is in the way of a folder; move it", str(parent / name))
+            raise StoreError(f"{shown(parent / name)} is in the way of a folder; move it, and try again")
         disk.make_folder(parent / name)
         disk.sync(parent)  # even if the folder was there: its maker may have been killed before syncing
         parent /= name

@@ -55,7 +55,8 @@ def curator_repairs(rig: Rig, home: str, random: Random, uri: str, scans: Files)
         replaced = {path: content for path, content in read(folder).items() if content != scans[path]}
         verify(rig, home, folder, folder, scans, how)
         bag(rig, home, folder, scans, how)
-        repair = Command(rig, home, "verify", folder, lasting=False)
+        consent = ["--repair"] if how in ("truncate", "delete") else []  # these may be a person's doing
+        repair = Command(rig, home, "verify", folder, *consent, lasting=False)
         time.sleep(random.uniform(0.5, 4))
         with repair.killed():
             rig.look(home, folder, scans, replaced.values())

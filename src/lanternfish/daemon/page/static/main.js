@@ -101,9 +101,11 @@ function showCare(transfer) {
   if (fixity === null) return;
   say($("fixity"), lastCheck(fixity));
   $("fixity").dataset.state = isUnsound(transfer) ? "failed" : "";
-  $("fixity-note").hidden = !isUnsound(transfer);
-  $("accepting").hidden = fixity.state !== "damaged" || (kind !== "share" && kind !== "publish");
-  if (isUnsound(transfer)) say($("fixity-note"), `${fixity.path}: ${fixity.message}`);
+  $("fixity-note").hidden = !fixity.message;
+  $("fixity-note").classList.toggle("bad", isUnsound(transfer));
+  if (fixity.message) say($("fixity-note"), `${fixity.path}: ${fixity.message}`);
+  $("accepting").hidden = fixity.state !== "damaged" || fixity.checking;
+  $("accept").hidden = kind !== "share" && kind !== "publish";
   $("seeders").parentNode.hidden = transfer.state !== "seeding";
   $("seeders").dataset.state = transfer.seeders !== null && transfer.seeders < 2 ? "scarce" : "";
   say($("seeders-label"), kind in KINDS ? "Its scarcest collection, counting you" : "Seeders, counting you");
@@ -195,6 +197,7 @@ $("filter").oninput = $("at-risk").onchange = () => act(() => (shown = PAGE));
 $("more-transfers").onclick = () => act(() => (shown += PAGE));
 $("verify").onclick = () => act(() => call("verify", { id: selected }));
 $("accept").onclick = () => act(() => call("verify", { paths: [current.fixity.path], accept: true }));
+$("undo").onclick = () => act(() => call("verify", { paths: [current.fixity.path], insist: true }));
 $("every").onchange = () => act(() => call("verify", { id: selected, every: Number($("every").value) }));
 $("inside").onclick = () =>
   act(() => {
