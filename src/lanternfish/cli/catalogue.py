@@ -61,6 +61,7 @@ def publish(
 ) -> None:
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
     from lanternfish.client.transfers import ResumeData
+    from lanternfish.session.local import rules_by_path
 
     narrator = Narrator()
 
@@ -73,7 +74,8 @@ def publish(
             narrator(event, now)
 
     listed = [os.path.abspath(path) for path in paths]
-    wanted = ResumeData("publish", listed[0], public=public, paths=listed, rules=rules)
+    wanted = ResumeData("publish", listed[0], public=public, paths=listed)
+    wanted.choices = rules_by_path(listed, rules, common.home, Path.cwd())
     wanted.descriptions = {os.path.abspath(path): printable(text) for path, text in describe}
     wanted.name, wanted.publisher = title and printable(title), publisher and printable(publisher)
     perform(common, "publish", [wanted], limits, emit_event if common.json else narrate)

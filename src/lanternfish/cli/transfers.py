@@ -87,8 +87,10 @@ def share(common: Common, paths: tuple[str, ...], public: bool, rules: "Rules", 
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
     """
     from lanternfish.client.transfers import ResumeData
+    from lanternfish.session.local import rules_by_path
 
-    wanted = [ResumeData("share", os.path.abspath(path), public=public, rules=rules) for path in paths]
+    each = rules_by_path([*map(os.path.abspath, paths)], rules, common.home, Path.cwd())
+    wanted = [ResumeData("share", path, public=public, rules=its_rules) for path, its_rules in each.items()]
     perform(common, "share", wanted, limits, emit_event if common.json else Narrator())
 
 

@@ -29,7 +29,7 @@ from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.disks import missing_disk
 from lanternfish.runtime.errors import Refused, explain
 from lanternfish.session.inspector import Terms
-from lanternfish.session.local import vet
+from lanternfish.session.local import rules_by_path, vet
 from lanternfish.store import Destination, Rules, StoreError, mount_point
 
 MAX_DESCRIPTION = 10_000
@@ -71,6 +71,7 @@ class RulesParams(Params, kw_only=True):
 class ShareParams(RulesParams):
     path: str
     public: bool = False
+    exclude_as_is: bool = False
 
 
 class PublishParams(RulesParams):
@@ -80,6 +81,7 @@ class PublishParams(RulesParams):
     descriptions: dict[str, Annotated[str, msgspec.Meta(max_length=MAX_DESCRIPTION)]] = {}
     choices: dict[str, RulesParams] = {}
     public: bool = False
+    exclude_as_is: bool = False
 
 
 class LinkParams(Params):
@@ -370,12 +372,21 @@ class Api:
 
     def _share(self, asked: ShareParams) -> dict[str, Any]:
         path = _readable(asked.path)
+        rules = self._rules([str(path)], asked.rules, asked.exclude_as_is)[str(path)]
         # It is named at once, so that one which cannot be read can still be listed and removed by name.
-        resume_data = ResumeData("share", str(path), public=asked.public, name=path.name, rules=asked.rules)
+        resume_data = ResumeData("share", str(path), public=asked.public, name=path.name, rules=rules)
         return self._add(resume_data)
+
+    def _rules(self, paths: list[str], rules: Rules, as_is: bool) -> dict[str, Rules]:
+        return dict.fromkeys(paths, rules) if as_is else rules_by_path(paths, rules, self._session.home)
 
     def _publish(self, asked: PublishParams) -> dict[str, Any]:
         paths = [str(_readable(path)) for path in dict.fromkeys(asked.paths)]
+        choices = self._rules(paths, asked.rules, asked.exclude_as_is)
+        for text, choice in asked.choices.items():
+            path = str(_absolute(text))
+            own = self._rules([path], choice.rules, asked.exclude_as_is)[path]
+            choices[path] = own.over(choices.get(path, Rules()))
         return self._add(
             ResumeData(
                 "publish",
@@ -384,8 +395,7 @@ class Api:
                 name=asked.title,
                 paths=paths,
                 publisher=asked.publisher,
-                rules=asked.rules,
-                choices={str(_absolute(path)): one.rules for path, one in asked.choices.items()},
+                choices=choices,
                 descriptions={str(_absolute(path)): text for path, text in asked.descriptions.items()},
             )
         )

@@ -9,6 +9,7 @@ from lanternfish.archive import bags
 from lanternfish.archive.sharing import rules_for
 from lanternfish.manifest import shown
 from lanternfish.runtime import Home, Refused, explain
+from lanternfish.session.local import rules_by_path
 from lanternfish.store import LOCAL, Rules, StoreError
 from lanternfish.store.selection import Parts, is_hidden, select
 
@@ -51,7 +52,12 @@ def browse(folder: Path) -> dict[str, Any]:
 def preview(path: Path, asked: Rules, home: Home) -> dict[str, Any]:
     """What sharing it would take and leave. No file is read, and nothing is changed."""
     home.refuse_to_share(path)
-    root, trouble = LOCAL.resolve(path), None
+    trouble = None
+    try:
+        asked = rules_by_path([str(path)], asked, home)[str(path)]
+    except Refused as refusal:
+        trouble = str(refusal)
+    root = LOCAL.resolve(path)
     try:
         rules = rules_for(path, home.folder("hashes"), asked)
         selection = select(LOCAL, root, rules)

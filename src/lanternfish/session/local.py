@@ -1,5 +1,8 @@
 """The one place where a client is put on a real loop, and held to its home's monthly limit."""
 
+import contextlib
+from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 from lanternfish.client.client import Client, Limits
@@ -11,8 +14,29 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.session.storage import HomeStorage
-from lanternfish.store import AS_BEFORE, LOCAL, StoreError
+from lanternfish.store import AS_BEFORE, LOCAL, Rules, StoreError
+from lanternfish.store.exclusions import resolve_exclusions
 from lanternfish.store.selection import remember_rules, select
+
+
+def rules_by_path(
+    paths: Sequence[str], asked: Rules, home: Home, cwd: Path | None = None
+) -> dict[str, Rules]:
+    """Each path's rules, with the exclusions resolved. Raises Refused if one matches nothing. It blocks."""
+    from lanternfish.archive.sharing import rules_for
+
+    if not asked.exclude:
+        return dict.fromkeys(paths, asked)
+    roots = [*map(Path, paths)]
+    remembered: set[str] = set()
+    for root in roots:
+        with contextlib.suppress(StoreError):  # giving the exclusions again is how a damaged record is mended
+            remembered.update(rules_for(root, home.folder("hashes")).exclude or ())
+    try:
+        patterns = resolve_exclusions(roots, asked.exclude, cwd=cwd, remembered=remembered)
+    except StoreError as error:
+        raise Refused(str(error)) from None
+    return {path: replace(asked, exclude=patterns.get(Path(path))) for path in paths}
 
 
 def vet(resume_data: ResumeData, home: Home) -> None:

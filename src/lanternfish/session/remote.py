@@ -43,7 +43,8 @@ class Remote:
 
     def add(self, asked: "ResumeData") -> dict[str, Any]:
         """Adds a transfer, and returns its summary."""
-        rules = dataclasses.asdict(asked.rules)
+        # The command has resolved the exclusions already, against all of its paths together.
+        rules = dataclasses.asdict(asked.rules) | {"exclude_as_is": True}
         params: dict[str, dict[str, Any]] = {
             "get": {
                 "link": asked.link,
@@ -60,6 +61,7 @@ class Remote:
                 "publisher": asked.publisher,
                 "public": asked.public,
                 "descriptions": asked.descriptions,
+                "choices": {path: dataclasses.asdict(one) for path, one in asked.choices.items()},
                 **rules,
             },
             "mirror": {"link": asked.link, "to": asked.path, "public": asked.public, "disk": asked.disk},

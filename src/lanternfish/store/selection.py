@@ -20,6 +20,7 @@ SYSTEM_NAMES = frozenset(
     {"thumbs.db", "ehthumbs.db", "desktop.ini", "$recycle.bin", "system volume information"}
     | {"__macosx", "icon\r", "lost+found"}
 )
+FROM_TOP = "//"  # begins a pattern that matches only from the top of the collection
 MAX_NAMED = 1000  # in a refusal; the rest are counted
 
 
@@ -37,13 +38,16 @@ class Rules:
 
     def excludes(self, parts: Parts) -> bool:
         """Whether a pattern matches, ignoring case, any name in the path or the path to any of them."""
-        patterns = [likeness(one.removeprefix("./").strip("/")) for one in self.exclude or () if one]
-        return any(
-            fnmatchcase(text, pattern) or text == pattern
-            for depth in range(len(parts) if patterns else 0)
-            for text in (likeness(parts[depth]), likeness("/".join(parts[: depth + 1])))
-            for pattern in patterns
-        )
+        if not self.exclude:
+            return False
+        paths = [likeness("/".join(parts[: depth + 1])) for depth in range(len(parts))]
+        paths_and_names = [*paths, *map(likeness, parts)]
+        for typed in filter(None, self.exclude):
+            pattern = likeness(typed.removeprefix("./").strip("/"))
+            texts = paths if typed.startswith(FROM_TOP) else paths_and_names
+            if any(fnmatchcase(text, pattern) or text == pattern for text in texts):
+                return True
+        return False
 
     def leaves_out(self, parts: Parts) -> bool:
         bad = self.skip_bad_names and any(map(objection, parts))
