@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from lab.memory_disk import MemoryDisk
-from lanternfish.manifest import BLOCK, MAX_MANIFEST, PIECE, File, Manifest, ShareUri, verify_piece
+from lanternfish.manifest import BLOCK, MAX_MANIFEST, PIECE, File, Manifest, ShareUri, merkle, verify_piece
 from lanternfish.store import SharedPath
 from lanternfish.wire.sizes import MAX_PARCEL
 
@@ -55,6 +55,17 @@ def test_any_wrong_byte_is_placed_within_a_block():
             assert at in wrong
             assert len(wrong) <= BLOCK
             assert (wrong.stop <= hashes) == (at < hashes)
+
+
+@pytest.mark.parametrize(("pieces", "level"), [(3, 0), (5, 0), (5, 1), (6, 1), (9, 2)])
+def test_a_tree_that_is_padded_with_anything_but_zeros_is_refused(monkeypatch, pieces, level):
+    padding = list(merkle._PADDING)
+    padding[merkle.PIECE_HEIGHT + level] = b"x" * 32
+    with monkeypatch.context() as patch:
+        patch.setattr(merkle, "_PADDING", padding)
+        hostile = shelve({"tape": bytes(pieces * PIECE)})
+        last_parcel = hostile.read(pieces - 1)
+    assert verify_piece(hostile.manifest, pieces - 1, last_parcel)
 
 
 def test_each_bad_block_is_named():

@@ -46,6 +46,18 @@ def climb(node: bytes, position: int, proof: bytes) -> bytes:
     return node
 
 
+def has_proper_padding(proof: bytes, position: int, pieces: int) -> bool:
+    """Whether each sibling in a proof that lies past the end of a file of that many pieces is padding.
+
+    A tree with other hashes there has a root that can never be computed from the file alone.
+    """
+    return all(
+        proof[level * HASH : (level + 1) * HASH] == _PADDING[PIECE_HEIGHT + level]
+        for level in range(len(proof) // HASH)
+        if ((position >> level) ^ 1) << level >= pieces
+    )
+
+
 class Tree:
     """The part of a file's tree from its pieces' tops upwards."""
 

@@ -57,4 +57,7 @@ def verified_parcel(manifest: Manifest, piece: int, proof: bytes, contents: Sequ
 
 def _proves(manifest: Manifest, span: Span, row: bytes, proof: bytes) -> bool:
     file = manifest.files[span.file]
-    return merkle.climb(merkle.top(row, file.size), span.offset // PIECE, proof) == file.root
+    position = span.offset // PIECE
+    if not merkle.has_proper_padding(proof, position, merkle.count(file.size, PIECE)):
+        return False
+    return merkle.climb(merkle.top(row, file.size), position, proof) == file.root
