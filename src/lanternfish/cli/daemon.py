@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from lanternfish.cli.options import Common, common, limits, setting
-from lanternfish.cli.output import describe_wait, emit, emit_event, printable, remark, result
+from lanternfish.cli.output import describe_part, describe_wait, emit, emit_event, printable, remark, result
 from lanternfish.cli.process import Process
 from lanternfish.host import Event, ignore
 from lanternfish.runtime import Home, Refused, ask
@@ -102,8 +102,11 @@ def list_(common: Common, links: bool) -> None:
     for one in overview["transfers"]:
         speed = f"{show_size(one['rate'])}/s" if one["rate"] else ""
         left = show_duration(one["left_s"]) if one["left_s"] else ""
-        result(row(one["id"], one["state"], _amount(one), speed, left, one["name"] or ""))
+        part = one.get("part")
+        state = "partly saved" if part and one["state"] == "saved" else one["state"]
+        result(row(one["id"], state, _amount(one), speed, left, one["name"] or ""))
         for note in (
+            part and f"A partial copy: {describe_part(part)}",
             one["waiting"] and describe_wait(one["waiting"]),
             one["notice"],
             _check(one),
@@ -119,11 +122,16 @@ def list_(common: Common, links: bool) -> None:
 def _check(transfer: dict[str, Any]) -> str | None:
     if not (last := transfer.get("fixity")) or not last["time"]:
         return None
-    return f"Checked {last['time'][:10]}: {last['state']}" + f"; {last['message']}" * bool(last["message"])
+    scope = f" ({describe_part(last['part'])})" if last.get("part") else ""
+    return f"Checked {last['time'][:10]}{scope}: {last['state']}" + f"; {last['message']}" * bool(
+        last["message"]
+    )
 
 
 def _amount(transfer: dict[str, Any]) -> str:
     verified, total = transfer["verified_bytes"], transfer["total_bytes"]
+    if part := transfer.get("part"):
+        verified, total = part["bytes"], part["total_bytes"]
     if total is None:
         return ""
     return show_size(total) if verified == total else f"{show_size(verified)} of {show_size(total)}"

@@ -3,6 +3,7 @@
 import json
 import sys
 import unicodedata
+from collections.abc import Mapping
 from typing import Any
 
 from lanternfish.host import Event
@@ -39,6 +40,11 @@ def describe_size(files: int, size: int) -> str:
     return f"{files:,} {'file' if files == 1 else 'files'}, {show_size(size)}"
 
 
+def describe_part(part: Mapping[str, int]) -> str:
+    files = f"{part['files']:,} of {part['total_files']:,} files"
+    return f"{files}, {show_size(part['bytes'])} of {show_size(part['total_bytes'])}"
+
+
 def describe_wait(wait: dict[str, Any]) -> str:
     retry = f"; trying again in {show_duration(max(1, wait['retry_s']))}" if wait.get("retry_s") else ""
     return f"Waiting ({wait['stage']}): {wait['cause']}{retry}."
@@ -61,6 +67,8 @@ class Narrator:
             case {"event": "sharing", "name": name, "link": link}:
                 remark(f"Sharing {name}. Anyone who has this link can download it:")
                 result(link)
+            case {"event": "saved", "path": path, "part": part}:
+                result(f"Saved part of {path} ({describe_part(part)})")
             case {"event": "saved", "path": path}:
                 result(f"Saved {path}")
             case {"event": "pong", "seq": seq, "rtt_ms": rtt_ms}:

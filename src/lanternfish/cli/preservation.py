@@ -11,7 +11,7 @@ import click
 from click.core import ParameterSource
 
 from lanternfish.cli.options import DURATION, Common, common, limits
-from lanternfish.cli.output import Narrator, describe_size, emit, emit_event, remark, result
+from lanternfish.cli.output import Narrator, describe_part, describe_size, emit, emit_event, remark, result
 from lanternfish.cli.session import daemon_of, perform
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
@@ -150,7 +150,10 @@ def _lines(entry: dict[str, Any]) -> list[str]:
         kept = f" What was replaced is in {entry['kept_in']}" if entry["kept_in"] else ""
         return [f"{path}: repaired.{kept}", *_listing({"mended": entry["files"]})]
     verdict = {True: "intact", False: "NOT INTACT", None: "recorded"}[entry["intact"]]
-    lines = [f"{path}: {verdict} ({describe_size(entry['file_count'], entry['bytes'])})"]
+    if part := entry.get("part"):
+        lines = [f"{path}: a partial copy ({describe_part(part)}); that part is {verdict}"]
+    else:
+        lines = [f"{path}: {verdict} ({describe_size(entry['file_count'], entry['bytes'])})"]
     lines += _listing({kind: entry[kind] for kind in ("damaged", "missing", "added")})
     if entry["intact"] is None:
         lines.append("  It was neither downloaded nor shared here, so this proves nothing yet.")

@@ -19,6 +19,7 @@ from lanternfish.store import (
     AS_BEFORE,
     STAGING,
     Destination,
+    Part,
     PieceSet,
     PieceStore,
     Rules,
@@ -26,6 +27,7 @@ from lanternfish.store import (
     StoreError,
     below,
     mount_point,
+    part_of,
     saved_at,
     staging_name,
 )
@@ -66,6 +68,7 @@ class ResumeData:
     total_bytes: int | None = None
     verified_bytes: int = 0
     saved: str | None = None
+    part: Part | None = None  # how much was saved, unless all of it was
     mount: str | None = None  # where the disk that it saves to is mounted
     notice: str | None = None  # of a changed file that was set aside, or of a share's new link
     paths: list[str] = field(default_factory=list)  # all that a catalogue is to list; its title is `name`
@@ -409,6 +412,11 @@ class Get(Transfer):
 
         def found(contents: tuple[Manifest, PieceSet], now: float) -> None:
             self.manifest, self._held = contents
+            resume_data = self.resume_data
+            if (
+                resume_data.saved and resume_data.files and not resume_data.part
+            ):  # as earlier releases left it
+                resume_data.part = part_of(self.manifest, resume_data.files)
 
         if not (self._looked or self.running or self.under_repair or self.manifest):
             self._looked = True
@@ -439,6 +447,7 @@ class Get(Transfer):
                 self._owner.changed(now)
             case events.Saved() if not resume_data.only:
                 resume_data.saved, resume_data.replace = event.path, None
+                resume_data.part = event.part
                 self._owner.advanced(now)
             case events.Failed():
                 self.stop(now)
@@ -448,7 +457,7 @@ class Get(Transfer):
         """Whether it is saved is known even after a restart, and may have changed since it was said."""
         said: list[Event] = [event for event in super().recap() if not isinstance(event, events.Saved)]
         saved = self.resume_data.saved
-        return said + ([events.Saved(str(self._uri), saved)] if saved else [])
+        return said + ([events.Saved(str(self._uri), saved, self.resume_data.part)] if saved else [])
 
     def activity(self, now: float) -> dict[str, Any]:
         download = self._download

@@ -214,7 +214,9 @@ class Checks:
             elif state == "failed" and ("changed" in entry or (last and last["state"] == "damaged")):
                 state = "damaged"  # a repair that fails must not hide why it was needed
             if state in WORST_FIRST:
-                self._results[path] = _result(path, state, entry["time"], message)
+                self._results[path] = _result(path, state, entry["time"], message) | {
+                    "part": entry.get("part")
+                }
 
     def _load(self) -> dict[str, _Order]:
         path = self._home.path / ORDERS
@@ -235,7 +237,7 @@ class Checks:
 
 
 def _result(path: str, state: str, when: str | None, message: str | None) -> dict[str, Any]:
-    return {"path": path, "state": state, "time": when, "message": message}
+    return {"path": path, "state": state, "time": when, "message": message, "part": None}
 
 
 def _now() -> str:

@@ -110,6 +110,8 @@ class Views:
         pace = rates.mean(SETTLING_TIME) if under_way and not activity.get("waiting") else 0
         if rates.mean(3) * COLLAPSE < pace:
             pace = 0
+        if isinstance(transfer, Get) and resume_data.saved and resume_data.files and not resume_data.part:
+            transfer.look_inside(now)
         return {
             **{name: getattr(resume_data, name) for name in ("id", "kind", "name", "link", "path", "saved")},
             **{
@@ -117,6 +119,7 @@ class Views:
                 for name in ("public", "seed", "verified_bytes", "total_bytes")
             },
             "state": activity["state"],
+            "part": resume_data.part if resume_data.saved else None,
             "rate": rates.mean(3),
             "left_s": round(((resume_data.total_bytes or 0) - resume_data.verified_bytes) / pace)
             if pace

@@ -14,7 +14,7 @@ from lanternfish.archive.repair import Repair, deliberate_changes
 from lanternfish.archive.sharing import last_shared, rules_for
 from lanternfish.client.errands import FetchCopies
 from lanternfish.runtime import Home, Refused, explain
-from lanternfish.store import Holding, StoreError
+from lanternfish.store import Holding, StoreError, part_of
 from lanternfish.store.selection import some
 
 LOG = "fixity.log"
@@ -77,6 +77,7 @@ class Inspector:
         shared = last_shared(spelled(path), self._cache)
         holding = expected_at(path, baselines, self._cache, accept=terms.accept, shared=shared)
         findings = check(holding)
+        part = part_of(holding.manifest, holding.files)
         rules = shared and rules_for(path, self._cache)
         added = [name for name in findings.added if not (rules and rules.leaves_out(tuple(name.split("/"))))]
         # A first check of files that were never shared has compared them only with themselves.
@@ -91,6 +92,7 @@ class Inspector:
             damaged=_names(holding, findings.damaged),
             missing=_names(holding, findings.missing),
             added=added,
+            part=part,
         )
         if findings.unsound and terms.accept:
             raise Refused(
@@ -102,7 +104,7 @@ class Inspector:
             if files := sorted(set(findings.unsound) - set(changed)):
                 with self._exclusively(str(holding.manifest.uri)):
                     kept = self._mend(holding, files)
-                self._record("repaired", path, files=_names(holding, files), kept_in=kept)
+                self._record("repaired", path, files=_names(holding, files), kept_in=kept, part=part)
             if names := _names(holding, changed):
                 message = (
                     f"{some(names, 3)} may have been changed on purpose, so nothing was undone there; keep"

@@ -9,7 +9,7 @@ from lanternfish.store.disk import LOCAL, Disk, Kind, LocalDisk, below, named, w
 from lanternfish.store.mounts import mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
-from lanternfish.store.saved import Holding, saved_at, saved_in, staging_name
+from lanternfish.store.saved import Holding, Part, part_of, saved_at, saved_in, staging_name
 from lanternfish.store.selection import AS_BEFORE, Rules
 from lanternfish.store.shared_path import Changes, SharedPath
 from lanternfish.store.source import REPLACED, STAGING, Damaged, Source, StoreError
@@ -26,6 +26,7 @@ __all__ = [
     "Holding",
     "Kind",
     "LocalDisk",
+    "Part",
     "PieceSet",
     "PieceStore",
     "Rules",
@@ -35,6 +36,7 @@ __all__ = [
     "below",
     "mount_point",
     "named",
+    "part_of",
     "saved_at",
     "saved_in",
     "staging_name",

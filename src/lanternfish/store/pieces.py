@@ -17,7 +17,7 @@ from lanternfish.store.disk import Disk, Stat
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.places import Places
-from lanternfish.store.saved import note_saved, saved_at
+from lanternfish.store.saved import Part, note_saved, part_of, saved_at
 from lanternfish.store.source import Damaged, hash_pieces, read_or_nothing, read_parcel, require
 from lanternfish.store.update import Update
 
@@ -42,6 +42,7 @@ class PieceStore:
         self.path = places.final
         self.set_aside = places.set_aside  # the saved files that had changed, at their new places
         self.replaced: Path | None = None  # what is left of an earlier edition, once this one is saved
+        self.part: Part | None = None  # how much of the collection is saved, unless all of it is
         self._update = update
         self._disk = disk
         self._ledger = ledger
@@ -224,6 +225,7 @@ class PieceStore:
         note_saved(self._disk, self._staging, self.manifest, self._files)
         if self._update:
             self.replaced, self._update = self._update.finish(places.in_view), None
+        self.part = part_of(self.manifest, places.in_view)
         return self.path
 
     def _take_stock(self) -> dict[int, int]:

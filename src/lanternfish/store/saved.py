@@ -5,9 +5,10 @@ Both can be read without the download's lock, so a collection can be verified wh
 
 import hashlib
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TypedDict
 
 from lanternfish.manifest import MAX_MANIFEST, Manifest, ShareUri, shown
 from lanternfish.store.disk import LOCAL, Disk, Kind, below
@@ -29,6 +30,25 @@ class Holding:
 
     def path_of(self, file: int) -> Path:
         return below(self.path, *self.manifest.files[file].path) if self.manifest.is_folder else self.path
+
+
+class Part(TypedDict):
+    """How much of a collection a partial copy holds. It accompanies every report of such a copy."""
+
+    files: int
+    total_files: int
+    bytes: int
+    total_bytes: int
+
+
+def part_of(manifest: Manifest, files: Collection[int]) -> Part | None:
+    """Measures a copy that holds these files. Returns None if they are the whole collection."""
+    if len(files) == len(manifest.files):
+        return None
+    size = sum(manifest.files[file].size for file in files)
+    return Part(
+        files=len(files), total_files=len(manifest.files), bytes=size, total_bytes=manifest.total_bytes
+    )
 
 
 def staging_name(uri: ShareUri) -> str:

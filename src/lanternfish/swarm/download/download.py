@@ -226,7 +226,10 @@ class Download:
         if self.store and (kept := self.store.replaced):
             message = f"What the new edition changed or left out, and any edits of yours, are kept in {kept}"
             self._report("set_aside", path=str(kept), message=message)
-        self._report("saved", path=str(path))
+        if self.store and self.store.part:
+            self._report("saved", path=str(path), part=self.store.part)
+        else:
+            self._report("saved", path=str(path))
 
     def _report_set_aside(self) -> None:
         assert self.store

@@ -90,7 +90,11 @@ async function select(id) {
 }
 
 const title = ({ name }) => name ?? "New collection";
-const fraction = ({ verified_bytes, total_bytes }) => (total_bytes ? verified_bytes / total_bytes : 0);
+function fraction({ verified_bytes, total_bytes, part }) {
+  if (part) return part.bytes < part.total_bytes ? part.bytes / part.total_bytes : part.files / part.total_files;
+  return total_bytes ? verified_bytes / total_bytes : 0;
+}
+
 const stopped = ({ state }) => state === "paused" || state === "failed";
 const tone = (transfer) => (isStalled(transfer) ? "stalled" : transfer.state);
 const isUnsound = ({ fixity }) => fixity?.state === "damaged" || fixity?.state === "failed";

@@ -27,14 +27,23 @@ const WAITS = {
 };
 
 export const isStalled = ({ state, waiting }) => state === "downloading" && waiting !== null && waiting.stage in WAITS;
-export const stateOf = (transfer) => (isStalled(transfer) ? "Stalled" : STATES[transfer.state]);
+export function stateOf(transfer) {
+  if (isStalled(transfer)) return "Stalled";
+  if (transfer.part && transfer.state === "saved") return "Partly saved";
+  if (transfer.part && transfer.state === "seeding") return "Seeding a part";
+  return STATES[transfer.state];
+}
+
 export const sentence = (text) => text[0].toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
 export const date = (time) => new Date(time).toLocaleDateString("en-GB", { dateStyle: "medium" });
 
 // Nobody can foresee what seeders will do for days on end.
 export const timeLeft = ({ left_s }) => (left_s > DAY ? "over a day" : left_s ? duration(left_s) : "");
 
-export function amount({ verified_bytes, total_bytes }) {
+const filesOf = ({ files, total_files }) => `${files} of ${count(total_files, "file")}`;
+
+export function amount({ verified_bytes, total_bytes, part }) {
+  if (part) return `${filesOf(part)}, ${size(part.bytes)} of ${size(part.total_bytes)}`;
   if (total_bytes === null) return "";
   return verified_bytes === total_bytes ? size(total_bytes) : `${size(verified_bytes)} of ${size(total_bytes)}`;
 }
@@ -51,8 +60,9 @@ export function explanation(transfer) {
 export const seeders = (number) =>
   number === 0 ? "No seeder found" : number === 1 ? "Only 1 seeder" : `About ${count(number, "seeder")}`;
 
-export function lastCheck({ state, time, checking }) {
+export function lastCheck({ state, time, checking, part }) {
   if (checking) return "Checking…";
   const verdict = { intact: "Intact", repaired: "Repaired", recorded: "Recorded", damaged: "Damaged", failed: "Failed" };
-  return state === "unchecked" ? "Not checked yet" : `${verdict[state]}, ${date(time)}`;
+  const scope = part ? ` (only ${filesOf(part)})` : "";
+  return state === "unchecked" ? "Not checked yet" : `${verdict[state]}${scope}, ${date(time)}`;
 }
