@@ -29,3 +29,17 @@ def test_one_file_of_nine_is_never_called_saved_or_intact_without_its_share(arch
     assert reader.ask("get", link, "--only", "photo4.jpg")["part"]["files"] == 2
     assert "part" not in reader.ask("get", link)
     assert reader.transfer(state="saved")["part"] is None
+
+
+def test_viewing_one_photo_of_a_new_edition_does_not_shrink_the_download(archivist, reader):
+    archivist.daemon()
+    reader.daemon()
+    reader.ask("get", share(archivist, PHOTOS))
+    newer = share(archivist, {"viewed.jpg": 1000, "unseen.jpg": 1000})
+
+    viewing = reader.api("get", link=newer, to=str(reader.folder), only=["viewed.jpg"])["id"]
+    assert reader.settled(viewing)["part"]["files"] == 10
+    unwanted = [file["path"] for file in reader.api("files", id=viewing)["files"] if not file["wanted"]]
+    assert unwanted == ["unseen.jpg"]
+    (reader.folder / "album" / "photo3.jpg").unlink()
+    assert "NOT INTACT" in reader.run("verify", "album", "--no-repair").stdout

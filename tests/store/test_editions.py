@@ -279,3 +279,16 @@ def test_permission_to_replace_one_edition_does_not_extend_to_a_later_one(abando
         destination.close()
     SECOND.get(disk, "maps")
     assert disk.contents(FINAL) == SECOND.files
+
+
+@pytest.mark.parametrize("lost", [None, "a/small"])
+def test_choosing_one_file_of_a_larger_edition_keeps_the_files_that_were_saved(lost):
+    disk = MemoryDisk()
+    Edition(SAME).get(disk)
+    if lost:
+        disk.remove(FINAL / lost)
+    larger = Edition(SAME | {"y": b"viewed", "z": b"not asked for"})
+    larger.get(disk, files=[len(SAME)])
+    assert disk.contents(FINAL) == SAME | {"y": b"viewed"}
+    [holding] = [one for one in saved_in(OUT, disk) if one.manifest.uri == larger.manifest.uri]
+    assert list(holding.files) == list(range(len(SAME) + 1))

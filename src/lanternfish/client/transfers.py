@@ -448,6 +448,8 @@ class Get(Transfer):
             case events.Saved() if not resume_data.only:
                 resume_data.saved, resume_data.replace = event.path, None
                 resume_data.part = event.part
+                if resume_data.files and download.store:
+                    resume_data.files = sorted({*resume_data.files, *download.store.chosen})
                 self._owner.advanced(now)
             case events.Failed():
                 self.stop(now)

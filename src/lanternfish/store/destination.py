@@ -28,7 +28,7 @@ from lanternfish.store.patience import Patience
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.places import Places
 from lanternfish.store.reuse import Reuse
-from lanternfish.store.saved import FORMAT, Holding, check_format, staging_name, stored_format
+from lanternfish.store.saved import FORMAT, Holding, check_format, saved_at, staging_name, stored_format
 from lanternfish.store.source import STAGING, StoreError, read_or_nothing, require
 from lanternfish.store.update import Update
 from lanternfish.wire.stamps import STAMP_FILE, write_stamp
@@ -120,6 +120,8 @@ class Destination:
         update = Update.under_way(disk, manifest, self._staging)
         if self.replace and not update:
             update = Update.begin(disk, manifest, self._staging)
+        if files is not None and not update:
+            files = {*files, *self._inherited_files(manifest)}
         store = PieceStore(disk, manifest, self._ledger, places, files, self._repair, update)
         if self._stored() != manifest.encoded:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
@@ -133,6 +135,18 @@ class Destination:
             earlier = update.earlier() if update else self._earlier and self._earlier(manifest.name)
             self.reuse = Reuse(disk, store, earlier) if earlier else None
         return store
+
+    def _inherited_files(self, manifest: Manifest) -> list[int]:
+        """The files of this edition whose names were saved in the same place as part of another edition.
+
+        This download's record will take the place of that edition's, so it must answer for those files too.
+        """
+        path = below(self.directory, manifest.name)
+        earlier = saved_at(path, self._disk) if self._disk.stat(path) else None
+        if earlier is None or earlier.manifest.uri == self.uri:
+            return []
+        names = {earlier.manifest.files[file].path for file in earlier.files}
+        return [index for index, file in enumerate(manifest.files) if file.path in names]
 
     def rest(self) -> None:
         """Gives up the lock and every open file, so that a process can seed any number of saved collections.

@@ -8,7 +8,7 @@ audited it: read it back, and checked it again.
 
 import itertools
 import threading
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from lanternfish.manifest import PIECE, Manifest, Tree, merkle
@@ -65,6 +65,11 @@ class PieceStore:
 
     def pieces(self) -> PieceSet:
         return self._held.copy()
+
+    @property
+    def chosen(self) -> Sequence[int]:
+        """The files that `publish` saves, which may be more than were asked for."""
+        return self._files
 
     def wanted(self) -> PieceSet:
         """The pieces of the chosen files, held or not."""
