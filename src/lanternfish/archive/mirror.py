@@ -13,6 +13,7 @@ from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.copies import Copies
 from lanternfish.archive.curator import Curator
 from lanternfish.archive.editions import Editions
+from lanternfish.archive.mirror_policy import Turn
 from lanternfish.archive.order import Order
 from lanternfish.archive.pointer import CatalogueUri, Pointer, time_of
 from lanternfish.archive.publisher import CataloguePublisher
@@ -56,6 +57,7 @@ class CatalogueMirror:
         self._told = False
         self._waiting: deque[tuple[ShareUri, float]] = deque()  # each with when it may next be tried
         self._fetching: dict[ShareUri, Order] = {}
+        self._turns: dict[ShareUri, Turn] = {}
         self._seeding: dict[ShareUri, Order] = {}
         self._timer = user.host.timer(self._review, now + REVIEW_INTERVAL)
         self._subscriber = Subscriber(
@@ -127,12 +129,15 @@ class CatalogueMirror:
             )
             return
         for uri, order in list(self._fetching.items()):
-            if self._waiting and now > order.moved_at + STALL_TIMEOUT:
+            too_slow = self._turns[uri].is_over(order.verified_bytes, now)
+            if self._waiting and (too_slow or now > order.moved_at + STALL_TIMEOUT):
                 self._fetching.pop(uri).close(now)
                 self._waiting.append((uri, now + REVIEW_INTERVAL))
         while self._waiting and len(self._fetching) < AT_ONCE and self._waiting[0][1] <= now:
             uri, _ = self._waiting.popleft()
             self._fetching[uri] = self._order(uri, now)
+            self._turns[uri] = Turn(uri.manifest_size, now)
+        self._turns = {uri: self._turns[uri] for uri in self._fetching}
         choosing = self._curator is not None and not self._curator.has_chosen
         if not (self._waiting or self._fetching or self._told or choosing):
             self._told, what = (

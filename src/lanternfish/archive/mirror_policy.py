@@ -28,7 +28,27 @@ LOYALTY = 2.0  # a newcomer must be worth this many times the copy that it displ
 TURNOVER = 0.01  # the part of the disk that may be deleted in a period
 MAX_SAVED_TURNOVER = 0.1
 
+# A download that verifies less than MIN_RATE for a whole turn makes way for a waiting one, and resumes later.
+TURN = 600.0
+MIN_RATE = 50_000
+MIN_MANIFEST_RATE = 2000  # half a manifest cannot be resumed, so the first turn allows for a very slow line
+
 K = TypeVar("K")
+
+
+class Turn:
+    """One download's hold on one of a mirror's few slots, which a trickling seeder must not keep for ever."""
+
+    def __init__(self, manifest_size: int, now: float) -> None:
+        self._ends_at = now + TURN + manifest_size / MIN_MANIFEST_RATE
+        self._verified_bytes = 0
+
+    def is_over(self, verified_bytes: int, now: float) -> bool:
+        """Each time the download has verified a turn's worth of bytes, it gets a new turn."""
+        if verified_bytes >= self._verified_bytes + MIN_RATE * TURN:
+            self._verified_bytes = verified_bytes
+            self._ends_at = now + TURN
+        return now > self._ends_at
 
 
 @dataclass(slots=True)

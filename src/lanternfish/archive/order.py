@@ -48,6 +48,10 @@ class Order:
         """When it last made progress, or was held up by our own disk or limit, which no seeder could help."""
         return self._download.active_at if self._download else self._placed_at
 
+    @property
+    def verified_bytes(self) -> int:
+        return self._download.verified_bytes if self._download else 0
+
     def close(self, now: float) -> None:
         self._closed = True
         self._bell.close()

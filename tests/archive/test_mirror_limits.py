@@ -1,0 +1,32 @@
+"""Neither a seeder nor a catalogue can take more than its share of a mirror's slots and disk."""
+
+import pytest
+
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import Original, World
+from lanternfish.archive import mirror_policy
+from lanternfish.archive.mirror import AT_ONCE
+from tests.archive.test_catalogues import MAPS, Person, listing, signed
+
+
+@pytest.fixture
+def world():
+    return World(1, ROUGH_WITHOUT_JITTER, relays=10)
+
+
+def test_trickling_seeders_do_not_keep_every_slot(world, monkeypatch):
+    monkeypatch.setattr(mirror_policy, "TURN", 60, raising=False)
+    trickled = [Original.make(f"slow {n}", [4_000_000]) for n in range(AT_ONCE)]
+    for original in trickled:
+        world.seeder(original, public=True).machine.node.limit(8000, None)
+    world.seeder(MAPS)
+    Person(world).announce(*signed(100, listing(*trickled, MAPS)))
+    mirror = Person(world).mirror()
+    world.sim.run_until(lambda: mirror.has(MAPS), 150)
+    assert not any(map(mirror.has, trickled))
+
+
+def test_a_download_keeps_its_slot_for_as_long_as_it_is_fast_enough():
+    turn, rate = mirror_policy.Turn(1000, 0), 2 * mirror_policy.MIN_RATE
+    assert not any(turn.is_over(rate * now, now) for now in range(0, 36_001, 5))
+    assert turn.is_over(rate * 36_000, 36_001 + mirror_policy.TURN)
