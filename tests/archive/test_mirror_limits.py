@@ -2,11 +2,14 @@
 
 import pytest
 
+from lab.memory_disk import MemoryDisk
 from lab.weather import ROUGH_WITHOUT_JITTER
-from lab.world import Original, World
+from lab.world import SHARED, Original, World
 from lanternfish.archive import mirror_policy
-from lanternfish.archive.mirror import AT_ONCE
-from tests.archive.test_catalogues import MAPS, Person, listing, signed
+from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.mirror import AT_ONCE, CatalogueMirror
+from lanternfish.store import SharedPath
+from tests.archive.test_catalogues import HOME, MAPS, URI, Person, listing, signed
 
 
 @pytest.fixture
@@ -30,3 +33,21 @@ def test_a_download_keeps_its_slot_for_as_long_as_it_is_fast_enough():
     turn, rate = mirror_policy.Turn(1000, 0), 2 * mirror_policy.MIN_RATE
     assert not any(turn.is_over(rate * now, now) for now in range(0, 36_001, 5))
     assert turn.is_over(rate * 36_000, 36_001 + mirror_policy.TURN)
+
+
+@pytest.mark.parametrize(
+    ("files", "stated"),
+    [({f"{n}": b"x" for n in range(300)}, 1), ({f"{n}/{'a/' * 14}b": b"x" for n in range(20)}, 20)],
+    ids=["understated files", "many folders"],
+)
+def test_the_room_for_files_and_folders_is_taken_from_the_manifest(world, files, stated):
+    disk = MemoryDisk()
+    disk.put(SHARED / "crumbs", files)
+    crumbs = Original("crumbs", files, SharedPath.open(SHARED / "crumbs", disk=disk).manifest.uri)
+    world.seeder(crumbs)
+    item = Item(crumbs.name, str(crumbs.uri), stated, len(files))
+    Person(world).announce(*signed(100, Catalogue("Harbour", "The Trust", (item,))))
+    mirror = Person(world)
+    mirror.start(lambda user, now: CatalogueMirror(user, URI, mirror.subscriptions, HOME, now, disk=600_000))
+    world.sim.run_until(lambda: mirror.machine.reported("failed") or mirror.has(crumbs), 120)
+    assert not mirror.has(crumbs)  # 300 blocks of 4 KiB would be twice the limit

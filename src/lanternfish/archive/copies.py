@@ -22,6 +22,7 @@ from lanternfish.archive.subscriber import place_for
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.store import STAGING, Destination, Disk, Holding, Kind, StoreError, below, staging_name, walk
 from lanternfish.store.disk import remove_tree
+from lanternfish.store.quota import Quota
 from lanternfish.store.removal import Witnessed, displace
 from lanternfish.store.saved import Record, records_in
 
@@ -29,13 +30,20 @@ WITHDRAWN = ".withdrawn"
 _KEEP = ".keep"
 _LEAVING = ".leaving"
 
-BLOCK = 4096  # what a file system may waste on each file
+BLOCK = 4096  # what a file system may waste on each file or folder
 RECORDS = 64 << 10  # a download's folders and its empty ledger
 
 
 def footprint(uri: ShareUri, files: int, size: int) -> int:
     """What a copy takes on disk, with the hashes in its ledger."""
     return size + size // 256 + files * BLOCK + uri.manifest_size + RECORDS
+
+
+def _measure(manifest: Manifest) -> int:
+    """A copy's true footprint. A catalogue may understate its files, and says nothing of its folders."""
+    parents = {file.path[:-1] for file in manifest.files}
+    folders = {path[: depth + 1] for path in parents for depth in range(len(path))}
+    return footprint(manifest.uri, len(manifest.files) + len(folders), manifest.total_bytes)
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,11 +58,13 @@ class Copy:
 class Copies:
     """One catalogue's view of a mirror's folder, which it may share with the mirrors of other catalogues."""
 
-    def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri) -> None:
+    def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri, limit: int | None = None) -> None:
+        """A download that would take the copies together beyond `limit` bytes is refused."""
         self._disk = disk
         self._folder = folder
         self._marks = folder / ".mirror"
         self.name = hashlib.sha256(catalogue.key).hexdigest()[:12]
+        self._quota = Quota(limit)
 
     def place(self, uri: ShareUri) -> Path:
         return place_for(uri, self._folder)
@@ -74,7 +84,11 @@ class Copies:
                 disk.write(mark, 0, b"", 0)
             for path in mark, self._marks, disk.resolve(self._folder):
                 disk.sync(path)
-        return Destination(uri, place, disk=disk, earlier=earlier)
+        return Destination(uri, place, disk=disk, earlier=earlier, admit=self._admit)
+
+    def _admit(self, manifest: Manifest) -> None:
+        if not self._quota.reserve(manifest.uri, _measure(manifest)):
+            raise StoreError(f"{manifest.name} needs more room than its catalogue says, and does not fit")
 
     def scan(self, offered: Mapping[ShareUri, int]) -> dict[ShareUri, Copy]:
         """Finds our copies, and anybody's of what is offered, unless they are empty.
@@ -89,16 +103,20 @@ class Copies:
             marked = marks.get(place.name, [])
             if self._mark(place) in marked or self._mark(place, _LEAVING) in marked:
                 self._recover(place)
-            if uri := listed.get(place):
+            uri = listed.get(place)
+            if uri and (measured := self._quota.size_of(uri)):
+                size = measured
+            elif (uri or self._mark(place) in marked) and (manifest := self._manifest(place)):
+                uri, size = manifest.uri, _measure(manifest)
+            elif uri:
                 size = offered[uri]
-            elif self._mark(place) in marked and (manifest := self._manifest(place)):
-                uri, size = manifest.uri, footprint(manifest.uri, len(manifest.files), manifest.total_bytes)
             else:
                 continue
             staging = place / STAGING / staging_name(uri)
             contents = walk(disk, place, STAGING), walk(disk, staging / "draft")
             if any(entry.kind is Kind.FILE for entries in contents for _, entry in entries):
                 found[uri] = Copy(size, bool(disk.stat(staging / "saved")), marked == [self._mark(place)])
+        self._quota.recount({uri: copy.size for uri, copy in found.items()})
         return found
 
     def withdraw(self, uri: ShareUri) -> Manifest:
@@ -127,6 +145,7 @@ class Copies:
         disk.rename(self._mark(place), self._mark(place, _LEAVING))
         disk.sync(self._marks)
         self._recover(place)
+        self._quota.release(uri)
 
     def _recover(self, place: Path) -> None:
         """Finishes deleting a withdrawn copy if that has begun, and gives what is left its name back."""

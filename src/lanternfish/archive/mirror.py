@@ -49,7 +49,7 @@ class CatalogueMirror:
         self._disk = subscriptions.disk
         self._items: dict[ShareUri, Item] = {}
         self._wanted: dict[ShareUri, None] = {}
-        self._copies = Copies(self._disk, folder, uri)
+        self._copies = Copies(self._disk, folder, uri, limit=disk)
         self._editions = Editions(self._disk, folder, uri)
         self._curator = None if disk is None else Curator(user, uri, self, self._copies, disk)
         self._publisher: CataloguePublisher | None = None

@@ -38,6 +38,8 @@ _NOT_OURS_TO_SYNC = errno.EACCES, errno.EINVAL, errno.EROFS
 
 
 class Destination:
+    """Holds the lock on a download's staging folder, and opens its store."""
+
     def __init__(
         self,
         uri: ShareUri,
@@ -48,6 +50,7 @@ class Destination:
         begin: bool = True,
         replace: str | None = None,
         earlier: Callable[[str], Holding | None] | None = None,
+        admit: Callable[[Manifest], None] | None = None,
     ) -> None:
         """With `repair`, a saved file whose size has changed is mended, and not taken for someone's edit.
 
@@ -55,10 +58,13 @@ class Destination:
 
         `replace` names the download in this directory of which this is a new edition. `earlier` finds an
         edition elsewhere, which is only read. Pieces are taken from no other collection.
+
+        `admit` sees the manifest before anything is stored, and refuses it by raising StoreError.
         """
         self.reuse: Reuse | None = None  # of an earlier edition, by the store that was last opened
         self.replace = replace
         self._earlier = earlier
+        self._admit = admit
         self.uri = uri
         self.directory = disk.resolve(directory)
         self._disk = disk
@@ -108,6 +114,8 @@ class Destination:
                 f"this link is to {manifest.name}, and not to an edition of {shown(self.replace or '')};"
                 " nothing was changed"
             )
+        if self._admit:
+            self._admit(manifest)
         # We sync even folders that were there already: the run that made them may have been killed before its
         # sync.
         for folder in self._staging.parents:
