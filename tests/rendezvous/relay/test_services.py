@@ -1,7 +1,7 @@
 import pytest
 
 from lanternfish.rendezvous import proof_of_work
-from lanternfish.rendezvous.messages import Command, Delivery, Request
+from lanternfish.rendezvous.messages import Command, Delivery, Page, Request
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
@@ -35,6 +35,22 @@ def test_a_slot_is_replaced_by_its_owner_and_lapses(relay):
     assert relay.read_all() == [2, 3]
     relay.wait(45)
     assert relay.read_all() == [2]
+
+
+def test_a_large_store_is_swept_in_steps(relay, monkeypatch):
+    """Every circuit through the relay waits while a step lasts."""
+    monkeypatch.setattr(descriptor_store, "TOPICS_PER_SWEEP_STEP", 20)
+    for n in range(50):
+        relay.announce(n, position=n.to_bytes(32), lifetime=5)
+
+    def count_stored():
+        pages = [Page.read(Reader(relay.ask(Request.LOOK_UP, n.to_bytes(32)))) for n in range(50)]
+        return sum(len(page.descriptors) for page in pages)
+
+    relay.wait(descriptor_store.SWEEP_INTERVAL)
+    assert count_stored() == 30
+    relay.wait(1)
+    assert count_stored() == 0
 
 
 def test_a_full_topic_keeps_its_seniors_and_bidders_and_the_rest_take_turns(relay):

@@ -42,6 +42,9 @@ SENIOR_SLOTS = 4  # a topic's longest held, which no latecomer to that topic can
 PUBLIC_SLOTS = 8
 MAX_LIFETIME = 4 * 3600
 SWEEP_INTERVAL = 10.0
+# A full store is swept in steps, with time between them for forwarding cells.
+TOPICS_PER_SWEEP_STEP = 1000
+SWEEP_STEP_INTERVAL = 0.02
 
 PAGES_PER_POLL = 4
 PAGES_PER_SECOND = 100.0  # for all readers together: about 1 Mbit/s
@@ -124,6 +127,7 @@ class DescriptorStore:
         self._boards: OrderedDict[bytes, _Board] = OrderedDict()
         self._post = _Post(host)
         self.slot_count = 0
+        self._unswept: list[bytes] = []  # the positions that the sweep under way has yet to visit
         self._sweeper = host.timer(self._sweep)
 
     def announce(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
@@ -258,14 +262,20 @@ class DescriptorStore:
             del self._boards[position]
 
     def _sweep(self, now: float) -> None:
-        for position, board in list(self._boards.items()):
+        unswept = self._unswept or list(self._boards)
+        self._unswept = unswept[TOPICS_PER_SWEEP_STEP:]
+        for position in unswept[:TOPICS_PER_SWEEP_STEP]:
+            if (board := self._boards.get(position)) is None:
+                continue
             for claim in [claim for claim, slot in board.slots.items() if slot.expires_at <= now]:
                 del board.slots[claim]
                 self.slot_count -= 1
             # A dict does not shrink when its entries are deleted.
             board.slots, board.readers = dict(board.slots), dict(board.readers)
             self._forget_if_unused(position)
-        if self.slot_count:
+        if self._unswept:
+            self._sweeper.set(now + SWEEP_STEP_INTERVAL)
+        elif self.slot_count:
             self._sweeper.set(now + SWEEP_INTERVAL)
 
 
