@@ -4,15 +4,18 @@ import gc
 import re
 import sys
 import tracemalloc
+from collections import Counter
 from pathlib import Path
 from random import Random
 
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from lab import Weather
 from lab.rigs.directory import NETWORK, Reader, consensus_of, made_up
 from lab.rigs.link import End, Rig
 from lab.rigs.onion import Bed
+from lab.world import Original, World
 from lanternfish.crypto import Opener, PrivateKey, Sealer
 from lanternfish.directory import Side
 from lanternfish.directory.messages import NO_NAME, Ask
@@ -25,6 +28,7 @@ from lanternfish.link.meters import DelayMeter
 from lanternfish.node.relay import RelayNode
 from lanternfish.operator import memory_usage
 from lanternfish.relay import admission
+from lanternfish.runtime.driver import GC_THRESHOLDS
 from tests.relay.test_circuit_table import many, still_open
 
 
@@ -134,7 +138,55 @@ def test_with_less_room_the_largest_holder_gives_way_and_cannot_grow_back(monkey
     assert still_open(many(bed, 5)) == 5
 
 
-def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch):
+@pytest.fixture
+def thresholds(monkeypatch):
+    """The thresholds that were set for the garbage collector, which stays as it is."""
+    settings = []
+    monkeypatch.setattr(gc, "set_threshold", lambda *setting: settings.append(setting))
+    return settings
+
+
+def test_only_a_large_relay_stops_for_full_collections(thresholds):
+    world, size = World(1, relays=1), [100 * MIB]
+    memory_usage.keep_weighing(world.relays[0].node, world.sim.now, lambda: size[0])
+    world.sim.run(1)
+    assert thresholds[-1][2] == memory_usage.NEVER
+    size[0] = budget.FULL - 64 * MIB
+    world.sim.run(1)
+    assert thresholds[-1] == GC_THRESHOLDS
+
+
+@pytest.mark.slow
+def test_a_relay_leaves_no_garbage_that_only_a_full_collection_would_free(request):
+    """Users come and go, some of them in mid-transfer, and a relay dies. Then their links expire."""
+    world, note = World(1, Weather(rtt=(0.08, 0.3), loss=0.03), relays=9), Original.make("note", [300_000])
+    seeder = world.seeder(note)
+    world.settle()
+    gc.collect()
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    for seconds in 1, 4, 10:
+        downloader = world.downloader(note)
+        world.sim.run(seconds)
+        downloader.machine.kill()
+    seeder.machine.kill()
+    world.relays.pop().kill()
+    world.sim.run(2 * IDLE_TIMEOUT)
+
+    nodes = [relay.node for relay in world.relays]
+    roots = [(node.host, node.host.timers, node.links.uplink, node.circuit_table) for node in nodes]
+    root_ids = {id(root) for each in roots for root in each}
+
+    def count_dependants():
+        objects = (each for each in gc.get_objects() if "lanternfish" in str(type(each).__module__))
+        return Counter(type(each) for each in objects if root_ids & set(map(id, gc.get_referents(each))))
+
+    before = count_dependants()
+    gc.collect()
+    assert count_dependants() == before
+
+
+def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch, thresholds):
     monkeypatch.setattr(links, "MAX_INCOMING", 16)
     monkeypatch.setattr(uplink, "MAX_QUEUED_CELLS", 800)
     rig, size = Rig(), [budget.FULL]

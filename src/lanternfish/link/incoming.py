@@ -84,5 +84,5 @@ class IncomingLink(SealedLink):
             self._end(now)
 
     def _end(self, now: float) -> None:
-        self._expiry.cancel()
+        self._expiry.close()
         super()._end(now)

@@ -273,7 +273,7 @@ class OutgoingLink(SealedLink):
         self._initiator = None
 
     def _end(self, now: float) -> None:
-        self._timer.cancel()
+        self._timer.close()
         self._release()
         self._report_handshake(None, now)
         super()._end(now)
@@ -288,11 +288,3 @@ class DummyLink(OutgoingLink):
         self.is_open = False
         self._timer.close()
         self._timer = self._host.timer(self._end, now + DUMMY_LINGERS)
-
-    def _end(self, now: float) -> None:
-        if not self.closed:
-            super()._end(now)
-            # There are many of these, and reference cycles would keep each until a full garbage collection.
-            for timer in self._timer, self._watch, self._retire:
-                timer.close()
-            del self._control

@@ -295,3 +295,9 @@ class SealedLink(Link):
             self._suspend()
             self._table.remove(self)
             self._lose_all_soon(now)
+            # Reference cycles would keep the link until a full garbage collection, which stops every circuit.
+            self._watch.close()
+            self._retire.close()
+            self._control.forget_link()
+            if self._common_flow_queue:
+                self._common_flow_queue.forget_link()

@@ -56,6 +56,18 @@ class Transmitter(Protocol):
     def hold(self, flow_queue: "FlowQueue", cell: Held | None) -> None: ...
 
 
+class _ClosedLink:
+    """Stands in for a link that has closed for good."""
+
+    is_open = False
+
+    def transmit(self, head: int, body: bytes, now: float) -> None:
+        """Is never called, since the link is not open."""
+
+    def hold(self, flow_queue: "FlowQueue", cell: Held | None) -> None:
+        """Drops the cell."""
+
+
 class FlowQueue:
     """One circuit's queue in the uplink, in one direction.
 
@@ -118,6 +130,10 @@ class FlowQueue:
     def close(self) -> None:
         """Stops asking `source` for cells. Those that were pushed still leave."""
         self.source = None
+
+    def forget_link(self) -> None:
+        """Lets go of a link that has closed for good. Cells that are pushed from now on are dropped."""
+        self._link = _ClosedLink()
 
 
 class Uplink:

@@ -6,11 +6,18 @@ from collections.abc import Callable
 
 from lanternfish.host import budget
 from lanternfish.node.relay import RelayNode
+from lanternfish.runtime.driver import GC_THRESHOLDS
 from lanternfish.system import resident_bytes
 
 log = logging.getLogger(__name__)
 
 WEIGH_EVERY = 0.5
+
+# A full garbage collection stops every circuit, for up to 200 ms. Closed circuits and links are freed without
+# one, so a relay smaller than this has none. Above it they resume, in case an attacker has found a way to
+# make reference cycles. That leaves ample room below the size at which the relay would shed load.
+FULL_COLLECTIONS_ABOVE = 128 * budget.MIB
+NEVER = 2**31 - 1  # as a threshold of the collector
 
 
 def keep_weighing(node: RelayNode, now: float, weigh: Callable[[], int] = resident_bytes) -> None:
@@ -18,12 +25,14 @@ def keep_weighing(node: RelayNode, now: float, weigh: Callable[[], int] = reside
         timer.set(now + WEIGH_EVERY)
         before, resident = node.host.room, weigh()
         node.weighed(resident, now)
+        young, middle, old = GC_THRESHOLDS
+        gc.set_threshold(young, middle, old if resident > FULL_COLLECTIONS_ABOVE else NEVER)
         if node.host.room < before:
             log.warning(
                 "This relay has grown to %d MiB, so it is shedding load to stay within %d MiB.",
                 resident // budget.MIB,
                 budget.BUDGET // budget.MIB,
             )
-            node.host.timer(lambda now: gc.collect(), now)  # closed links are reference cycles
+            node.host.timer(lambda now: gc.collect(), now)  # garbage may be what has made it grow
 
     timer = node.host.timer(look, now)

@@ -32,9 +32,9 @@ SAVE_RETRY_AFTER = 30
 # call, and so for each datagram.
 SWITCH_INTERVAL = 0.0002
 
-# Garbage collections are rarer than the default, yet frequent enough that each is short, and that closed
-# circuits, which are reference cycles, do not pile up.
-GC_THRESHOLDS = (5000, 5, 5)
+# Collections of the two young generations look at no more than about 8,000 new objects, which takes a few
+# milliseconds. A full collection comes after about 250,000.
+GC_THRESHOLDS = (2000, 2, 30)
 
 
 class Driver:

@@ -112,6 +112,6 @@ class IntroductionPoint:
     def _circuit_closed(self, id: bytes, circuit_end: CircuitEnd, now: float) -> None:
         intro_circuit = self._intro_circuits.get(id)
         if intro_circuit is not None and intro_circuit.circuit_end is circuit_end:
-            intro_circuit.timer.cancel()
+            intro_circuit.timer.close()
             self.waiting_count -= len(intro_circuit.waiting)
             del self._intro_circuits[id]
