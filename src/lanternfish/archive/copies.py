@@ -21,12 +21,12 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.subscriber import place_for
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.store import STAGING, Destination, Disk, Holding, Kind, StoreError, below, staging_name, walk
-from lanternfish.store.disk import remove_tree
 from lanternfish.store.quota import Quota
-from lanternfish.store.removal import Witnessed, displace
+from lanternfish.store.removal import Witnessed, discard, displace, remove_if_empty
 from lanternfish.store.saved import Record, records_in
 
 WITHDRAWN = ".withdrawn"
+_MARKS = ".mirror"
 _KEEP = ".keep"
 _LEAVING = ".leaving"
 
@@ -62,7 +62,7 @@ class Copies:
         """A download that would take the copies together beyond `limit` bytes is refused."""
         self._disk = disk
         self._folder = folder
-        self._marks = folder / ".mirror"
+        self._marks = folder / _MARKS
         self.name = hashlib.sha256(catalogue.key).hexdigest()[:12]
         self._quota = Quota(limit)
 
@@ -156,18 +156,18 @@ class Copies:
                 self._remove_files(Holding(below(withdrawn, manifest.name), manifest, files))
                 disk.sync(withdrawn)
             for record in self._records(withdrawn):
-                remove_tree(disk, record.path)
-            self._remove_if_empty(withdrawn / STAGING)
-            self._remove_if_empty(withdrawn)
+                discard(disk, record.path)
+            remove_if_empty(disk, withdrawn / STAGING)
+            remove_if_empty(disk, withdrawn)
         if disk.stat(withdrawn):
             if not disk.stat(place):
                 disk.rename(withdrawn, place)
-            elif disk.stat(self._mark(place)):
-                disk.remove(self._mark(place))  # somebody else has made a new copy under that name
+            else:  # somebody else has made a new copy under that name
+                discard(disk, self._mark(place), within=_MARKS)
             disk.sync(disk.resolve(self._folder))
         if disk.stat(leaving):
             disk.sync(disk.resolve(self._folder))
-            disk.remove(leaving)
+            discard(disk, leaving, within=_MARKS)
             disk.sync(self._marks)
 
     def _remove_files(self, holding: Holding) -> None:
@@ -179,13 +179,9 @@ class Copies:
         for parts, entry in reversed(list(walk(self._disk, holding.path))):
             path = holding.path.joinpath(*parts)
             if entry.kind is Kind.FOLDER:
-                self._remove_if_empty(path)
+                remove_if_empty(self._disk, path)
             elif file := files.get(path):
                 displace(self._disk, path, proof=Witnessed(file.size, file.root))
-
-    def _remove_if_empty(self, folder: Path) -> None:
-        if self._disk.stat(folder) and not self._disk.names(folder):
-            self._disk.remove(folder)
 
     def _records(self, place: Path) -> list[Record]:
         return [each for each in records_in(place, self._disk) if each.path.name.startswith(place.stem)]

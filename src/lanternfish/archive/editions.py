@@ -15,7 +15,8 @@ from pathlib import Path
 
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.store import STAGING, Disk, Holding, below, saved_at
-from lanternfish.store.source import has_root, read_or_nothing
+from lanternfish.store.removal import Duplicate, displace
+from lanternfish.store.source import read_or_nothing
 
 _MAX_NOTE = 64
 
@@ -54,13 +55,11 @@ class Editions:
 
     def _store_once(self, earlier: Holding, new: Holding) -> None:
         disk, scratch = self._disk, new.path.parent / STAGING / "link"
-        by_root = {earlier.manifest.files[file].root: earlier.path_of(file) for file in earlier.files}
+        originals = {earlier.manifest.files[file][1:]: earlier.path_of(file) for file in earlier.files}
         for file in new.files:
-            (_, size, root), copy = new.manifest.files[file], new.path_of(file)
-            if not (size and (original := by_root.get(root))) or disk.is_same_file(original, copy):
-                continue
-            if has_root(disk, original, size, root) and has_root(disk, copy, size, root):
-                disk.link_over(original, copy, scratch)
+            _, size, root = new.manifest.files[file]
+            if size and (original := originals.get((size, root))):
+                displace(disk, new.path_of(file), proof=Duplicate(size, root, original), link_via=scratch)
 
     def _note(self, name: str) -> Path:
         return self._folder / ".editions" / hashlib.sha256(self._key + name.encode()).hexdigest()[:32]

@@ -30,9 +30,8 @@ from lanternfish.store import (
     saved_at,
     staging_name,
 )
-from lanternfish.store.disk import remove_tree
 from lanternfish.store.hashes import looks_untouched, recall
-from lanternfish.store.removal import displace, make_folders
+from lanternfish.store.removal import discard, displace, make_folders
 from lanternfish.store.source import has_root
 from lanternfish.store.update import SWAP_LOCK
 
@@ -115,7 +114,7 @@ class Repair:
         else:  # a baseline may have been accepted for a download, which can be updated like any other
             replaced = _uri_of(saved_at(holding.path)) != self._last_saved
         if replaced:
-            remove_tree(LOCAL, self.scratch)
+            discard(LOCAL, self.scratch)
             raise StoreError("it was updated or removed meanwhile, so nothing was repaired; verify again")
         if self._was_there and holding.manifest.is_folder and not LOCAL.stat(holding.path):
             raise StoreError("it was moved meanwhile, so nothing was repaired; verify again")
@@ -133,9 +132,10 @@ class Repair:
                 if entry.kind is Kind.FILE:
                     shutil.copymode(system.native(path), system.native(new))
                 displace(LOCAL, path, aside=replaced.path_of(file))
+                LOCAL.sync(replaced.path_of(file).parent)
             LOCAL.rename(new, path)
             LOCAL.sync(path.parent)
-        remove_tree(LOCAL, self.scratch)
+        discard(LOCAL, self.scratch)
         return kept
 
     def _still_needs_repair(self, file: int) -> bool:

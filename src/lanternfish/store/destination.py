@@ -22,11 +22,12 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, ShareUri, shown
-from lanternfish.store.disk import LOCAL, Disk, Kind, below, remove_tree
+from lanternfish.store.disk import LOCAL, Disk, Kind, below
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.patience import Patience
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.places import Places
+from lanternfish.store.removal import discard, remove_if_empty
 from lanternfish.store.reuse import Reuse
 from lanternfish.store.saved import FORMAT, Holding, check_format, saved_at, staging_name, stored_format
 from lanternfish.store.source import STAGING, StoreError, read_or_nothing, require
@@ -207,8 +208,8 @@ class Destination:
     def _clear(self) -> None:
         self._fresh = False
         for name in self._disk.names(self._staging) if self._disk.stat(self._staging) else []:
-            remove_tree(self._disk, self._staging / name)
+            discard(self._disk, self._staging / name)
         self._unlock()  # some disks keep a removed file's name for as long as it is open
         with contextlib.suppress(OSError):  # other downloads may be using them
-            self._disk.remove(self._staging)
-            self._disk.remove(self._staging.parent)
+            remove_if_empty(self._disk, self._staging)
+            remove_if_empty(self._disk, self._staging.parent)

@@ -99,11 +99,6 @@ def walk(disk: Disk, root: Path, skip: str | None = None) -> Iterator[tuple[tupl
                 waiting += [((*parts, n), path / n) for n in reversed(disk.names(path)) if n != skip]
 
 
-def remove_tree(disk: Disk, root: Path) -> None:
-    for parts, _ in reversed(list(walk(disk, root))):
-        disk.remove(root.joinpath(*parts))
-
-
 class LocalDisk:
     def resolve(self, path: Path) -> Path:
         return Path(os.path.realpath(path))

@@ -10,6 +10,7 @@ from pathlib import Path
 from lanternfish.manifest import PIECE
 from lanternfish.store.disk import Disk
 from lanternfish.store.patience import Patience
+from lanternfish.store.removal import discard
 from lanternfish.store.source import read_or_nothing, require
 
 _TABLE = "pieces (piece INTEGER PRIMARY KEY, proof BLOB NOT NULL)"
@@ -101,7 +102,7 @@ class Ledger:
                     offset += PIECE
             if not self._sound():
                 for path in self._files():
-                    self._disk.remove(path)
+                    discard(self._disk, path)
         database = self._disk.connect(self._path)
         database.execute(f"CREATE TABLE IF NOT EXISTS {_TABLE}")
         self._disk.sync(self._path.parent)

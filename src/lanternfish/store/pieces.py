@@ -17,6 +17,7 @@ from lanternfish.store.disk import Disk, Stat
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.places import Places
+from lanternfish.store.removal import discard
 from lanternfish.store.saved import Part, note_saved, part_of, saved_at
 from lanternfish.store.source import Damaged, hash_pieces, read_or_nothing, read_parcel, require
 from lanternfish.store.update import Update
@@ -262,7 +263,7 @@ class PieceStore:
         self._adopt([file for file in found if file not in ours and file not in places.in_view], found)
         for file in found:
             if file in drafts:
-                self._disk.remove(places.under(places.draft, file))
+                discard(self._disk, places.under(places.draft, file))
         places.in_view = set(found)
         return drafts
 

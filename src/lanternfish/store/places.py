@@ -12,8 +12,9 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.manifest import PIECE, Manifest, shown
-from lanternfish.store.disk import Disk, Kind, Stat, remove_tree, walk
+from lanternfish.store.disk import Disk, Kind, Stat, walk
 from lanternfish.store.patience import Patience
+from lanternfish.store.removal import discard, displace
 from lanternfish.store.saved import saved_at
 from lanternfish.store.source import REPLACED, StoreError, read_or_nothing
 
@@ -97,7 +98,7 @@ class Places:
         # An earlier run may have been killed between its renames and their syncs.
         self.sync(self.folders(self.final, files))
         if everything:
-            remove_tree(self._disk, self.draft)
+            discard(self._disk, self.draft)
 
     def take_back(self, files: Iterable[int]) -> None:
         disk = self._disk
@@ -110,11 +111,8 @@ class Places:
                 disk.write(marker, 0, b"", 0)
                 self.sync([marker, marker.parent])
                 self._copy_to_draft(file, min(found.size, self._manifest.files[file].size))
-                root = self._roots_aside(file)[-1]
-                disk.make_folder(root.parent.parent)
-                disk.make_folder(root.parent)
-                self.sync([root.parents[2], root.parents[1], *self.prepare(root, [file])])
-                disk.rename(self.under(self.final, file), self.under(root, file))
+                aside = self.under(self._roots_aside(file)[-1], file)
+                displace(disk, self.under(self.final, file), aside=aside)
             self.in_view.discard(file)
             self.settle()
 
@@ -129,8 +127,7 @@ class Places:
                 continue
             if (file := int(marker[1])) < len(self._manifest.files):
                 if disk.stat(self.under(self.final, file)):
-                    if disk.stat(self.under(self.draft, file)):
-                        disk.remove(self.under(self.draft, file))
+                    discard(disk, self.under(self.draft, file))
                     self.sync(filter(disk.stat, self.folders(self.draft, [file])))
                 else:
                     for root in self._roots_aside(file)[-2:-1]:
@@ -138,7 +135,7 @@ class Places:
                         self.sync(filter(disk.stat, self.folders(self.final, [file])))
                         if self.under(root, file) not in self.set_aside:
                             self.set_aside.append(self.under(root, file))
-            disk.remove(staging / name)
+            discard(disk, staging / name)
             disk.sync(staging)
 
     def _copy_to_draft(self, file: int, size: int) -> None:
@@ -153,7 +150,7 @@ class Places:
             self.sync([copy, *folders])
         except OSError:
             with contextlib.suppress(OSError):  # half a copy must not keep the disk full
-                disk.remove(copy)
+                discard(disk, copy)
             raise
 
     def _roots_aside(self, file: int) -> list[Path]:

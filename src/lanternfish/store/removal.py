@@ -3,14 +3,18 @@
 A person's file is any file that has been visible under a collection's name, since it may have been edited, or
 be the last copy anywhere. `displace` deletes such a file only with proof that the same bytes remain. Without
 proof it moves the file into `.lanternfish/replaced`, from where only a person removes it.
+
+Our own working files, such as drafts and records, go through `discard`, which refuses every other path.
+`tests/store/test_removal.py` fails if another module deletes or replaces a file by itself.
 """
 
+import itertools
 from dataclasses import dataclass
 from pathlib import Path
 
 from lanternfish.manifest import shown
-from lanternfish.store.disk import Disk, Kind
-from lanternfish.store.source import STAGING, StoreError, has_root
+from lanternfish.store.disk import Disk, Kind, walk
+from lanternfish.store.source import REPLACED, STAGING, StoreError, has_root
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,8 +48,9 @@ def displace(
 ) -> None:
     """Deletes a file if the proof holds. Otherwise moves it to `aside`, or without that leaves it alone.
 
-    `aside` is an unused path inside a staging folder. A whole folder can be moved there, but never deleted.
+    `aside` is an unused path in a `replaced` folder. A whole folder can be moved there, but never deleted.
     With `link_via`, a scratch path, the file is atomically replaced by a hard link to its duplicate.
+    If this raises, the file is still in place. If it returns, the caller must sync the folders concerned.
     """
     if proof and _holds(disk, path, proof):
         if link_via and isinstance(proof, Duplicate):
@@ -53,10 +58,9 @@ def displace(
         else:
             disk.remove(path)
     elif aside:
-        make_folders(disk, aside.parent, inside=_staging_of(aside).parent)
+        replaced = next(each for each in reversed(aside.parents) if each.parts[-2:] == (STAGING, REPLACED))
+        make_folders(disk, aside.parent, inside=replaced.parent.parent)
         disk.rename(path, aside)
-        disk.sync(aside.parent)
-        disk.sync(path.parent)
 
 
 def _holds(disk: Disk, path: Path, proof: Duplicate | Witnessed) -> bool:
@@ -69,8 +73,17 @@ def _holds(disk: Disk, path: Path, proof: Duplicate | Witnessed) -> bool:
     return has_root(disk, path, proof.size, proof.root)
 
 
-def _staging_of(path: Path) -> Path:
-    return next(folder for folder in reversed(path.parents) if folder.name == STAGING)
+def discard(disk: Disk, path: Path, *, within: str = STAGING) -> None:
+    """Deletes a file or folder of our own, if it exists. It must be inside a folder named `within`."""
+    if not any(folder == within and name != REPLACED for folder, name in itertools.pairwise(path.parts)):
+        raise ValueError(f"only working files may be discarded, and {path.name} may be a person's")
+    for parts, _ in reversed(list(walk(disk, path))):
+        disk.remove(path.joinpath(*parts))
+
+
+def remove_if_empty(disk: Disk, folder: Path) -> None:
+    if (entry := disk.stat(folder)) and entry.kind is Kind.FOLDER and not disk.names(folder):
+        disk.remove(folder)
 
 
 def make_folders(disk: Disk, folder: Path, *, inside: Path) -> None:

@@ -16,8 +16,8 @@ from collections.abc import Collection
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store.disk import Disk, Kind, below, remove_tree, walk
-from lanternfish.store.removal import Duplicate, displace
+from lanternfish.store.disk import Disk, Kind, below, walk
+from lanternfish.store.removal import Duplicate, discard, displace, make_folders, remove_if_empty
 from lanternfish.store.saved import Holding, check_format, records_in, saved_at, saved_in, staging_name
 from lanternfish.store.source import REPLACED, STAGING, StoreError, read_or_nothing
 
@@ -56,7 +56,7 @@ class Update:
                 update = cls(disk, manifest, staging, int(marker[1]))
                 if update._may_replace(update._occupant()):
                     return update
-                disk.remove(update._marker)
+                discard(disk, update._marker)
         return None
 
     @classmethod
@@ -101,9 +101,7 @@ class Update:
             if record.saved and record.path != staging
             if (manifest := record.manifest()) and manifest.name == self._manifest.name
         ]
-        for folder in root.parent, root, root / STAGING:
-            disk.make_folder(folder)
-            disk.sync(folder.parent)
+        make_folders(disk, root / STAGING, inside=staging.parent)
         with contextlib.ExitStack() as locks:
             for record in records:
                 check_format(disk, record)
@@ -115,7 +113,7 @@ class Update:
             if self.earlier():
                 if disk.stat(self._aside):
                     raise StoreError(f"{shown(self._aside)} is in the way of the earlier edition; move it")
-                disk.rename(self._final, self._aside)
+                displace(disk, self._final, aside=self._aside)
         for folder in root, self._final.parent:
             disk.sync(folder)
         for record in records:
@@ -130,10 +128,12 @@ class Update:
             self._sort_out(earlier, in_view)
         disk.sync(root)
         if not (kept := disk.stat(self._aside)):
-            remove_tree(disk, root)
+            for record in records_in(root, disk):
+                discard(disk, record.path)
+            remove_if_empty(disk, root / STAGING)
+            remove_if_empty(disk, root)
             disk.sync(root.parent)
-        if disk.stat(self._marker):
-            disk.remove(self._marker)
+        discard(disk, self._marker)
         disk.sync(self._marker.parent)
         return self._aside if kept else None
 
@@ -161,7 +161,7 @@ class Update:
                 if not disk.names(path):
                     if twin and twin.kind is Kind.FOLDER:
                         disk.sync(home)  # what has moved out must not go with the folder, in a power cut
-                    disk.remove(path)
+                    remove_if_empty(disk, path)
             elif file := listed.get(path):
                 if duplicate := duplicates.get((file.size, file.root)):
                     displace(disk, path, proof=Duplicate(file.size, file.root, duplicate))

@@ -1,0 +1,161 @@
+"""A person's file is deleted only with proof, and only by `store.removal`."""
+
+import ast
+import re
+from pathlib import Path
+
+import pytest
+
+import lanternfish
+from lab.memory_disk import MemoryDisk
+from lanternfish.manifest import merkle
+from lanternfish.store import LOCAL, REPLACED, STAGING, StoreError
+from lanternfish.store.removal import Duplicate, Witnessed, discard, displace
+from tests.store.rig import link, put
+
+PACKAGE = Path(lanternfish.__file__).parent
+
+# The modules and packages that may delete or replace files by themselves, and whose files those are.
+# Do not add one that can be given a path in a collection: use `store.removal` there.
+MAY_DELETE = {
+    "store/removal.py": "the one place for a person's files",
+    "store/disk.py": "the primitives",
+    "system/": "the primitives, and the desktop's shortcuts to Lanternfish",
+    "runtime/": "the home's state, locks and sockets",
+    "archive/bags.py": "a temporary folder that it made, and the copies in it",
+    "archive/fixity.py": "baselines in the home",
+    "archive/sharing.py": "records of links in the home",
+    "store/selection.py": "records of exclusions in the home",
+    "client/errands.py": "a scratch folder in the home",
+    "session/catalogue_keys.py": "the home's copy of a key, once the other copy is verified and synced",
+    "session/storage.py": "locks in the home",
+}
+
+# These may also write to a path that exists, which destroys what was there just as well.
+MAY_OVERWRITE = MAY_DELETE | {
+    "store/destination.py": "a download's record",
+    "store/saved.py": "a download's record",
+    "store/update.py": "a download's record",
+    "store/pieces.py": "drafts, which have never been in view",
+    "store/places.py": "drafts, which have never been in view",
+    "store/hashes.py": "the cache in the home",
+    "archive/copies.py": "a mirror's marks",
+    "archive/editions.py": "a mirror's notes",
+    "archive/publisher.py": "the home's copy of its catalogue",
+    "cli/desktop.py": "the daemon's log",
+}
+
+_FILE_API = r"(os|shutil|system|LOCAL|\w*disk)"
+DELETES = re.compile(
+    rf"(.*\.)?(unlink|rmdir|removedirs|rmtree|link_over|TemporaryDirectory|{_FILE_API}\.(remove|replace|move))"
+    r"|os\.renames?"  # unlike `Disk.rename`, these replace what has the new name
+)
+OVERWRITES = re.compile(
+    rf"(.*\.)?(write_bytes|write_text|f?truncate|O_TRUNC|{_FILE_API}\.write|shutil\.copy(file|tree|2)?)"
+)
+
+
+def destructive_uses(source):
+    """Yields each use of something that deletes or overwrites a file, with the modules that may use it."""
+    for node in ast.walk(ast.parse(source)):
+        names = []
+        if isinstance(node, ast.Attribute):
+            names = [ast.unparse(node)]
+        elif isinstance(node, ast.ImportFrom):
+            names = [f"{node.module}.{alias.name}" for alias in node.names]
+        yield from ((name, MAY_DELETE) for name in names if DELETES.fullmatch(name))
+        yield from ((name, MAY_OVERWRITE) for name in names if OVERWRITES.fullmatch(name))
+        if isinstance(node, ast.Call):
+            called = ast.unparse(node.func)
+            arguments = [*node.args, *(keyword.value for keyword in node.keywords)]
+            texts = [str(each.value) for each in arguments if isinstance(each, ast.Constant)]
+            # The methods of `Path` take one argument, where those of `str` and `Disk` take two.
+            if called.endswith((".rename", ".replace")) and len(node.args) == len(arguments) == 1:
+                yield called, MAY_DELETE
+            if called.endswith("open") and any(re.fullmatch(r"w[bt+]*|r[bt]?\+[bt]?", t) for t in texts):
+                yield called, MAY_OVERWRITE
+
+
+def test_no_other_module_deletes_or_replaces_a_file_by_itself():
+    offences = []
+    for path in sorted(PACKAGE.rglob("*.py")):
+        module = path.relative_to(PACKAGE).as_posix()
+        for use, allowed in destructive_uses(path.read_text("utf-8")):
+            if not module.startswith(tuple(allowed)):
+                offences.append(f"{module}: {use}")
+    assert not offences
+
+
+def test_only_a_mirror_deletes_on_the_word_of_another_seeder():
+    users = [path.name for path in PACKAGE.rglob("*.py") if "Witnessed(" in path.read_text("utf-8")]
+    assert users == ["copies.py"]
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "path.unlink()",
+        "partial(self._disk.remove, path)",
+        "from os import remove",
+        "os.rename(a, b)",
+        "draft.replace(path)",
+        "system.replace(a, b)",
+        "shutil.rmtree(path)",
+        "shutil.copyfile(a, b)",
+        "LOCAL.write(path, 0, b'', 0)",
+        "open(path, mode='wb')",
+        "path.open('r+b')",
+    ],
+)
+def test_the_search_finds_each_way_of_destroying_a_file(source):
+    assert list(destructive_uses(source))
+
+
+OUT = Path("/out")
+ASIDE = OUT / STAGING / REPLACED / "1/tape"
+TAPE = b"a" * merkle.BLOCK + b"b" * merkle.BLOCK
+ROOT = merkle.top(merkle.leaves(TAPE), len(TAPE))
+EDITED = TAPE[:-1] + b"c"
+
+
+@pytest.mark.parametrize(
+    ("files", "proof", "kept"),
+    [
+        ({"tape": TAPE, "copy": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "copy"), False),
+        ({"tape": TAPE}, Witnessed(len(TAPE), ROOT), False),
+        ({"tape": TAPE}, None, True),
+        ({"tape": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "copy"), True),
+        ({"tape": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "tape"), True),
+        ({"tape": TAPE, "copy": EDITED}, Duplicate(len(TAPE), ROOT, OUT / "copy"), True),
+        ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, Duplicate(len(TAPE), ROOT, OUT / "copy"), True),
+        ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, Duplicate(64, ROOT, OUT / "copy"), True),
+        ({"tape": EDITED, "copy": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "copy"), True),
+        ({"tape": EDITED}, Witnessed(len(TAPE), ROOT), True),
+    ],
+)
+def test_a_file_is_moved_aside_unless_the_proof_holds(files, proof, kept):
+    disk = MemoryDisk()
+    disk.put(OUT, files)
+    displace(disk, OUT / "tape", proof=proof, aside=ASIDE)
+    assert not disk.stat(OUT / "tape")
+    assert disk.contents(ASIDE.parent) == ({"tape": files["tape"]} if kept else {})
+
+
+def test_a_symbolic_link_does_not_make_a_file_its_own_duplicate(tmp_path):
+    folder = put(tmp_path / "voices", {"tape": TAPE})
+    link(tmp_path / "alias", folder)
+    displace(LOCAL, folder / "tape", proof=Duplicate(len(TAPE), ROOT, tmp_path / "alias/tape"))
+    assert (folder / "tape").read_bytes() == TAPE
+
+
+def test_nothing_is_moved_aside_through_a_symbolic_link(tmp_path):
+    put(tmp_path, {"tape": TAPE, f"{STAGING}/lock": b"", "elsewhere/note": b""})
+    link(tmp_path / STAGING / REPLACED, tmp_path / "elsewhere")
+    with pytest.raises(StoreError, match="in the way"):
+        displace(LOCAL, tmp_path / "tape", aside=tmp_path / STAGING / REPLACED / "tape")
+
+
+@pytest.mark.parametrize("path", [OUT / "tape", OUT / STAGING, ASIDE.parent, ASIDE])
+def test_only_working_files_can_be_discarded(path):
+    with pytest.raises(ValueError, match="may be a person's"):
+        discard(MemoryDisk(), path)
