@@ -51,6 +51,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [editions](editions.md) | How does a new edition cost only what has changed, and safely replace the old? |
 | [cheaper-bytes](cheaper-bytes.md) | Mirrors, shorter paths or caches: how can a byte cost the relays less? |
 | [downloader-paths](downloader-paths.md) | Should a downloader have fresh middles, lasting ones, or none? |
+| [deleting](deleting.md) | What proof is enough to delete or replace a file, and when must a repair ask? |
 | [mirrors](mirrors.md) | What should a mirror with a small disk hold, and how can it know? |
 | **On a person's machine** | |
 | [daemon](daemon.md) | What makes a download start quickly, alone and in the daemon? |

@@ -67,9 +67,10 @@ from 6.30 to 4.21, and to 4.38 in a second run. Before downloads preferred publi
 
 ## Deleting
 
-The count of seeders can be faked, so it never justifies a deletion. The mirror stops seeding its copy, and then fetches 16 random pieces from
-whoever else will serve them. The order matters: if the copy stays on offer, the test of two mirrors that give up one collection together
-fails. A seeder that passes can still leave a minute later, and nothing here prevents that.
+The count of seeders can be faked, so it never justifies a deletion. The mirror stops seeding its copy, and then fetches every piece from
+one other seeder. The order matters: if the copy stays on offer, the test of two mirrors that give up one collection together
+fails. A seeder that passes can still leave a minute later, and nothing here prevents that. At first 16 random pieces were thought
+enough; [deleting.md](deleting.md) says why they were not.
 
 ## Being found
 
