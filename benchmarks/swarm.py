@@ -1,7 +1,7 @@
 """Plays a workload in the simulator with some tuning changed, and shows where relay capacity went.
 
     python -m benchmarks.swarm yardstick/workloads/swarm.json --scale 0.25 --seed 1 \
-        --set swarm.download.multipath.RESAMPLE_INTERVAL=12
+        --set swarm.download.scheduler.BITE_TIME=4
 """
 
 from lab.measurements.swarm import main

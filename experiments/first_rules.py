@@ -67,7 +67,7 @@ def connections_to_one(rate: float, peers: int, rivals: float, its_uplink_is_ful
 
 class FirstRules(Multipath):
     def __init__(self, pool: ConnectionPool, rivals_on: Callable[[Circuit], float], now: float) -> None:
-        super().__init__(pool._host.random, now)
+        super().__init__(pool.multipath.tuning, now)
         self._pool = pool
         self._rivals_on = rivals_on
         self._rivals = 1.0
@@ -94,7 +94,7 @@ class FirstRules(Multipath):
             rate = sum(connection.rate for connection in working)
             self.size = min(self.size, MIN_CIRCUITS + int(rate / THICK_CONNECTION))
 
-    def _limit(self, peer: PeerState, now: float) -> float:
+    def peer_limit(self, peer: PeerState, now: float) -> float:
         rate = sum(connection.rate for connection in peer.connections if connection.is_measured)
         return connections_to_one(rate, len(self._answering()), self._rivals, peer.is_full(now))
 

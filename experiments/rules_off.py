@@ -1,12 +1,12 @@
 """Plays a workload in the simulator with some of the swarm's rules switched off.
 
-    python -m experiments.rules_off resampling small-peak --seed 1
+    python -m experiments.rules_off youth dash --seed 1
     python -m experiments.rules_off help+last-gasp short
     python -m experiments.rules_off none flash
 
 It is also a plugin for pytest, to show that a rule's test fails without the rule:
 
-    python -m pytest -p experiments.rules_off --off resampling tests/swarm
+    python -m pytest -p experiments.rules_off --off youth tests/swarm
 
 switches.py lists the rules, and journal/rules-off.md has the results.
 """
@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from experiments.switches import RULES
 from lab.options import new_parser
+from lab.random_workloads import random_workload
 from lab.rehearsal import Rehearsal
 from lab.workload import Cast, Workload
 
@@ -35,7 +36,9 @@ CUT_DOWN = {
 
 
 def load(name: str) -> Workload:
-    """By its name in benchmarks/workloads, in yardstick/workloads or in `CUT_DOWN`."""
+    """By its name in benchmarks/workloads, in yardstick/workloads or in `CUT_DOWN`, or as `random-NUMBER`."""
+    if name.startswith("random-"):
+        return random_workload(int(name.removeprefix("random-")))
     if name not in CUT_DOWN:
         return Workload.load(next(ROOT.glob(f"*/workloads/{name}.json")))
     whole, people, size = CUT_DOWN[name]

@@ -1,4 +1,6 @@
-"""A switch for each rule of a download and of a seeder. `rules_off.py` plays workloads with them.
+"""A switch for each rule of the scheduler and of a seeder. `rules_off.py` plays workloads with them.
+
+The rules of a download's controller are changed through its `Tuning` instead: see `tuning.py`.
 
 Production code has no flags for this. A switch gives a constant a value at which it never acts, or replaces
 one expression in one function. It raises if that expression is gone, so it cannot silently do nothing.
@@ -16,7 +18,6 @@ import pytest
 Switch = Callable[[pytest.MonkeyPatch], None]
 
 SCHEDULER, ENDGAME = "swarm.download.scheduler", "swarm.download.endgame"
-POOL, MULTIPATH = "swarm.download.connection_pool", "swarm.download.multipath"
 CONNECTION, PICKER = "swarm.download.connection", "swarm.download.picker"
 SEEDING, UPLOAD = "swarm.upload.seeding", "swarm.upload.connection"
 SPARES, LOOKUP = "rendezvous.client.circuit_pool", "rendezvous.client.lookup"
@@ -55,35 +56,10 @@ RULES: dict[str, Switch] = {
     "last-gasp": constant(ENDGAME, "LAST_GASP_CONNECTIONS", 0),
     "make-way": edit(ENDGAME, "rush", "_make_way(table, connection)", "pass"),
     "rush-tail": constant(ENDGAME, "RUSH_TAIL", 0),
-    "full-share": edit(MULTIPATH, "Multipath._promise", "if peer.is_full(now)", "if False"),
-    "compare": edit(MULTIPATH, "Multipath.rank", "2 if compared else 0", "2"),
-    "copies": constant(MULTIPATH, "ROOMY_ABOVE", math.inf),
-    "copies-above": constant(MULTIPATH, "ROOMY_ABOVE", 0),
-    "late": constant(POOL, "LATE", math.inf),
-    "crawling": constant(POOL, "CRAWLING", 0),
-    "doubt-path": edit(POOL, "ConnectionPool._examine", "self._doubt_path(connection, now)", "pass"),
-    "inherit": edit(POOL, "ConnectionPool._examine", "_pass_on_rate(connection, now)", "pass"),
-    "evict-starved": constant(POOL, "STARVED_TOO_LONG", math.inf),
-    "recount": constant(POOL, "RECOUNT_WHEN_STARVED", math.inf),
-    "spares": constant(POOL, "MAX_SPARES", 0),
-    "fewer-spares": constant(POOL, "CONNECTIONS_PER_SPARE", 1),
     "least-overlap": edit(SPARES, "CircuitPool.take", "for circuit in beside", "for circuit in ()"),
     "slow-start": constant(CONNECTION, "PROVING_CHUNKS", 0),
-    "resampling": edit(MULTIPATH, "Multipath.to_retire", "and has_choice and", "and False and"),
-    "nearness": constant(MULTIPATH, "NEARNESS_POWER", 0),
-    "discount": constant(MULTIPATH, "PUBLIC_DISCOUNT", 1),
-    "complete-bonus": constant(MULTIPATH, "COMPLETE_BONUS", 1),
-    "luck": constant(MULTIPATH, "LUCK", (1, 1)),
-    "full-peer": constant(MULTIPATH, "ENOUGH_FOR_A_FULL_PEER", math.inf),
-    "origin": constant(MULTIPATH, "ENOUGH_FOR_AN_ORIGIN", 8),
-    "floor": constant(MULTIPATH, "ROOM_PER_FULL_PEER", 0),
-    "slow-fall": constant(MULTIPATH, "TYPICAL_RATE_LIFE", 1e-9),
-    "ending": constant(MULTIPATH, "ENDING", 0),
-    "worthwhile": constant(MULTIPATH, "WORTHWHILE_CHUNKS", 0),
-    "strained-size": edit(MULTIPATH, "Multipath.update", "if strained and", "if False and"),
     "merits": constant(SEEDING, "CHOOSINESS", 0),
     "missed-acks": constant(SEEDING, "MISSED_ACK", 1),
-    "crowded-lookups": constant(MULTIPATH, "CROWDED_BELOW", 0),
     "strained-lookups": edit(LOOKUP, "Lookup._is_sparing", "self._circuits.budget.strained(now)", "False"),
     "held-up": constant(RENDEZVOUS, "MAX_HOLD_UP", 0),
     "sparing-creates": edit("onion.circuits", "Circuits.build", "sparingly=sparingly", "sparingly=False"),

@@ -5,10 +5,11 @@
 The swarm's rules were added one at a time, each for a slow run that somebody had traced. Later changes may have made any of them useless, and
 few had a test: with eight switched off at once, 68 of 71 fast tests still passed. So we gave each rule a switch, and ran the simulator without it.
 
-    python -m experiments.rules_off discount small-peak --seed 1
-    python -m pytest -p experiments.rules_off --off discount tests/swarm
+    python -m experiments.rules_off youth dash --seed 1
+    python -m pytest -p experiments.rules_off --off youth tests/swarm
 
 The first plays a workload. The second shows the rule's test failing: every rule in `experiments/switches.py` has one.
+The controller's rules have since become values of its `Tuning`, which `python -m experiments.tuning` changes.
 
 ## Results
 

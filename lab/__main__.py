@@ -102,6 +102,19 @@ def fingerprint(workload: Path, seed: int | None, scale: float) -> None:
 
 
 @lab.command()
+@click.argument("file", type=FILE)
+@click.argument("picture", type=PATH)
+@click.option("--download", type=int, help="Which of the file's downloads. By default, the last.")
+def trace(file: Path, picture: Path, download: int | None) -> None:
+    """Plot the decisions that a download wrote to FILE, which LANTERNFISH_TRACE named."""
+    from lab import trace_plot  # matplotlib is slow to import
+
+    events = [json.loads(line) for line in file.read_text().splitlines()]
+    chosen = events[-1]["download"] if download is None else download
+    trace_plot.draw([event for event in events if event["download"] == chosen], picture)
+
+
+@lab.command()
 @click.option("--relays", default=3000)
 @click.option("--users", default=40_000)
 @click.option("--downloads", default=2200)
@@ -190,7 +203,7 @@ def report(
         raise click.ClickException(str(error)) from None
     show_table([{"dropped": reason, "count": count} for reason, count in merged.drops().most_common(20)])
     if plot:
-        from lab import plots  # matplotlib is needed for nothing else
+        from lab import plots  # matplotlib is slow to import
 
         plots.draw(merged, plot)
     conclude(merged.figures())

@@ -14,15 +14,17 @@ from lab.world import SHARED, Original, User, World
 from lanternfish.directory import Side
 from lanternfish.host import Event
 from lanternfish.manifest import BLOCK
+from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
 
 EXIT_AFTER = 0.2  # from saving, as the command would
 TRAFFIC_WINDOW = 3  # over which "busiest" is judged
 
 
 class Rehearsal:
-    def __init__(self, cast: Cast, *taps: Tap) -> None:
+    def __init__(self, cast: Cast, *taps: Tap, tuning: Tuning = DEFAULT_TUNING) -> None:
         """Sets the network up, to the moment before the first download."""
         self.cast = cast
+        self._tuning = tuning
         weather = cast.workload.weather
         self.world = world = World(
             cast.seed, dataclasses.replace(weather, garble=0, duplicate=0), relays=0, taps=taps
@@ -155,7 +157,9 @@ class Rehearsal:
 
     def _start(self, member: Member) -> None:
         wanted = self.originals[member.collections[0]]
-        self._enter(member, self.world.downloader(wanted, seed=member.stay, **_shape(member)))
+        self._enter(
+            member, self.world.downloader(wanted, seed=member.stay, tuning=self._tuning, **_shape(member))
+        )
 
     def _took(self, member: Member) -> float:
         saved_at = self.users[member].saved_at if member in self.users else None

@@ -52,6 +52,7 @@ class Host:
         self.lag = 0.0  # seconds by which the loop's turns are later than on an idle machine; likewise
         self.room = 1.0  # the part of their limits that the large tables may use: see `budget.room`
         self.has_ipv4 = True  # if not, a user can reach only the guards that have an IPv6 address
+        self.trace: Callable[[Event], object] | None = None  # set if the owner wants a trace of decisions
         self.now = 0.0  # for coroutines only. Callbacks are told the time
         self.task: Task | None = None  # the one that is taking a step
         self._memory = dict(memory or {})

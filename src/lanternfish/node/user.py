@@ -24,6 +24,7 @@ from lanternfish.swarm.download import (
     Throttle,
     Witness,
 )
+from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
 from lanternfish.swarm.upload import Seeder, Seeding
 from lanternfish.transport import Downlink
 
@@ -94,6 +95,7 @@ class UserNode:
         circuits: int | None = None,
         files: Collection[int] | None = None,
         task: str | None = None,
+        tuning: Tuning = DEFAULT_TUNING,
     ) -> Download:
         def new_pool(owner: PoolOwner, now: float) -> ConnectionPool:
             circuit_pool = (
@@ -109,6 +111,7 @@ class UserNode:
                 circuit_pool,
                 self._downlink,
                 size=circuits,
+                tuning=tuning,
             )
 
         if seed:

@@ -6,17 +6,20 @@ It is a plain `poll` loop: asyncio would add nothing here, and its import alone 
 
 import contextlib
 import gc
+import json
 import math
+import os
 import socket
 import sys
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from queue import SimpleQueue
 from random import SystemRandom
 from time import sleep, time
 from typing import TypeVar
 
-from lanternfish.host import Event, Host, Node
+from lanternfish.host import Event, Host, Node, ignore
 from lanternfish.runtime.loop_pacer import LoopPacer
 from lanternfish.runtime.pauses import RECEIVING, REPORTING, SENDING, PauseLog
 from lanternfish.runtime.saved_state import SavedState
@@ -52,6 +55,8 @@ class Driver:
         self._bell_pull.setblocking(False)
         self._stop_timer = self.host.timer(self._halt)
         self._halted = False
+        if trace_path := os.environ.get("LANTERNFISH_TRACE"):
+            self.host.trace = partial(self._trace, trace_path)
 
     @staticmethod
     def now() -> float:
@@ -158,6 +163,13 @@ class Driver:
             timers.expire(now, pauses.finished)
             self._empty_host(now)
             pauses.end_turn(monotonic())
+
+    def _trace(self, path: str, event: Event) -> None:
+        def append() -> None:
+            with open(path, "a", encoding="utf-8") as file:
+                print(json.dumps(event), file=file)
+
+        self.host.run("trace", append, ignore, ignore)  # a trace that cannot be written must not end the node
 
     def _empty_host(self, now: float) -> None:
         host = self.host

@@ -1,89 +1,159 @@
-"""How a download looks after its connections. Each test fails without one rule: see journal/rules-off.md."""
+"""How a download looks after its connections, through `ConnectionPool.review`, with no network under it."""
 
-from unittest.mock import Mock
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
-from lanternfish.swarm.download.connection_pool import ConnectionPool
+from lanternfish.swarm.download import connection_pool
+from lanternfish.swarm.download.connection_pool import MAX_IDLE, ConnectionPool
+from lanternfish.swarm.download.connection_state import TRANSITIONS, Signal, State
+from lanternfish.swarm.download.multipath import Multipath
+from lanternfish.swarm.download.tuning import Tuning
 from lanternfish.swarm.messages import Up
+
+CHUNKS_LEFT = 20_000
+
+
+class Rig(SimpleNamespace):
+    """A pool, and the mocks around it. Its relays never refuse a circuit, and no spare circuit is ready."""
+
+    def add(self, connection, *path: str, has_work: bool = True):
+        connection.measure = Mock()
+        connection.circuit.path = path
+        connection.circuit.suspects.return_value = path[1:]
+        if has_work:
+            connection.outstanding = 10
+            connection.had_work_at = 1000
+        self.pool.connections.append(connection)
+        return connection
+
+    def announce_seeder(self) -> None:
+        self.finder.call_args.args[-1](Mock(key=b"untried", public=False), 0)
+
+    def review(self, *times: float) -> None:
+        for now in times:
+            self.pool.review(CHUNKS_LEFT, now)
+
+    @property
+    def circuits_wanted(self) -> int:
+        return sum(self.spares.stock.call_args.args[:2])
 
 
 @pytest.fixture
-def pool() -> ConnectionPool:
-    """With no network: its circuits are a mock, whose relays never refuse."""
-    circuits = Mock(**{"budget.strained.return_value": False})
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("lanternfish.swarm.download.connection_pool.Finder", Mock())
-        return ConnectionPool(Mock(), circuits, Mock(), Mock(), Mock(), 0, circuit_pool=Mock())
+def rig(monkeypatch) -> Rig:
+    rig = Rig(host=Mock(random=Random(1), trace=None), finder=Mock(), spares=MagicMock())
+    rig.circuits = Mock(**{"budget.strained.return_value": False})
+    monkeypatch.setattr(connection_pool, "Finder", rig.finder)
+    uri = Mock(manifest_size=100)
+    owner = Mock(**{"wants_manifest.return_value": False})
+    rig.pool = ConnectionPool(rig.host, rig.circuits, Mock(), uri, owner, 0, circuit_pool=rig.spares)
+    return rig
 
 
-def busy(pool: ConnectionPool, connection, *path: str):
-    connection.outstanding, connection.fed_at = 10, 100
-    connection.circuit.path = path
-    connection.circuit.suspects.return_value = path[1:]
-    pool.connections.append(connection)
-    return connection
+def test_every_open_state_ends_when_the_connection_dies_and_nothing_leaves_the_closed_state():
+    for state in State:
+        assert TRANSITIONS.get((state, Signal.DEAD), State.CLOSED) is State.CLOSED
+        assert any(source is state for source, _ in TRANSITIONS) == (state is not State.CLOSED)
 
 
-def test_a_connection_that_crawls_is_not_counted_on(pool, connect):
-    crawler, sound = busy(pool, connect(2)), busy(pool, connect(100))
-    pool._examine(0)
-    assert pool._working(0) == [sound] and crawler.doubted
+def test_a_connection_that_crawls_is_suspect_until_it_recovers(rig, connect):
+    crawler, sound = rig.add(connect(2)), rig.add(connect(100))
+    rig.review(0)
+    assert (crawler.state, sound.state) == (State.SUSPECT, State.ACTIVE)
+    crawler.rate = 50
+    rig.review(0.3)
+    assert crawler.state is State.ACTIVE
 
 
-def test_a_silent_connection_counts_against_those_of_its_relays_that_carry_no_sound_one(pool, connect):
-    silent = busy(pool, connect(20), "guard", "dead", "shared")
-    busy(pool, connect(100), "guard", "other", "shared").measure = Mock()
+def test_a_suspect_connection_is_closed_once_it_has_been_replaced(rig, connect):
+    crawler = rig.add(connect(2))
+    for _ in range(rig.pool.multipath.size):
+        rig.add(connect(100))
+    rig.review(0)
+    assert crawler.state is State.CLOSED and crawler not in rig.pool.connections
+
+
+def test_a_surplus_connection_finishes_its_requests_before_it_closes(rig, connect):
+    slowest = rig.add(connect(20))
+    for _ in range(rig.pool.multipath.size):
+        rig.add(connect(30))
+    rig.review(0, 0.3)
+    assert slowest.state is State.DRAINING and not slowest.takes_requests
+    slowest.outstanding = 0
+    rig.review(0.6)
+    assert slowest.state is State.CLOSED
+
+
+def test_a_silent_connection_counts_against_those_of_its_relays_that_carry_no_sound_one(rig, connect):
+    silent = rig.add(connect(20), "guard", "dead", "shared")
+    rig.add(connect(100), "guard", "other", "shared")
     silent.receiver.heard_at = 0
-    pool._examine(2)
-    pool._circuits.paths.doubt.assert_called_once_with("dead", 2)
-    pool._circuit_pool.avoid.assert_called_once_with("dead", 2)
+    rig.review(2, 2.3)
+    rig.circuits.paths.doubt.assert_called_once_with("dead", 2)
+    rig.spares.avoid.assert_called_once_with("dead", 2)
 
 
-def test_a_silent_connections_part_of_a_full_uplink_passes_to_its_siblings(pool, connect, peer):
+def test_a_silent_connections_part_of_a_full_uplink_passes_to_its_siblings(rig, connect, peer):
     seeder = peer(full=True)
-    sibling, silent = busy(pool, connect(50, seeder)), busy(pool, connect(50, seeder))
-    silent.receiver.heard_at = sibling._counted_at = 0
-    sibling.measure = silent.measure = Mock()
-    pool._examine(1.5)
+    sibling, silent = rig.add(connect(50, seeder)), rig.add(connect(50, seeder))
+    silent.receiver.heard_at = 0
+    rig.review(1.5)
     assert sibling.rate == 100
 
 
-def test_a_late_invitation_is_replaced_before_it_fails(pool):
-    pool._invited = {Mock(invited_at=0): Mock() for _ in range(pool.multipath.size)}
-    assert pool._vacancies(1) == 0 < pool._vacancies(5)
+def test_a_late_invitation_is_replaced_before_it_fails(rig):
+    rig.announce_seeder()
+    rig.spares.__len__.return_value = 1
+    rig.spares.take.side_effect = lambda _, __, now: Mock(invited_at=now, circuit=Mock(rtt=0.5))
+    rig.review(0, 1)
+    assert rig.spares.take.call_count == rig.pool.multipath.size
+    rig.review(4)
+    assert rig.spares.take.call_count > rig.pool.multipath.size
 
 
-def test_a_peer_that_has_nothing_for_us_makes_way_for_an_untried_one(pool, connect, peer):
-    pool.connections.append(connect(50))
-    pool._peer_list.peers[b"untried"] = peer()
-    pool._tend_starved(5)
-    assert pool.connections
-    pool._tend_starved(20)
-    assert not pool.connections
+def test_a_peer_that_has_nothing_for_us_makes_way_for_an_untried_one(rig, connect):
+    idle = rig.add(connect(50), has_work=False)
+    rig.announce_seeder()
+    rig.review(5)
+    assert idle.state is State.IDLE
+    rig.review(20)
+    assert idle.state is State.CLOSED
 
 
-def test_spares_are_kept_unless_the_network_is_crowded(pool, connect):
+def test_connections_far_beyond_the_size_are_closed_if_they_bring_nothing(rig, connect):
+    for _ in range(40):
+        rig.add(connect(50, new=True), has_work=False)
+    rig.review(2)
+    assert len(rig.pool.connections) == 40
+    rig.review(5)
+    assert len(rig.pool.connections) == rig.pool.multipath.size + MAX_IDLE
+
+
+def test_spares_are_kept_unless_the_network_is_crowded(rig, connect):
     def spares(size: int) -> int:
-        pool.multipath.size, pool.connections = size, [connect(50) for _ in range(size)]
-        pool._restock(0)
-        return sum(pool._circuit_pool.stock.call_args.args[:2])
+        rig.pool.multipath = Multipath(Tuning(initial_size=size), 0)
+        rig.pool.connections.clear()
+        for _ in range(size):
+            rig.add(connect(50))
+        rig.review(0)
+        return rig.circuits_wanted
 
-    assert spares(2) == 0 < spares(6)
+    assert spares(6) > 0 == spares(2)
 
 
-def test_holdings_are_asked_for_again_when_no_peer_seems_to_have_anything(pool, connect):
-    pool.connections.append(connection := connect(50))
+def test_holdings_are_asked_for_again_when_no_peer_seems_to_have_anything(rig, connect):
+    connection = rig.add(connect(50), has_work=False)
     connection.watching = True
-    pool._tend_starved(0)
-    pool._tend_starved(5)
+    rig.review(0, 5)
     connection.receiver.send.assert_not_called()
-    pool._tend_starved(20)
+    rig.review(20)
     connection.receiver.send.assert_called_once_with(bytes([Up.WATCH]), 20, urgent=False)
 
 
-def test_copies_are_sent_at_the_end_only_where_relays_have_room(pool):
-    pool.multipath.typical_rate = 100
-    assert pool.affords_copies(0)
-    pool.multipath.typical_rate = 20
-    assert not pool.affords_copies(0)
+def test_copies_are_sent_at_the_end_only_where_relays_have_room(rig):
+    rig.pool.multipath.typical_rate = 100
+    assert rig.pool.affords_copies(0)
+    rig.pool.multipath.typical_rate = 20
+    assert not rig.pool.affords_copies(0)

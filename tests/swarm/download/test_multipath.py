@@ -5,14 +5,23 @@ from random import Random
 
 import pytest
 
-from lanternfish.swarm.download.multipath import FIRST_SIZE, Multipath
+from lanternfish.swarm.download import peer_ranking
+from lanternfish.swarm.download.multipath import Multipath
+from lanternfish.swarm.download.tuning import DEFAULT_TUNING
 
 FAR = 1_000_000  # chunks
+INITIAL_SIZE = DEFAULT_TUNING.initial_size
+
+
+@pytest.fixture
+def rank():
+    random = Random(1)
+    return lambda multipath, peers, now: peer_ranking.rank(peers, multipath, random, now)
 
 
 def steer(working, chunks_left=FAR, *, strained=False) -> Multipath:
     """The controller after it has watched these connections for ten seconds."""
-    multipath = Multipath(Random(1), 0)
+    multipath = Multipath(DEFAULT_TUNING, 0)
     for step in range(1, 31):
         multipath.update(working, chunks_left, strained, step / 3)
     return multipath
@@ -20,7 +29,7 @@ def steer(working, chunks_left=FAR, *, strained=False) -> Multipath:
 
 def test_the_busier_the_relays_the_fewer_connections(connect):
     busy, quiet = (steer([connect(rate) for _ in range(6)], 20_000).size for rate in (10, 80))
-    assert busy < FIRST_SIZE < quiet
+    assert busy < INITIAL_SIZE < quiet
 
 
 def test_a_nearly_finished_download_keeps_more_connections(connect):
@@ -30,12 +39,12 @@ def test_a_nearly_finished_download_keeps_more_connections(connect):
 
 def test_no_connection_is_added_for_the_last_seconds(connect):
     working = [connect(200) for _ in range(6)]
-    assert steer(working, 5000).size == FIRST_SIZE < steer(working, 15_000).size
+    assert steer(working, 5000).size == INITIAL_SIZE < steer(working, 15_000).size
 
 
 def test_no_connection_is_added_for_the_last_few_chunks(connect):
     working = [connect(40) for _ in range(6)]
-    assert steer(working, 2500).size == FIRST_SIZE < steer(working, 10_000).size
+    assert steer(working, 2500).size == INITIAL_SIZE < steer(working, 10_000).size
 
 
 def test_while_relays_refuse_circuits_lost_connections_are_not_replaced(connect):
@@ -47,48 +56,48 @@ def test_the_slowest_connection_is_replaced_now_and_then(connect):
     multipath = steer(working, 2000)
     multipath.update(working, 20_000, False, 10)
     assert multipath.size == len(working)
-    assert multipath.to_retire(working, True, 10) is working[1]
-    assert multipath.to_retire(working, True, 11) is None
+    assert multipath.worst_surplus(working, True, 10) is working[1]
+    assert multipath.worst_surplus(working, True, 11) is None
 
 
 @pytest.mark.parametrize(("rate", "kept_when_full"), [(20, True), (60, False)])
 def test_a_public_seeder_is_preferred_until_it_is_full_and_relays_have_room(
-    connect, peer, rate, kept_when_full
+    rank, connect, peer, rate, kept_when_full
 ):
     public, hidden = peer(public=True), peer()
     working = [connect(rate, public), connect(1.5 * rate, hidden)]
     multipath = steer(working)
     hidden.invited_at = 0
-    assert all(multipath.rank([hidden, public], 10)[0] is public for _ in range(50))
+    assert all(rank(multipath, [hidden, public], 10)[0] is public for _ in range(50))
     multipath.size = 1
-    assert multipath.to_retire(working, True, 10).peer is hidden
+    assert multipath.worst_surplus(working, True, 10).peer is hidden
     public.full_until = 100
-    assert multipath.to_retire(working, True, 10).peer is (hidden if kept_when_full else public)
+    assert multipath.worst_surplus(working, True, 10).peer is (hidden if kept_when_full else public)
 
 
-def test_a_hidden_seeder_gets_a_trial_now_and_then_whatever_the_public_one_claims(connect, peer):
+def test_a_hidden_seeder_gets_a_trial_now_and_then_whatever_the_public_one_claims(rank, connect, peer):
     public, hidden = peer(public=True), peer()
     multipath = steer([connect(5, public) for _ in range(3)])
-    assert multipath.rank([public, hidden], 10)[0] is hidden
+    assert rank(multipath, [public, hidden], 10)[0] is hidden
     hidden.invited_at = 10
-    assert multipath.rank([public, hidden], 100)[0] is hidden
+    assert rank(multipath, [public, hidden], 100)[0] is hidden
 
 
-def test_an_untried_peer_comes_before_a_second_connection_to_a_full_one(connect, peer):
+def test_an_untried_peer_comes_before_a_second_connection_to_a_full_one(rank, connect, peer):
     full, untried = peer(full=True), peer()
     multipath = steer([connect(50, full), *(connect(50) for _ in range(5))], 20_000)
-    assert all(multipath.rank([full, untried], 10)[0] is untried for _ in range(200))
+    assert all(rank(multipath, [full, untried], 10)[0] is untried for _ in range(200))
 
 
-def test_a_peer_with_every_piece_is_tried_first(peer):
+def test_a_peer_with_every_piece_is_tried_first(rank, peer):
     partial, complete = peer(complete=False), peer()
-    multipath = Multipath(Random(1), 0)
-    assert sum(multipath.rank([partial, complete], 0)[0] is complete for _ in range(200)) > 160
+    multipath = Multipath(DEFAULT_TUNING, 0)
+    assert sum(rank(multipath, [partial, complete], 0)[0] is complete for _ in range(200)) > 160
 
 
-def test_downloaders_who_know_the_same_do_not_all_choose_the_same(peer):
+def test_downloaders_who_know_the_same_do_not_all_choose_the_same(rank, peer):
     peers = [peer() for _ in range(10)]
-    chosen = Counter(Multipath(Random(seed), 0).rank(peers, 0)[0] for seed in range(100))
+    chosen = Counter(rank(Multipath(DEFAULT_TUNING, 0), peers, 0)[0] for _ in range(100))
     assert max(chosen.values()) < 30
 
 
@@ -97,11 +106,11 @@ def test_a_full_peer_gets_no_more_connections_than_outlive_a_death(connect, peer
     assert steer([connect(100, seeder) for _ in range(8)], 20_000).size <= 9
 
 
-def test_a_full_origin_is_left_to_the_rest_of_the_swarm(connect, peer):
+def test_a_full_origin_is_left_to_the_rest_of_the_swarm(rank, connect, peer):
     origin = peer(full=True)
     origin.irreplaceable = True
     working = [connect(50, origin), connect(50, origin), *(connect(50) for _ in range(4))]
-    assert origin not in steer(working, 20_000).rank([origin], 10)
+    assert origin not in rank(steer(working, 20_000), [origin], 10)
 
 
 def test_peers_on_thin_lines_are_not_taken_for_busy_relays(connect, peer):

@@ -1,6 +1,7 @@
 from types import SimpleNamespace
 
 from lanternfish.swarm.download.connection import PeerState
+from lanternfish.swarm.download.connection_state import State
 from lanternfish.swarm.download.stall_recovery import (
     ALARM_AFTER,
     ENOUGH_TRIED,
@@ -19,16 +20,16 @@ class Alarm(StallRecovery):
 
     def __init__(self) -> None:
         circuits = SimpleNamespace(wait=lambda now: 1.0)
-        super().__init__(None, circuits, 0, invite=None, on_unanswered=None, drop=None)
+        super().__init__(None, circuits, 0, invite=None, on_unanswered=None)
 
     def rings(self, peers, connections, now):
-        self.review(peers, connections, 1, now)
+        self.review(peers, connections, now)
         return self.alarmed
 
 
 def test_it_rings_only_when_many_peers_were_tried_in_vain_and_stops_when_chunks_flow():
     alarm, peers = Alarm(), [PeerState(None) for _ in range(200)]
-    connection = Idle(peer=peers[0], opened_at=0, delivered=0, doubted=True)
+    connection = Idle(peer=peers[0], opened_at=0, delivered=0, state=State.SUSPECT)
     assert not alarm.rings(peers, [connection], 100)  # as behind a cut, where nobody can be invited
     for peer in peers[:ENOUGH_TRIED]:
         alarm.note_trial(peer, 100)

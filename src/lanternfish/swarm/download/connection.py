@@ -9,6 +9,7 @@ from typing import Any
 from lanternfish.host import Host
 from lanternfish.rendezvous import Connection, SeederDescriptor
 from lanternfish.swarm import messages
+from lanternfish.swarm.download.connection_state import TRANSITIONS, Signal, State
 from lanternfish.swarm.messages import Down, Up
 from lanternfish.transport import Downlink, Receiver
 from lanternfish.wire.sizes import CHUNK
@@ -48,11 +49,12 @@ IDLE_SILENCE = 45.0
 CHOKED_LOSS = 0.5
 CHOKED_RATE = 0.4
 USUAL_RATE_LIFE = 8.0  # a past rate fades by a factor of e in this time
-# See `DownloadConnection.silence`. A false alarm costs one connection too many for a while.
+# In the unit of `DownloadConnection.silence`. A false suspicion costs only one extra connection for a while.
 SUSPECT_SILENCE = 0.5
+DEAD_SILENCE = 2.0
 
-LIVELY = 0.7  # a connection heard this recently may carry an invitation
-STARVED_AFTER = 1.0
+RESPONSIVE_WITHIN = 0.7  # a connection that was heard this recently may carry an invitation
+IDLE_AFTER = 1.0  # seconds for which its peer has had no piece that we need
 
 # In our own uplink, so that our seeding does not hold up our downloading.
 ACKNOWLEDGEMENT_WEIGHT = 16
@@ -63,7 +65,7 @@ MAX_REST = 60.0
 MAX_REST_WHEN_STRANDED = 3.0
 MAX_FAILURES = 6  # more are not counted, since the rest is then at its longest
 LATELY = 1.0  # a peer that delivered this recently is alive
-REST_AFTER_STARVING = 15.0
+REST_AFTER_IDLING = 15.0
 FULL_FOR = 10.0  # how long a peer's uplink is taken to be full, after the last sign of it
 
 
@@ -90,7 +92,7 @@ class PeerState:
     @property
     def connections_counted_on(self) -> int:
         """Open, or soon to be."""
-        sound = sum(not (connection.doubted or connection.retires_at) for connection in self.connections)
+        sound = sum(connection.state in (State.ACTIVE, State.IDLE) for connection in self.connections)
         return sound + self.invitations - self.late_invitations
 
     def is_full(self, now: float) -> bool:
@@ -103,7 +105,7 @@ class PeerState:
             return False
         if self.failures and self.invitations > self.late_invitations:
             return False  # one at a time, until it answers again
-        return not any(connection.starved(now) for connection in self.connections)
+        return not any(connection.state is State.IDLE for connection in self.connections)
 
     def announced(self, descriptor: SeederDescriptor) -> None:
         if descriptor != self.descriptor:
@@ -145,7 +147,7 @@ class PeerState:
 
     def disconnected(self, connection: "DownloadConnection", now: float) -> None:
         self.connections.remove(connection)
-        served = connection.delivered and not connection.starved(now)
+        served = connection.delivered and now <= connection.had_work_at + IDLE_AFTER
         self.last_rate = connection.rate_when_heard if served else 0
         self.has_served |= connection.delivered > 0
         if not self.connections:
@@ -171,7 +173,7 @@ class PeerState:
 
     def made_way(self, now: float) -> None:
         """It had nothing for us, and its place went to another peer."""
-        self.rest_until = now + REST_AFTER_STARVING
+        self.rest_until = now + REST_AFTER_IDLING
 
     def ban(self) -> None:
         self.banned = True
@@ -182,6 +184,8 @@ class PeerState:
 
 
 class DownloadConnection:
+    """One connection to a seeder, with its requests, its measured rate and its `State`."""
+
     def __init__(
         self,
         host: Host,
@@ -210,9 +214,9 @@ class DownloadConnection:
         self.rate: float = max(MIN_RATE, hope)  # chunks a second, while it has work
         self.usual_rate: float = self.rate  # the same, but slow to fall
         self.measured_for: float = 0
-        self.doubted = False  # its relays have been held to account for its present trouble
-        self.retires_at: float | None = None  # if set, it only finishes what it has been asked for
-        self.fed_at = now  # when its peer last had work for it
+        self.state = State.ACTIVE
+        self.had_work_at = now  # when its peer last had a piece that we need
+        self._drain_deadline = math.inf
         self._counted, self._counted_at = 0, now
         self._slow_start = slow_start
         self.rate_when_heard = self.rate  # unspoilt by a silence, which says nothing of the relays' load
@@ -256,19 +260,32 @@ class DownloadConnection:
     @property
     def is_irreplaceable(self) -> bool:
         """It is our last connection to a peer that has what nobody else has."""
-        others = (other for other in self.peer.connections if other is not self and not other.retires_at)
+        others = (other for other in self.peer.connections if other is not self and other.takes_requests)
         return self.peer.irreplaceable and not any(others)
 
-    def starved(self, now: float) -> bool:
-        """Its peer has nothing that we need."""
-        return now > self.fed_at + STARVED_AFTER
+    @property
+    def takes_requests(self) -> bool:
+        return self.state is not State.DRAINING
 
-    def retire(self, now: float) -> None:
-        """Closing it at once would throw away a round trip of cells that relays have already carried."""
-        self.retires_at = now + 2 * self.horizon
+    def observe(self, min_rate: float, now: float) -> Signal:
+        """Judges the connection's health. Below `min_rate` a connection that has work counts as degraded."""
+        silence = self.silence(now)
+        if silence > DEAD_SILENCE or now > self._drain_deadline:
+            return Signal.DEAD
+        choked = self.receiver.loss > CHOKED_LOSS and self.rate < CHOKED_RATE * self.usual_rate
+        crawling = self.is_measured and self.rate < min_rate
+        if silence > SUSPECT_SILENCE or (self.outstanding and (choked or crawling)):
+            return Signal.DEGRADED
+        drained = not self.takes_requests and not self.outstanding
+        return Signal.NO_WORK if drained or now > self.had_work_at + IDLE_AFTER else Signal.HEALTHY
 
-    def has_retired(self, now: float) -> bool:
-        return self.retires_at is not None and (not self.outstanding or now > self.retires_at)
+    def advance(self, signal: Signal, now: float) -> bool:
+        """Follows the table of transitions, and returns whether the state changed."""
+        state = TRANSITIONS.get((self.state, signal))
+        if state is State.DRAINING:
+            self._drain_deadline = now + (2 * self.horizon if self.delivered else 0)
+        self.state = state or self.state
+        return state is not None
 
     def demote(self) -> None:
         self.rate = max(MIN_RATE, self.rate / 2)
@@ -285,13 +302,8 @@ class DownloadConnection:
         rate = self.rate_when_heard if self.is_proven else min(self.rate_when_heard, UNPROVEN_RATE)
         return silent / (self.receiver.rtt + SILENCE_SLACK + MAX_RUN_LOST / rate)
 
-    def ailing(self, now: float) -> bool:
-        """It may yet recover, but is not to be counted on."""
-        choked = self.receiver.loss > CHOKED_LOSS and self.rate < CHOKED_RATE * self.usual_rate
-        return self.silence(now) > SUSPECT_SILENCE or (choked and self.outstanding > 0)
-
-    def lively(self, now: float) -> bool:
-        return now < self.receiver.heard_at + LIVELY and not self.retires_at
+    def can_carry_invitation(self, now: float) -> bool:
+        return now < self.receiver.heard_at + RESPONSIVE_WITHIN and self.takes_requests
 
     def inherit(self, rate: float) -> None:
         """A sibling has failed, and its part of the peer's uplink will come here."""
@@ -375,5 +387,6 @@ class DownloadConnection:
         }
 
     def close(self, now: float) -> None:
+        self.state = State.CLOSED
         self.receiver.close()
         self.circuit.close(now)

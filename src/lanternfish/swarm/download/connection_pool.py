@@ -1,8 +1,9 @@
-"""The connections of one download: opens them, watches them, and replaces them.
+"""The connections of one download: this module opens them, and is the only one that closes them.
 
-`multipath` says how many, and with whom.
+`multipath` says how many there should be, and `peer_ranking` to whom. `connection_state` has their states.
 """
 
+from collections import Counter
 from functools import partial
 from typing import Protocol
 
@@ -15,9 +16,13 @@ from lanternfish.rendezvous import Connection, SeederDescriptor
 from lanternfish.rendezvous.client import CircuitPool, Finder, RendezvousCircuit
 from lanternfish.swarm import messages
 from lanternfish.swarm.download.connection import MAX_REST_WHEN_STRANDED, DownloadConnection, PeerState
+from lanternfish.swarm.download.connection_state import Signal, State
 from lanternfish.swarm.download.multipath import Multipath
 from lanternfish.swarm.download.peer_list import PeerList
-from lanternfish.swarm.download.stall_recovery import StallRecovery
+from lanternfish.swarm.download.peer_ranking import rank
+from lanternfish.swarm.download.stall_recovery import TRIAL_TIME, StallRecovery
+from lanternfish.swarm.download.trace import Trace
+from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
 from lanternfish.swarm.messages import Down, Hello, Up
 from lanternfish.swarm.wait import Wait
 from lanternfish.transport import Downlink
@@ -25,27 +30,14 @@ from lanternfish.wire import Malformed, Reader
 
 MAX_INVITATIONS = 16
 
-# Rendezvous circuits kept ready: one for every few connections, so none on a crowded network.
-CONNECTIONS_PER_SPARE = 3
-MAX_SPARES = 2
-
-# Connections to peers that have nothing for us just now cost next to nothing, so they do not count towards
-# the size of the connection pool. This many of them may be kept on top of it.
-MAX_STARVED = 8
-STARVED_TOO_LONG = 12.0  # then it makes way for a peer that we are not connected to
-
-# A connection is given up once it has been silent for this many times what loss would explain.
-DEAD_SILENCE = 2.0
-
-# A relay that has slowed to a crawl spoils several connections at once, too many for resampling.
-CRAWLING = 0.08  # of the best connection's rate
-
-LATE = 3.5  # for an invitation, of which 95% are answered in 2.1 s
+# Idle connections cost next to nothing, so this many may be kept on top of the pool's size.
+MAX_IDLE = 8
 
 FAILURES_WHEN_OUTDATED = 4  # then any record of the peer's is as likely to work as the one we have
 
-# News of holdings can cross on its way, and leave us believing for good that a peer lacks what we need.
-RECOUNT_WHEN_STARVED = 15.0
+# Messages about holdings can overtake each other, and leave us believing for good that a peer lacks a piece.
+# So while every connection is idle, peers are asked for their holdings again at this interval.
+RECOUNT_INTERVAL = 15.0
 
 _CHUNK = int(Down.CHUNK)  # looked up once, not for every chunk
 
@@ -69,6 +61,8 @@ class PoolOwner(Protocol):
 
 
 class ConnectionPool:
+    """Finds one collection's seeders, and keeps as many connections to them as `Multipath` asks for."""
+
     def __init__(
         self,
         host: Host,
@@ -80,12 +74,15 @@ class ConnectionPool:
         circuit_pool: CircuitPool | None = None,
         downlink: Downlink | None = None,
         size: int | None = None,
+        tuning: Tuning = DEFAULT_TUNING,
     ) -> None:
         """With a `size`, it keeps exactly that many connections."""
         self.connections: list[DownloadConnection] = []
-        self.multipath = Multipath(host.random, now, size)
+        self.multipath = Multipath(tuning, now, size)
         self.seeds = False  # whether what it fetches will be passed on
         self._host = host
+        self._tuning = tuning
+        self._trace = Trace(host, now)
         self._circuits = circuits
         self._downlink = downlink
         self._directory_client = directory_client
@@ -98,12 +95,7 @@ class ConnectionPool:
         self._circuit_pool.on_ready = self._invite
         self._circuit_pool.on_failed = self._on_unanswered
         self._stall_recovery = StallRecovery(
-            host,
-            circuits,
-            now,
-            invite=self._send_invitation,
-            on_unanswered=self._on_unanswered,
-            drop=self.drop,
+            host, circuits, now, invite=self._send_invitation, on_unanswered=self._on_unanswered
         )
         self._finder = Finder(host, circuits, directory_client, uri, now, self._on_descriptor)
         self._peer_list = PeerList(self._finder.forget)
@@ -137,24 +129,22 @@ class ConnectionPool:
         return Wait("transfer", cause, self._finder.interval)
 
     def review(self, chunks_left: int, now: float) -> None:
-        self._examine(now)
-        working = self._working(now)
-        self.multipath.update(working, chunks_left, self._circuits.budget.strained(now), now)
-        if worst := self.multipath.to_retire(working, bool(self._candidates(now)), now):
-            worst.retire(now)
-        self._count_late(now)
-        self._tend_starved(now)
-        self._stall_recovery.review(
-            self._peer_list.peers.values(), self.connections, self.multipath.size, now
-        )
+        self._observe(now)
+        strained = self._circuits.budget.strained(now)
+        self.multipath.update(self._in_state(State.ACTIVE), chunks_left, strained, now)
+        self._trace.review(self.multipath, self.connections, chunks_left, strained, now)
+        for connection in self._surplus(now):
+            self._signal(connection, Signal.SURPLUS, now)
+        late = self._late_invitations(now)
+        for peer in self._peer_list.peers.values():
+            peer.count_late(late.count(peer))
+        self._recount_holdings(now)
+        self._stall_recovery.review(self._peer_list.peers.values(), self.connections, now)
         self._finder.alarmed = self._stall_recovery.alarmed
         self._invite(now)
 
     def drop(self, connection: DownloadConnection, now: float) -> None:
-        connection.close(now)
-        self.connections.remove(connection)
-        connection.peer.disconnected(connection, now)
-        self._owner.on_lost(connection, now)
+        self._signal(connection, Signal.DEAD, now)
 
     def ban(self, peer: PeerState, now: float) -> None:
         if not peer.banned:
@@ -179,38 +169,67 @@ class ConnectionPool:
         for rendezvous in [rendezvous for rendezvous, invited in self._invited.items() if invited is peer]:
             rendezvous.follow(descriptor, now)
 
-    def _examine(self, now: float) -> None:
-        """Doubts the connections that ail, and drops those that are dead, finished or replaced."""
+    def _in_state(self, state: State) -> list[DownloadConnection]:
+        return [connection for connection in self.connections if connection.state is state]
+
+    def _observe(self, now: float) -> None:
+        """Measures every connection, and moves each to the state that its health calls for."""
         for connection in self.connections:
             connection.measure(now)
         best = max((connection.rate for connection in self.connections if connection.is_measured), default=0)
+        min_rate = 0 if self.multipath.fixed else self._tuning.degraded_rate_fraction * best
         for connection in list(self.connections):
-            crawling = connection.is_measured and connection.outstanding and connection.rate < CRAWLING * best
-            ailing = connection.ailing(now) or bool(crawling and not self.multipath.fixed)
-            if ailing and not connection.doubted:
-                self._doubt_path(connection, now)
-                _pass_on_rate(connection, now)
-            connection.doubted = ailing
-            replaced = ailing and len(self._working(now)) >= max(1, self.multipath.size - 1)
-            if connection.silence(now) > DEAD_SILENCE or connection.has_retired(now) or replaced:
-                self.drop(connection, now)
+            self._signal(connection, connection.observe(min_rate, now), now)
 
-    def _working(self, now: float) -> list[DownloadConnection]:
-        """The connections that can be counted on."""
-        return [
+    def _surplus(self, now: float) -> list[DownloadConnection]:
+        """The connections that the download is better off without."""
+        active, idle = self._in_state(State.ACTIVE), self._in_state(State.IDLE)
+        surplus = []
+        if len(active) >= max(1, self.multipath.size - 1):
+            surplus += self._in_state(State.SUSPECT)  # they have been replaced
+        if worst := self.multipath.worst_surplus(active, bool(self._candidates(now)), now):
+            surplus.append(worst)
+        longest_idle = min(idle, key=lambda connection: connection.had_work_at, default=None)
+        if longest_idle and self._should_make_way(longest_idle, now):
+            longest_idle.peer.made_way(now)
+            surplus.append(longest_idle)
+        # A stalled download opens connections far beyond its size. Those that bring nothing make room.
+        excess = len(self.connections) - len(surplus) - self.multipath.size - MAX_IDLE
+        useless = [
             connection
             for connection in self.connections
-            if not (connection.retires_at or connection.doubted or connection.starved(now))
+            if not connection.delivered and now > connection.opened_at + TRIAL_TIME
         ]
+        return surplus + useless[: max(0, excess)]
 
-    def _count_late(self, now: float) -> None:
-        """Such invitations are replaced at once, and may still succeed."""
-        late = [peer for rendezvous, peer in self._invited.items() if now > rendezvous.invited_at + LATE]
-        for peer in self._peer_list.peers.values():
-            peer.count_late(late.count(peer))
+    def _should_make_way(self, idle: DownloadConnection, now: float) -> bool:
+        if self.multipath.fixed or idle.asked or now <= idle.had_work_at + self._tuning.max_idle_time:
+            return False
+        return any(not peer.connections for peer in self._peer_list.available(False, now))
 
-    def _doubt_path(self, bad: DownloadConnection, now: float) -> None:
-        """The fault may be in the seeder's half. It is not at a relay that carries a sound connection."""
+    def _signal(self, connection: DownloadConnection, signal: Signal, now: float) -> None:
+        if not connection.advance(signal, now):
+            return
+        self._trace.transition(connection, signal, now)
+        if signal is Signal.DEGRADED:
+            self._penalise_path(connection, now)
+            _pass_on_rate(connection, now)
+        if connection.state is State.CLOSED:
+            self._remove(connection, now)
+
+    def _remove(self, connection: DownloadConnection, now: float) -> None:
+        connection.close(now)
+        self.connections.remove(connection)
+        connection.peer.disconnected(connection, now)
+        self._owner.on_lost(connection, now)
+
+    def _late_invitations(self, now: float) -> list[PeerState]:
+        """The peer of each invitation that is too late to count on. Such an invitation may still succeed."""
+        sent_before = now - self._tuning.invitation_late_after
+        return [peer for rendezvous, peer in self._invited.items() if rendezvous.invited_at < sent_before]
+
+    def _penalise_path(self, bad: DownloadConnection, now: float) -> None:
+        """Lowers the weights of a degraded connection's relays, except those on a sound connection."""
         sound = [
             connection
             for connection in self.connections
@@ -223,38 +242,35 @@ class ConnectionPool:
                     self._circuits.paths.doubt(relay, now)
                 self._circuit_pool.avoid(relay, now)
 
-    def _tend_starved(self, now: float) -> None:
-        idlest = min(self.connections, key=lambda connection: connection.fed_at, default=None)
-        if idlest and now > idlest.fed_at + STARVED_TOO_LONG and not idlest.asked:
-            others = self._peer_list.available(False, now)
-            if not self.multipath.fixed and any(not peer.connections for peer in others):
-                idlest.peer.made_way(now)
-                self.drop(idlest, now)
-        if not all(connection.starved(now) for connection in self.connections):
-            self._recount_at = now + RECOUNT_WHEN_STARVED
+    def _recount_holdings(self, now: float) -> None:
+        if not self._all_idle():
+            self._recount_at = now + RECOUNT_INTERVAL
         elif now >= self._recount_at:
-            self._recount_at = now + RECOUNT_WHEN_STARVED
+            self._recount_at = now + RECOUNT_INTERVAL
             for connection in self.connections:
                 if connection.watching:
                     connection.watch(now)
 
+    def _all_idle(self) -> bool:
+        return all(connection.state is State.IDLE for connection in self.connections)
+
     def _vacancies(self, now: float) -> int:
-        """How many more to invite. Starved and doubtful connections leave their places free."""
-        size, held = self.multipath.size, len(self.connections) + len(self._invited)
+        """How many more peers to invite. Only active connections and timely invitations hold a place."""
+        size = self.multipath.size
+        vacancies = size - len(self.connections) - len(self._invited)
         if self.multipath.fixed or self._circuits.budget.strained(now):
-            return size - held
-        starved = sum(connection.starved(now) for connection in self.connections)
-        late = sum(now > rendezvous.invited_at + LATE for rendezvous in self._invited)
-        doubtful = late + len(self.connections) - len(self._working(now)) - starved
-        return size - held + min(starved, MAX_STARVED) + min(doubtful, size)
+            return vacancies
+        states = Counter(connection.state for connection in self.connections)
+        leaving = len(self._late_invitations(now)) + states[State.SUSPECT] + states[State.DRAINING]
+        return vacancies + min(states[State.IDLE], MAX_IDLE) + min(leaving, size)
 
     def _in_use(self) -> list[Circuit]:
-        sound = [connection.circuit for connection in self.connections if not connection.retires_at]
-        return sound + [rendezvous.circuit for rendezvous in self._invited]
+        lasting = [connection.circuit for connection in self.connections if connection.takes_requests]
+        return lasting + [rendezvous.circuit for rendezvous in self._invited]
 
     def _candidates(self, now: float) -> list[PeerState]:
         stranded = not self.connections and not self._circuits.budget.strained(now)
-        return self.multipath.rank(self._peer_list.available(stranded, now), now)
+        return rank(self._peer_list.available(stranded, now), self.multipath, self._host.random, now)
 
     def _invite(self, now: float) -> None:
         if self._directory_client.current is None:
@@ -271,14 +287,14 @@ class ConnectionPool:
     def _restock(self, now: float) -> None:
         known = [peer for peer in self._peer_list.peers.values() if not peer.banned]
         vacancies = max(0, self._vacancies(now))
-        wanted = min(self.multipath.size // CONNECTIONS_PER_SPARE, MAX_SPARES)
+        wanted = min(self.multipath.size // self._tuning.connections_per_spare, self._tuning.max_spares)
         if self._candidates(now) or not (known or self._circuits.budget.strained(now)):
             wanted += min(vacancies, MAX_INVITATIONS)
         # A public seeder needs a rendezvous point on its own side, which would suit a hidden one as well.
         public = any(peer.descriptor.public for peer in known)
         for_public = wanted * public if known else wanted // 2
         self._circuit_pool.stock(for_public, wanted - for_public, now)
-        self._finder.eager = all(connection.starved(now) for connection in self.connections)
+        self._finder.eager = self._all_idle()
         self._finder.crowded = self.multipath.crowded
 
     def _send_invitation(self, rendezvous: RendezvousCircuit, peer: PeerState, now: float) -> None:
@@ -290,16 +306,16 @@ class ConnectionPool:
             wants_manifest=self._owner.wants_manifest() and not self._is_enclosed(peer),
             seeds=self.seeds,
         )
-        # Through an open connection if there is a lively one, which spares the peer's introduction points.
-        lively = [each for each in peer.connections if each.lively(now) and not peer.failures]
-        carrier = max(lively, key=lambda each: (not each.doubted, each.rate), default=None)
+        # An invitation through an open connection saves a circuit to one of the peer's introduction points.
+        carriers = [each for each in peer.connections if each.can_carry_invitation(now) and not peer.failures]
+        carrier = max(carriers, key=lambda each: (each.state is not State.SUSPECT, each.rate), default=None)
         via = partial(self._introduce, carrier) if carrier else None
         peer.invited(now)
         self._stall_recovery.note_trial(peer, now)
         self._invited[rendezvous] = peer
         on_open = partial(self._on_open, rendezvous)
         rendezvous.invite(peer.descriptor, self._uri, hello.encode(), now, via=via, on_open=on_open)
-        if via and any(connection.doubted for connection in peer.connections):
+        if via and any(connection.state is State.SUSPECT for connection in peer.connections):
             rendezvous.post(now)
 
     def _is_enclosed(self, peer: PeerState) -> bool:
@@ -338,6 +354,7 @@ class ConnectionPool:
         )
         peer.connected(connection, has, now)
         self.connections.append(connection)
+        self._trace.opened(connection, now)
         self._owner.on_enclosure(messages.read_enclosure(established.greeting, self._uri), now)
         self._owner.on_holdings(connection, now)
 
@@ -356,8 +373,9 @@ class ConnectionPool:
 
 
 def _pass_on_rate(failing: DownloadConnection, now: float) -> None:
-    """Its siblings are asked for more at once. Measuring their gain first would take a round trip."""
+    """Asks a full peer's other connections for more at once. Measuring their gain would take a round trip."""
     if failing.peer.is_full(now):
-        heirs = [each for each in failing.peer.connections if each is not failing and not each.ailing(now)]
+        siblings = (each for each in failing.peer.connections if each is not failing)
+        heirs = [each for each in siblings if each.observe(0, now) in (Signal.HEALTHY, Signal.NO_WORK)]
         for heir in heirs:
             heir.inherit(failing.usual_rate / len(heirs))

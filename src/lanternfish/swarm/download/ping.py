@@ -65,7 +65,7 @@ class Pinger:
     def _review(self, now: float) -> None:
         self._review_timer.set(now + REVIEW_INTERVAL)
         for connection in self._pool.connections:
-            connection.fed_at = now
+            connection.had_work_at = now
         self._pool.review(0, now)
         waiting = None if self._pool.connections else self._pool.waiting(now)
         if waiting and waiting != self._waiting:

@@ -42,7 +42,7 @@ class Scheduler:
         for connection in connections:
             if connection.outstanding and connection.silence(now) > 1:
                 self._table.cover_for(connection)
-                connection.fed_at = now  # it is silent but not starved, so its peer may get other connections
+                connection.had_work_at = now  # silent is not idle: its peer may get other connections
             elif self._table.only in (None, connection.peer):
                 healthy.append(connection)
         if healthy:
@@ -81,7 +81,7 @@ class Scheduler:
 
     def _top_up(self, connection: DownloadConnection, now: float) -> None:
         table, depth = self._table, min(_depth(connection, now), connection.max_outstanding)
-        while connection.outstanding < depth and not connection.retires_at and table.throttle.left(now) > 0:
+        while connection.outstanding < depth and connection.takes_requests and table.throttle.left(now) > 0:
             if (partial_piece := self._work_for(connection)) is None:
                 if table.has_room and (table.picker.unstarted or table.with_free):
                     return  # its peer has nothing that we need
@@ -94,7 +94,7 @@ class Scheduler:
                 bite = min(bite, connection.max_outstanding - connection.outstanding)
                 chunks = bits.head(chunks, int(bite))
             table.ask(connection, partial_piece, chunks, now)
-        connection.fed_at = now
+        connection.had_work_at = now
 
     def _work_for(self, connection: DownloadConnection) -> PartialPiece | None:
         table, picker, has = self._table, self._table.picker, connection.peer.has

@@ -12,6 +12,7 @@ from lanternfish.host import Host
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous.client import RendezvousCircuit
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
+from lanternfish.swarm.download.connection_state import State
 
 # A download has stalled once it has known of peers for this long without getting this many chunks.
 STALLED_AFTER = 5.0
@@ -31,6 +32,8 @@ ENOUGH_TRIED = 48  # or else half of those known
 
 
 class StallRecovery:
+    """Invites peers beyond the pool's size while the download is stalled."""
+
     def __init__(
         self,
         host: Host,
@@ -39,28 +42,24 @@ class StallRecovery:
         *,
         invite: Callable[[RendezvousCircuit, PeerState, float], None],
         on_unanswered: Callable[[RendezvousCircuit, float], None],
-        drop: Callable[[DownloadConnection, float], None],
     ) -> None:
         self.alarmed = False
+        self.searching = False
         self._host = host
         self._circuits = circuits
         self._invite = invite
         self._on_unanswered = on_unanswered
-        self._drop = drop
         self._building: dict[RendezvousCircuit, PeerState] = {}
         self._invited: list[RendezvousCircuit] = []
         self._delivered: dict[DownloadConnection, int] = {}  # as of when chunks last flowed
         self._tried_at: dict[PeerState, float] = {}  # since then; at most `ENOUGH_TRIED`
         self._flowed_at = self._alone_at = self._sent_at = now
-        self._searching = False
 
     def note_trial(self, peer: PeerState, now: float) -> None:
         if len(self._tried_at) < ENOUGH_TRIED:
             self._tried_at.setdefault(peer, now)
 
-    def review(
-        self, peers: Iterable[PeerState], connections: list[DownloadConnection], size: int, now: float
-    ) -> None:
+    def review(self, peers: Iterable[PeerState], connections: list[DownloadConnection], now: float) -> None:
         peers = [peer for peer in peers if not peer.banned]
         if sum(each.delivered - self._delivered.get(each, 0) for each in connections) >= FLOWING_CHUNKS:
             self._flowed_at, self._tried_at = now, {}
@@ -69,8 +68,8 @@ class StallRecovery:
             self._alone_at = now
         if now > max(self._flowed_at, self._alone_at) + STALLED_AFTER:
             self._search(peers, connections, now)
-        elif self._searching:
-            self._call_off(connections, size, now)
+        elif self.searching:
+            self._call_off(now)
         self.alarmed = now >= self._flowed_at + ALARM_AFTER and self._tried_in_vain(peers, connections, now)
 
     def close(self, now: float) -> None:
@@ -90,22 +89,20 @@ class StallRecovery:
         self._invited = [rendezvous for rendezvous in self._invited if rendezvous.is_pending]
         waiting = [peer for peer in peers if not (peer.connections or peer.invitations) and now >= _due(peer)]
         # On crowded relays every peer trickles, and asking the same ones again would only add to the crowd.
-        if any(each.delivered and not each.doubted and not each.starved(now) for each in connections):
+        if any(each.delivered and each.state is State.ACTIVE for each in connections):
             waiting = [peer for peer in waiting if peer.tried_at == -math.inf and peer.last_rate is None]
         waiting.sort(key=lambda peer: peer.tried_at)  # those never tried in the order of finding
         allowed = int(min(now - self._sent_at, 1) * TRIALS_PER_SECOND)
-        idle = [each for each in connections if not each.delivered and now > each.opened_at + TRIAL_TIME]
         for peer in waiting[:allowed]:
             if self._circuits.wait(now) or self._circuits.budget.strained(now):
                 break
             if len(self._building) + len(self._invited) + len(connections) >= MAX_TRIALS:
-                if idle:
-                    self._drop(idle.pop(0), now)
-                elif self._invited and now > self._invited[0].invited_at + SILENT_FOR:
+                if self._invited and now > self._invited[0].invited_at + SILENT_FOR:
                     self._give_up(self._invited.pop(0), now)
                 else:
                     break
-            self._searching, self._sent_at = True, now
+            self.searching = True
+            self._sent_at = now
             peer.tried(now)
             rendezvous = RendezvousCircuit(
                 self._host,
@@ -133,14 +130,13 @@ class StallRecovery:
         rendezvous.close(now)
         self._on_unanswered(rendezvous, now)
 
-    def _call_off(self, connections: list[DownloadConnection], size: int, now: float) -> None:
+    def _call_off(self, now: float) -> None:
         self.close(now)
         for rendezvous in self._invited:
             if rendezvous.is_pending:
                 self._give_up(rendezvous, now)
-        for connection in sorted(connections, key=lambda connection: -connection.delivered)[size:]:
-            self._drop(connection, now)
-        self._invited, self._searching = [], False
+        self._invited = []
+        self.searching = False
 
 
 def _due(peer: PeerState) -> float:

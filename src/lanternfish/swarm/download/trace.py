@@ -1,0 +1,65 @@
+"""An opt-in trace of one download's controller, in the spirit of QUIC's qlog. `python -m lab trace` plots it.
+
+The trace names no address, relay, seeder or collection, and its clock starts with the download. Connections
+and peers are numbered in the order in which they appear.
+"""
+
+from collections.abc import Sequence
+from itertools import count
+from weakref import WeakKeyDictionary
+
+from lanternfish.host import Host
+from lanternfish.swarm.download.connection import DownloadConnection
+from lanternfish.swarm.download.connection_state import Signal
+from lanternfish.swarm.download.multipath import Multipath
+
+_download_numbers = count()
+
+
+class Trace:
+    """Writes to `Host.trace`, and does nothing while that is unset."""
+
+    def __init__(self, host: Host, now: float) -> None:
+        self._host = host
+        self._download = next(_download_numbers)
+        self._started_at = now
+        self._numbers: WeakKeyDictionary[DownloadConnection, int] = WeakKeyDictionary()
+        self._next_number = count()
+
+    def opened(self, connection: DownloadConnection, now: float) -> None:
+        if self._host.trace:
+            public = connection.peer.descriptor.public
+            self._write("opened", now, connection=self._number(connection), public=public)
+
+    def transition(self, connection: DownloadConnection, signal: Signal, now: float) -> None:
+        if self._host.trace:
+            number = self._number(connection)
+            self._write("transition", now, connection=number, signal=signal.name, state=connection.state.name)
+
+    def review(
+        self,
+        multipath: Multipath,
+        connections: Sequence[DownloadConnection],
+        chunks_left: int,
+        strained: bool,
+        now: float,
+    ) -> None:
+        if self._host.trace:
+            rates = [(self._number(each), round(each.rate, 1)) for each in connections]
+            fields = {
+                "size": multipath.size,
+                "chunks_left": chunks_left,
+                "strained": strained,
+                "rates": rates,
+            }
+            self._write("review", now, **fields)
+
+    def _number(self, connection: DownloadConnection) -> int:
+        if connection not in self._numbers:
+            self._numbers[connection] = next(self._next_number)
+        return self._numbers[connection]
+
+    def _write(self, event: str, now: float, **fields: object) -> None:
+        assert self._host.trace
+        seconds = round(now - self._started_at, 2)
+        self._host.trace({"event": event, "download": self._download, "seconds": seconds, **fields})
