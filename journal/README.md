@@ -41,6 +41,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [scheduling](scheduling.md) | Which channel is asked for which chunks, and when? |
 | [fleet-size](fleet-size.md) | How many channels should a download take? |
 | [multipath](multipath.md) | Which one controller holds the peak, without any report of load? |
+| [ordering](ordering.md) | Short and old downloads go first when relays are full |
 | [retry-budget](retry-budget.md) | Why did overload end in collapse, and what stops it? |
 | [rules-off](rules-off.md) | Which of the swarm's rules earn their keep? |
 | [going-round-trouble](going-round-trouble.md) | How is a dead or slow relay left behind? |
