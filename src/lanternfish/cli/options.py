@@ -6,7 +6,6 @@ A setting is an option that can also be given in the environment or in the home'
 
 import contextlib
 import functools
-import math
 import sys
 import tomllib
 from collections.abc import Callable
@@ -63,7 +62,7 @@ def link_text(argument: str) -> str:
 
 def _parse_seconds(text: str) -> float:
     try:
-        if 0.01 <= (seconds := float(text)) < math.inf:
+        if 0.01 <= (seconds := float(text)) <= units.MAX_DURATION:
             return seconds
     except ValueError:
         pass

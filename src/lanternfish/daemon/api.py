@@ -28,6 +28,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.disks import missing_disk
 from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.units import MAX_DURATION, MAX_SIZE
 from lanternfish.session.inspector import Terms
 from lanternfish.session.local import rules_by_path, vet
 from lanternfish.store import Destination, Rules, StoreError, mount_point
@@ -35,7 +36,7 @@ from lanternfish.store import Destination, Rules, StoreError, mount_point
 MAX_DESCRIPTION = 10_000
 
 T = TypeVar("T")
-Seconds = Annotated[float, msgspec.Meta(ge=0)]
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION)]
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 
@@ -91,7 +92,7 @@ class LinkParams(Params):
 class MirrorParams(LinkParams):
     to: str
     public: bool = False
-    disk: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    disk: Annotated[int, msgspec.Meta(ge=1, le=MAX_SIZE)] | None = None
 
 
 class CopiesParams(LinkParams):

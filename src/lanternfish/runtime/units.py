@@ -2,6 +2,10 @@
 
 import re
 
+# Larger amounts are refused. These fit a float exactly and a database's integer, so no arithmetic overflows.
+MAX_SIZE = 1 << 53  # bytes, or bytes a second
+MAX_DURATION = 100 * 365 * 86400
+
 _SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 _QUANTITY = re.compile(r"(\d{1,15}(?:\.\d*)?|\.\d+) ?(?:([kKMGTmgt])(i?))?(bit|bps|B)(/s)?")
 
@@ -9,23 +13,23 @@ _QUANTITY = re.compile(r"(\d{1,15}(?:\.\d*)?|\.\d+) ?(?:([kKMGTmgt])(i?))?(bit|b
 def parse_rate(text: str) -> float:
     """Returns bytes a second. A unit is required, because bits and bytes are so easily confused."""
     found = _QUANTITY.fullmatch(text.strip())
-    if not found or not (rate := _bytes(found)):
+    if not found or not 0 < (rate := _bytes(found)) <= MAX_SIZE:
         raise ValueError(f"{text!r} is not a rate. Write one such as 20Mbit or 2.5MB/s.")
     return rate
 
 
 def parse_size(text: str) -> int:
     found = _QUANTITY.fullmatch(text.strip())
-    if not found or found[4] != "B" or found[5] or not (size := int(_bytes(found))):
+    if not found or found[4] != "B" or found[5] or not 0 < (size := int(_bytes(found))) <= MAX_SIZE:
         raise ValueError(f"{text!r} is not an amount of data. Write one such as 500MB or 2TB.")
     return size
 
 
 def parse_duration(text: str) -> float:
     found = re.fullmatch(r"([1-9]\d{0,5}) ?([smhd])", text.strip())
-    if not found:
+    if not found or (seconds := int(found[1]) * _SECONDS[found[2]]) > MAX_DURATION:
         raise ValueError(f"{text!r} is not a length of time. Write one such as 90s, 10m, 12h or 30d.")
-    return int(found[1]) * _SECONDS[found[2]]
+    return seconds
 
 
 def _bytes(found: re.Match[str]) -> float:

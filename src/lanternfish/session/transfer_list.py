@@ -20,6 +20,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.runtime.damage import set_aside
 from lanternfish.runtime.errors import Refused, explain
 from lanternfish.runtime.home import Home
+from lanternfish.runtime.units import MAX_SIZE
 
 RESUME_FILE = "library.json"
 PROGRESS = "progress.json"
@@ -118,6 +119,8 @@ def _sound_resume_data(text: str) -> Iterator[ResumeData]:
             resume_data = msgspec.convert(record, ResumeData)
             if resume_data.kind == "mirror":
                 CatalogueUri.parse(resume_data.link or "")
+                # Earlier releases accepted any number, and then failed on it at every start.
+                resume_data.disk = resume_data.disk and min(resume_data.disk, MAX_SIZE)
             elif resume_data.kind == "get" or (resume_data.kind == "share" and resume_data.link):
                 ShareUri.parse(resume_data.link or "")
             usable = os.path.isabs(resume_data.path) and b"\0" not in os.fsencode(resume_data.path)
