@@ -1,3 +1,5 @@
+import tracemalloc
+
 import pytest
 
 from lanternfish.archive.catalogue import Catalogue, Item
@@ -34,3 +36,27 @@ def test_a_result_names_the_files_that_match():
 
 def test_an_edition_without_names_encodes_as_it_was_signed():
     assert b"names" not in Catalogue("", "", (TALK,)).encode()
+
+
+LIGATURE = "\ufdfa"  # three bytes, which normalisation turns into four words
+
+
+@pytest.mark.parametrize(("collections", "characters"), [(1, 200_000), (20, 10_000)])
+def test_text_that_normalisation_multiplies_takes_little_memory(collections, characters):
+    hostile = Item("Poems", LINK, 1, 1, LIGATURE * characters + " ending")
+    tracemalloc.start()
+    try:
+        index = Index([Catalogue("", "", (hostile,) * collections)])
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak < 10 * 3 * characters * collections
+    assert len(index.search(f"poems {LIGATURE}")) == collections
+    assert not index.search("ending")
+
+
+@pytest.mark.parametrize(
+    "text", ["한국어 구술 기록 " * 5000, f"سيرة النبي {LIGATURE} في مكة والمدينة " * 5, "½ "]
+)
+def test_ordinary_text_that_normalisation_lengthens_is_indexed_to_its_end(text):
+    assert Index([Catalogue("", "", (Item("", LINK, 1, 1, f"{text} ending"),))]).search("ending")

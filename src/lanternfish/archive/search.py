@@ -9,9 +9,17 @@ import unicodedata
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.catalogue import MAX_NAMES_EACH, Catalogue, Item
 
 MAX_WORDS = 16  # of a query; the rest are ignored
+
+# A catalogue's text comes from a stranger. Text beyond these limits cannot be searched for.
+MAX_TEXT = MAX_NAMES_EACH  # characters of one collection's title, description or list of names
+MAX_NAMES_SEARCHED = MAX_NAMES_EACH // 8  # in one collection; our own publisher lists fewer
+# Normalisation can turn one character into eighteen. A text may come out with as many characters as it had
+# bytes in UTF-8, and this many more.
+MAX_GROWTH = 32
+_SLICE = 1024  # characters that are normalised at a time
 
 # Scripts that are written without spaces are indexed by the character, and searched for as phrases.
 _UNSPACED = re.compile("[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3400-\u9fff]")
@@ -56,7 +64,8 @@ class Index:
 
 def matching_names(item: Item, query: str) -> list[str]:
     """Its files that have the most of the query's words. If none has any, that is all of them."""
-    names, words = item.names or (), _words(query)
+    names = (item.names or ())[:MAX_NAMES_SEARCHED]
+    words = _words(query)
     scores = [sum(word in name for word in words) for name in map(_plain, names)] if words else []
     best = max(scores, default=0)
     return [name for name, score in zip(names, scores, strict=True) if score == best] if best else [*names]
@@ -71,6 +80,16 @@ def _spaced(text: str) -> str:
 
 
 def _plain(text: str) -> str:
+    """Folds case and removes accents, within `MAX_TEXT` and `MAX_GROWTH`."""
+    text = text[:MAX_TEXT]
     if text.isascii():
         return text.lower()
-    return "".join(c for c in unicodedata.normalize("NFKD", text).casefold() if not unicodedata.combining(c))
+    room = len(text.encode(errors="replace")) + MAX_GROWTH
+    slices = []
+    for start in range(0, len(text), _SLICE):
+        folded = unicodedata.normalize("NFKD", text[start : start + _SLICE]).casefold()
+        slices.append("".join(c for c in folded if not unicodedata.combining(c))[:room])
+        room -= len(slices[-1])
+        if not room:
+            break
+    return "".join(slices)

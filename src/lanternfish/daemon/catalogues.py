@@ -17,6 +17,7 @@ from lanternfish.runtime.errors import Refused
 
 PATIENCE = 120  # for a catalogue
 MAX_UPDATES = 64  # at once, counting failed ones that are still shown; more are refused
+MAX_TITLE = 200  # characters of a title or a publisher's name; the rest is cut, since each result repeats it
 NAMES_SHOWN = 5  # of each collection that is found
 RECOUNT_AFTER = 3600
 RECOUNT_FEW_AFTER = 120  # one that has just begun to be seeded may not have been announced yet
@@ -167,8 +168,8 @@ def _heading(link: str, known: Subscription | None) -> dict[str, Any]:
     return {
         "link": link,
         "signer": CatalogueUri.parse(link).fingerprint,
-        "title": catalogue and catalogue.title,
-        "publisher": catalogue and catalogue.publisher,
+        "title": catalogue and catalogue.title[:MAX_TITLE],
+        "publisher": catalogue and catalogue.publisher[:MAX_TITLE],
         "collections": catalogue and len(catalogue.collections),
         "edition": known and known.version and time_of(known.version),
         "newest_edition": known and time_of(known.newest.version),
