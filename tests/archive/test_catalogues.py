@@ -78,8 +78,10 @@ class Person:
         self.world.sim.run_until(lambda: self.role.is_settled(self.world.sim.now), 90)
         return self.subscriptions.get(URI)
 
-    def mirror(self):
-        return self.start(lambda user, now: CatalogueMirror(user, URI, self.subscriptions, HOME, now))
+    def mirror(self, **options):
+        return self.start(
+            lambda user, now: CatalogueMirror(user, URI, self.subscriptions, HOME, now, **options)
+        )
 
     def has(self, original: Original) -> bool:
         return self.disk.contents(place_for(original.uri, HOME) / original.name) == original.files
@@ -180,6 +182,23 @@ def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
     mirror.mirror()
     reader = world.downloader(REVISED_MAPS)
     world.sim.run_until(lambda: reader.saved_at, 90)
+
+
+def test_a_mirror_with_a_limit_keeps_one_edition_of_the_catalogue_and_counts_it(world):
+    publisher, mirror = Person(world), Person(world).mirror(disk=100_000)
+    for number in 1, 2, 3:
+        catalogue = Catalogue("Harbour", str(number) * 50_000, ())
+        publisher.announce(*signed(100 * number, catalogue))
+        world.sim.run_until(lambda number=number: len(mirror.machine.reported("edition")) == number, 150)
+    world.sim.run(10)
+    stored = [content for path, content in mirror.disk.contents(HOME).items() if path.endswith(".json")]
+    assert stored == [catalogue.encode()]
+    assert "in 50% of the disk" in mirror.machine.reported("holdings")[-1]["message"]
+
+    publisher.machine.kill()
+    mirror.mirror(disk=100_000)
+    world.sim.run(120)
+    assert Person(world).read().catalogue == catalogue
 
 
 def test_a_mirror_fetches_and_stores_only_what_a_new_edition_has_changed(world):

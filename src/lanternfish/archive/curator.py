@@ -55,6 +55,8 @@ class Curator:
         self._copies = copies
         self._memory = f"demand {copies.name}"
         self._period = user.directory_client.periods.demand
+        self._disk = disk
+        self._reserved = 0
         self._policy: Policy[ShareUri] = Policy(disk, user.host.random)
         self._offered: dict[ShareUri, int] = {}
         self._held: dict[ShareUri, Copy] = {}
@@ -66,8 +68,13 @@ class Curator:
         self._closed = False
         self._timer = user.host.timer(self._begin)
 
-    def offer(self, items: dict[ShareUri, Item], now: float) -> None:
-        """Takes what the newest edition lists. Nothing else is fetched or seeded."""
+    def offer(self, items: dict[ShareUri, Item], now: float, *, reserved: int = 0) -> None:
+        """Takes what the newest edition lists. Nothing else is fetched or seeded.
+
+        `reserved` is the size of the edition itself, which counts against the disk.
+        """
+        self._reserved = reserved
+        self._policy.disk = max(0, self._disk - reserved)
         self._offered = {uri: footprint(uri, item.files, item.bytes) for uri, item in items.items()}
         if self._began_at is None:
             self._begin(now)
@@ -196,7 +203,7 @@ class Curator:
         used, unlisted = sum(sizes.values()), sum(uri not in self._offered for uri in sizes)
         message = (
             f"Keeping {len(sizes) - unlisted} of {len(self._offered)} collections,"
-            f" in {used / self._policy.disk:.0%} of the disk allowed."
+            f" in {(used + self._reserved) / self._disk:.0%} of the disk allowed."
         )
         if unlisted:
             message += f" That includes the room of {unlisted} more, which the catalogue no longer lists."

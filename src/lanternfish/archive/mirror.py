@@ -12,9 +12,10 @@ from pathlib import Path
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.copies import Copies
 from lanternfish.archive.curator import Curator
+from lanternfish.archive.edition_cache import EditionCache
 from lanternfish.archive.editions import Editions
 from lanternfish.archive.mirror_policy import Turn
-from lanternfish.archive.order import Order
+from lanternfish.archive.order import QUEUE, Order
 from lanternfish.archive.pointer import CatalogueUri, Pointer, time_of
 from lanternfish.archive.publisher import CataloguePublisher
 from lanternfish.archive.subscriber import Subscriber
@@ -51,6 +52,7 @@ class CatalogueMirror:
         self._wanted: dict[ShareUri, None] = {}
         self._copies = Copies(self._disk, folder, uri, limit=disk)
         self._editions = Editions(self._disk, folder, uri)
+        self._edition_cache = EditionCache(self._disk, folder, uri)
         self._curator = None if disk is None else Curator(user, uri, self, self._copies, disk)
         self._publisher: CataloguePublisher | None = None
         self._version: int | None = None
@@ -61,7 +63,14 @@ class CatalogueMirror:
         self._seeding: dict[ShareUri, Order] = {}
         self._timer = user.host.timer(self._review, now + REVIEW_INTERVAL)
         self._subscriber = Subscriber(
-            user, uri, subscriptions, folder, now, on_edition=self._on_edition, public=public
+            user,
+            uri,
+            subscriptions,
+            folder,
+            now,
+            on_edition=self._on_edition,
+            public=public,
+            claim=self._edition_cache.claim,
         )
 
     @property
@@ -111,13 +120,16 @@ class CatalogueMirror:
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
         self.links = frozenset(map(str, self._items))
         if self._curator:
-            self._curator.offer(self._items, now)
+            self._curator.offer(self._items, now, reserved=len(catalogue.encode()))
         else:
             self.hold(self._items, now)
         self._report("edition", f"Following {catalogue.title}, which lists {len(self._items)} in all.")
 
     def _review(self, now: float) -> None:
         self._timer.set(now + REVIEW_INTERVAL)
+        if self._curator and (editions := self._subscriber.editions):
+            # If this fails, the next review tries again.
+            self._user.host.run(QUEUE, partial(self._edition_cache.keep_only, editions), ignore, ignore)
         known = self._subscriber.subscription
         if self._version is None and known and known.catalogue and known.version is not None:
             # After a restart, a newer edition that nobody seeds must not keep us from serving what we have.

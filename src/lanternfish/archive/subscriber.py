@@ -32,15 +32,19 @@ class Subscriber:
         *,
         on_edition: Callable[[Pointer, Catalogue, float], object] | None = None,
         public: bool = False,
+        claim: Callable[[ShareUri], Destination] | None = None,
     ) -> None:
-        """Editions are saved below `folder`. With `on_edition` they are seeded too, the one held included."""
+        """Editions are saved below `folder`, or wherever `claim` puts them.
+
+        With `on_edition` they are seeded too, the one held included.
+        """
         self.uri = uri
         self.subscription: Subscription | None = None
         self.heard: Pointer | None = None  # the newest on the ring, which may be older than what we know
         self.refusal: str | None = None  # why the newest edition is of no use
         self._user = user
         self._subscriptions = subscriptions
-        self._folder = folder
+        self._claim = claim or (lambda uri: Destination(uri, place_for(uri, folder), disk=subscriptions.disk))
         self._on_edition = on_edition
         self._public = public
         self._heard_at = now
@@ -61,6 +65,11 @@ class Subscriber:
             return False
         done = self.subscription.up_to_date or self.refusal is not None
         return done and self.subscription.newest.version >= self.heard.version
+
+    @property
+    def editions(self) -> list[ShareUri]:
+        """The editions in use, which are at most two: the one that is seeded, and the one being fetched."""
+        return [*self._orders]
 
     @property
     def waiting(self) -> str:
@@ -106,7 +115,7 @@ class Subscriber:
         self._orders[uri] = Order(
             self._user,
             uri,
-            partial(Destination, uri, place_for(uri, self._folder), disk=self._subscriptions.disk),
+            partial(self._claim, uri),
             now,
             partial(self._on_fetched, self._ordered),
             seed=self._on_edition is not None,

@@ -1,0 +1,50 @@
+"""Where a mirror keeps the editions of the catalogue itself, in order to seed them. Every call blocks.
+
+    DIR/.catalogues/CATALOGUE/ID/catalogue.json
+
+A publisher can sign any number of editions, each of up to `MAX_CATALOGUE` bytes. They are kept apart from the
+collections, so that the superseded ones can be removed whole, finished or not, without touching a collection.
+"""
+
+import contextlib
+import hashlib
+from collections.abc import Collection
+from pathlib import Path
+
+from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.archive.subscriber import place_for
+from lanternfish.manifest import ShareUri
+from lanternfish.store import Destination, Disk
+from lanternfish.store.removal import discard
+from lanternfish.store.saved import records_in
+
+CACHE = ".catalogues"
+
+
+class EditionCache:
+    """The stored editions of one catalogue, in a folder that other catalogues' mirrors may share."""
+
+    def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri) -> None:
+        self._disk = disk
+        self._folder = folder
+        self._cache = folder / CACHE / hashlib.sha256(catalogue.key).hexdigest()[:12]
+
+    def claim(self, edition: ShareUri) -> Destination:
+        # Earlier releases kept editions among the collections, and such a copy may be the only one left.
+        place = place_for(edition, self._folder)
+        if not self._disk.stat(place):
+            place = place_for(edition, self._cache)
+        return Destination(edition, place, disk=self._disk)
+
+    def keep_only(self, editions: Collection[ShareUri]) -> None:
+        """Removes every other edition. Raises OSError at one that a download has not let go of yet."""
+        disk = self._disk
+        kept = {place_for(edition, self._cache).name for edition in editions}
+        for name in disk.names(self._cache) if disk.stat(self._cache) else []:
+            if name in kept:
+                continue
+            with contextlib.ExitStack() as locks:
+                for record in records_in(self._cache / name, disk):
+                    if disk.stat(record.path / "lock"):
+                        locks.callback(disk.lock(record.path / "lock"))
+            discard(disk, self._cache / name, within=CACHE)
