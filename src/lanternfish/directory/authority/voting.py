@@ -32,7 +32,10 @@ from lanternfish.directory.versions import Advice
 from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
 
-MEMORY = "last-vote"
+MEMORY = "voted-serials"
+EARLIER_MEMORY = "last-vote"  # where earlier releases kept a single serial
+# The serials of our votes since the latest list are remembered. Beyond this many, the oldest is forgotten.
+MAX_VOTED = 1024
 FAILED_PERIODS_BEFORE_COMPLAINT = 3
 SIGNATURES_WITHIN = 0.5  # of a step
 FOUNDING_TIMEOUT = 12  # periods to wait for every authority, before founding a network without some
@@ -80,8 +83,12 @@ class Voting:
         )
         self._opinion, self._successor, self._advice = opinion, successor, advice
         self._periods = directory_client.periods
+        # We must never vote twice under one serial. Keeping only the highest would ensure that, but then one
+        # vote by a clock that was a year ahead would silence us for a year.
+        stored = host.recall(MEMORY) or host.recall(EARLIER_MEMORY) or b""
+        self._voted = [int.from_bytes(stored[at : at + 8]) for at in range(0, len(stored), 8)]
         # We may have voted in this period before a crash that took our disk with it.
-        self._last_vote = max(int.from_bytes(host.recall(MEMORY) or b""), self._serial(now))
+        self._voted.append(self._serial(now))
         # The rounds of this period, and of the next, which authorities with fast clocks may have begun.
         self._voting_rounds: dict[int, VotingRound] = {}
         self._found_without_all_at = now + FOUNDING_TIMEOUT * self._periods.consensus
@@ -120,7 +127,9 @@ class Voting:
 
     def _vote(self, voting_round: VotingRound, now: float) -> None:
         base = self._directory_client.consensus
-        if not self._directory_client.caught_up or voting_round.serial <= max(self._last_vote, base.serial):
+        if not self._directory_client.caught_up:
+            return
+        if voting_round.serial <= base.serial or voting_round.serial in self._voted:
             return
         # With no list we may be founding the network, or have lost our disk. Only the others can say which.
         if not base.serial and not self._directory_client.all_answered and now < self._found_without_all_at:
@@ -128,8 +137,10 @@ class Voting:
         opinion = self._opinion(now)
         if voting_round.serial < self._next_due() and not _urgent(base.records, opinion):
             return
-        voting_round.base, self._last_vote = base, voting_round.serial
-        self._host.remember(MEMORY, voting_round.serial.to_bytes(8))
+        voting_round.base = base
+        voted = [serial for serial in self._voted if serial > base.serial] + [voting_round.serial]
+        self._voted = voted[-MAX_VOTED:]
+        self._host.remember(MEMORY, b"".join(serial.to_bytes(8) for serial in self._voted))
         reveal, commitment = self._randomness(base.serial), commit(self._randomness(voting_round.serial))
         records = limit_changes(base.records, opinion, voting_round.serial)
         body = Vote(records, reveal, commitment, self._successor(), self._advice).encode(base)
