@@ -108,6 +108,49 @@ def test_a_slow_trickle_does_not_hold_up_the_end(monkeypatch):
     world.sim.run_until(lambda: reader.saved_at, 35)
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("trickle", [False, True])
+def test_seeders_that_spoil_the_manifest_and_stall_delay_a_reader_only_briefly(seed, trickle, monkeypatch):
+    world = World(seed, LOSSY)
+    scans = Original.make("scans", [10] * 1500)
+    world.seeder(scans)
+    stallers = []
+    for _ in range(8):
+        forgery = shared_path_of(scans)
+        forgery.manifest = copy.copy(forgery.manifest)
+        forgery.manifest.encoded = bytes(len(forgery.manifest.encoded))
+        stallers.append(add_liar(world, forgery).machine.host)
+    world.settle()
+    cut, offer_news, last_sent = UploadConnection._cut, UploadConnection.offer_news, {}
+
+    def stall(upload, number, parcel):
+        """Sends one wrong chunk, and then either no more or one every two seconds."""
+        if upload._host not in stallers:
+            cut(upload, number, parcel)
+            return
+        due = upload.token not in last_sent or (trickle and world.sim.now > last_sent[upload.token] + 2)
+        if due and number in upload._wanted:
+            last_sent[upload.token] = world.sim.now
+            upload._wanted[number] &= -upload._wanted[number]
+            cut(upload, number, parcel)
+        upload._wanted.pop(number, None)
+
+    def chatter(upload, now):
+        """Keeps a staller's connection from falling silent."""
+        if upload._host not in stallers:
+            offer_news(upload, now)
+            return
+        upload._say_full = upload._news_due = True
+        upload._sender.nudge(now)
+
+    monkeypatch.setattr(UploadConnection, "_cut", stall)
+    monkeypatch.setattr(UploadConnection, "offer_news", chatter)
+    readers = [world.downloader(scans) for _ in range(3)]
+    world.sim.run_until(lambda: all(reader.machine.reported("manifest") for reader in readers), 120)
+    assert any(reader.machine.host.drops["wrong manifest"] for reader in readers)
+
+
 def withhold(liar: User, monkeypatch: pytest.MonkeyPatch, kept_back: Callable[[bytes], bool]) -> None:
     honest = UploadConnection._supply
 

@@ -12,12 +12,13 @@ from lanternfish.manifest import Manifest, ShareUri, verify_head, verify_piece
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
+from lanternfish.swarm.download.manifest_turns import ManifestDeadline, ManifestTurns
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import Picker
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.download.scheduler import Scheduler
 from lanternfish.swarm.download.throttle import Throttle
-from lanternfish.swarm.messages import EVERYTHING, manifest_parts
+from lanternfish.swarm.messages import EVERYTHING, chunk_count, manifest_parts
 from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
 ASSIGN_INTERVAL = 0.1
@@ -25,10 +26,6 @@ REVIEW_INTERVAL = 0.3
 
 # A manifest this small is asked for in every invitation, which saves a round trip.
 SMALL_MANIFEST = 16 * CHUNK
-
-# When a manifest from several seeders is wrong, each in turn is asked for all of it. A turn lasts this long,
-# and doubles whenever it runs out.
-FIRST_TURN = 20.0
 
 
 class Fetch:
@@ -52,8 +49,8 @@ class Fetch:
         self._manifest: Manifest | None = None
         self._manifest_parts: dict[int, PartialPiece] | None = None  # while the manifest is being fetched
         self._heads: dict[int, Callable[[int, bytes, float], None]] = {}  # who wants each, by parcel
-        self._turn = 0.0
-        self._turn_ends = now
+        self._deadline = ManifestDeadline(chunk_count(uri.manifest_size))
+        self._turns: ManifestTurns | None = None  # once a manifest has proved wrong, or is overdue
         self._closed = False
         self._review_at = now
         self.table = RequestTable(Picker(host.random, seeding), throttle, self._size_of)
@@ -132,7 +129,7 @@ class Fetch:
             for peer in peers:
                 peer.surveyed(picker.has_rarities(peer.has))
             self.pool.review(self.table.parcels_left * MAX_PARCEL // CHUNK, now)
-        if self._turn and self._manifest_parts is not None:
+        if self._manifest_parts is not None:
             self._give_turns(now)
         # Every connection brings a small manifest anyway, and more copies would use up its credit in the
         # relays' fair queues.
@@ -188,19 +185,17 @@ class Fetch:
         senders = list(dict.fromkeys(sender for part in parts for sender in part.senders if sender))
         if len(senders) == 1:
             self.pool.ban(senders[0], now)
-        self._turn = self._turn or FIRST_TURN
+        self._turns = self._turns or ManifestTurns()
         self.want_manifest()
         self._give_turns(now)
 
     def _give_turns(self, now: float) -> None:
-        current = self.table.only
-        if current and current.connections and now < self._turn_ends:
-            return
-        if current and current.connections:
-            self._turn *= 2
-        peers = self.pool.peers
-        if others := [peer for peer in peers if peer is not current] or peers:
-            self.table.only = self._host.random.choice(others)
-            self._turn_ends = now + self._turn
-            if self.table.only is not current:
-                self.want_manifest()
+        peers, received = self.pool.peers, self.table.received_chunks
+        if self._turns is None:
+            if not (self._deadline.is_overdue(received, now) and len(peers) > 1):
+                return
+            self._turns = ManifestTurns()
+        holder = self._turns.choose(peers, received, now)
+        if holder and holder is not self.table.only:
+            self.table.only = holder
+            self.want_manifest()
