@@ -60,6 +60,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [web-page](web-page.md) | How is the page built, and a recording played while it downloads? |
 | [library](library.md) | How does the page search, publish and check collections, and what is left out of one? |
 | [other-systems](other-systems.md) | How do the promises hold on Windows and macOS? |
+| [stalling-seeders](stalling-seeders.md) | How long can seeders that spoil or withhold a manifest keep a reader from an honest one? |
 | **At scale** | |
 | [many-machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |
 | [honest-crowds](honest-crowds.md) | How do hundreds of seeders share a topic, and thousands of newcomers a directory? |
