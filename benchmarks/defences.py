@@ -10,26 +10,18 @@ from unittest.mock import patch
 
 from lab.options import new_parser
 from lab.rehearsal import Rehearsal
+from lab.rigs.lanes import mesh
 from lab.rigs.one_relay import without_sides
 from lab.rigs.onion import without_dummy_handshakes
 from lab.workload import Cast, Workload
-from lanternfish.directory.client import PathSelector
+from lanternfish.directory.client import PathSelector, lanes
 from lanternfish.relay import admission, padding
 
 
 @contextmanager
-def without_lasting_middles() -> Iterator[None]:
-    def any_middle(self, others, busy, now):
-        return self._draw(None, others, busy, now)
-
-    with patch.object(PathSelector, "_middle", any_middle):
-        yield
-
-
-@contextmanager
 def without_lasting_guards() -> Iterator[None]:
-    """Every relay of the side that is fit to be a guard is one."""
-    choose, towards, guards = PathSelector.choose, PathSelector.towards, PathSelector.guards
+    """Every relay of the side that is fit to be a guard is one, so there are no lanes either."""
+    guards = PathSelector.guards
 
     def every_guard(self, now):
         guards(self, now)
@@ -43,8 +35,9 @@ def without_lasting_guards() -> Iterator[None]:
         return chosen
 
     with (
-        patch.object(PathSelector, "choose", freely(choose)),
-        patch.object(PathSelector, "towards", freely(towards)),
+        mesh(),
+        patch.object(PathSelector, "choose", freely(PathSelector.choose)),
+        patch.object(PathSelector, "towards", freely(PathSelector.towards)),
     ):
         yield
 
@@ -63,9 +56,10 @@ def without_timing_defences() -> Iterator[None]:
 WITHOUT = {
     "nothing": nullcontext,
     "sides": without_sides,
-    "middles": without_lasting_middles,
+    "lanes": mesh,
     "entries": without_lasting_guards,
     "padding": without_padding,
+    "delay": lambda: patch.object(lanes, "MAX_DELAY", 0),
     "timing": without_timing_defences,
     "rations": lambda: patch.object(admission, "MIN_UPLINK", 1e9),
 }

@@ -32,6 +32,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [rendezvous](rendezvous.md) | How few round trips lead from a link to a channel? |
 | [floods](floods.md) | How does a real seeder stay findable among fakes? |
 | [side-channels](side-channels.md) | How is a guard hidden from a peer who times links and round trips? |
+| [lanes](lanes.md) | Why does a seeder use each guard with one middle, and when are guards drawn again? |
 | **Attacks** | |
 | [cryptography-review](cryptography-review.md) | What did a second reader find in the cryptography? |
 | [keys](keys.md) | What can a recording yield later, and what does a forged cell do? |

@@ -17,6 +17,7 @@ from types import SimpleNamespace
 from experiments.downloader_paths.middles import MIDDLES
 from lab import MBIT
 from lab.options import new_parser
+from lab.rigs.lanes import lasting_middles
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.periods import HOUR, REAL
@@ -39,9 +40,10 @@ class Victim:
         """An hour's paths, with their times. `spy` is one of the seeder's three introduction points."""
         now, paths = hour * HOUR, self.paths
         guards = paths.guards(now)
-        if paths._middles:
+        if middles := lasting_middles(paths, now):
             # A seeder can keep asking until every member has had its turn, so they all count at once.
-            yield from ((hour, (*hops, spy)) for hops in product(guards, paths._middles.members))
+            pairs = zip(guards, middles, strict=True) if paths.lanes_in_use(now) else product(guards, middles)
+            yield from ((hour, (*hops, spy)) for hops in pairs)
             return
         points, held = (
             [spy, *(paths.pick(now, side=None) for _ in range(2))],
@@ -101,7 +103,7 @@ class Orders:
             if path[1] in watched:
                 self._guards.append(path[0])
                 return
-            if self._victim.paths._middles:
+            if lasting_middles(self._victim.paths, hour * HOUR):
                 self._middles.add(path[1])
 
     def _target(self, listed: RelayList) -> Relay:

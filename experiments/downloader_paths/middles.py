@@ -1,14 +1,20 @@
 """Ways for a downloader to choose its middle. Each is a context in which the production code behaves so."""
 
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
+from functools import partial
 from unittest.mock import patch
 
+from lab.rigs.lanes import mesh
+from lanternfish.crypto import derive
 from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector, path_selection, weights
-from lanternfish.directory.client.guard_sample import GuardSample
+from lanternfish.directory.client.lanes import Lanes
+from lanternfish.node.user import UserNode
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous.client.rendezvous_circuit import RendezvousCircuit
+from lanternfish.rendezvous.service.lane_keeper import LaneKeeper
 
 
 @contextmanager
@@ -33,37 +39,34 @@ def no_middle() -> Iterator[None]:
 
 
 @contextmanager
-def lasting_middles() -> Iterator[None]:
-    """Every circuit of a downloader takes its middle from a sample, as a seeder's does."""
-    create = PathSelector.__init__
+def lanes() -> Iterator[None]:
+    """A downloader has lanes as a seeder does, and so needs no padding.
 
-    def with_sample(self, host, directory_client, side):
-        create(self, host, directory_client, side)
-        if self._middles is None:
-            interval = directory_client.periods.new_guard
-            self._middles = GuardSample(
-                host, "middles-download", path_selection.MIDDLES, path_selection.MIDDLE_TERM, interval
-            )
+    Lanes are drawn for each collection, so that two downloads share no middles. This serves one download at a
+    time, which is all that the workloads ask of a user.
+    """
+    get, build = UserNode.get, Circuits.build
 
-    with patch.object(PathSelector, "__init__", with_sample):
-        yield
+    def get_along_lanes(self, uri, destination, now, **options):
+        circuits = self.circuits(Side.DOWNLOAD)
+        name = "lanes-" + derive(self.host.secret("lanes"), uri.info_hash, 8).hex()
+        circuits.paths._lanes = Lanes(self.host, name, self.directory_client.periods)
+        circuits.paths._review_at = -math.inf
+        LaneKeeper(self.host, circuits).start(now)
+        return get(self, uri, destination, now, **options)
 
+    def build_unpadded(self, *arguments, **options):
+        return build(self, *arguments, **options | {"padded": False})
 
-@contextmanager
-def padded_lasting_middles() -> Iterator[None]:
-    """Known middles make every round trip a measurement of the guards, so all circuits need padding."""
-    build = Circuits.build
-
-    def padded(self, *arguments, **options):
-        return build(self, *arguments, **options | {"padded": True})
-
-    with lasting_middles(), patch.object(Circuits, "build", padded):
+    with patch.object(UserNode, "get", get_along_lanes), patch.object(Circuits, "build", build_unpadded):
         yield
 
 
 MIDDLES = {
     "fresh": nullcontext,
     "none": no_middle,
-    "lasting": lasting_middles,
-    "lasting-padded": padded_lasting_middles,
+    "lasting": partial(mesh, Side.DOWNLOAD, padded=False),
+    # Known middles make every round trip a measurement of the guards, so all circuits need padding.
+    "lasting-padded": partial(mesh, Side.DOWNLOAD),
+    "lanes": lanes,
 }

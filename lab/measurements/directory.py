@@ -96,7 +96,7 @@ def filling() -> None:
         for _ in range(12):
             path = downloader.choose(0, busy=ours)
             ours.update(relay.id for relay in path)
-            theirs.update(relay.id for relay in seeder.towards(path[-1], 0, theirs)[:2])
+            theirs.update(relay.id for relay in seeder.choose(0, busy=theirs)[:2])
         load += ours + theirs
     even = load.total() / sum(relay.capacity for relay in relays)
     for name, part in ("all", relays), ("slowest third", relays[:40]), ("fastest tenth", relays[-12:]):

@@ -71,6 +71,7 @@ class BareRelay:
 @dataclass
 class NotedPaths:
     side: Side = Side.DOWNLOAD
+    lane_delay: float | None = None
     in_use: list[Relay] = field(default_factory=list)
     shunned: list[Relay] = field(default_factory=list)
     lost_guards: list[Relay] = field(default_factory=list)
@@ -78,6 +79,9 @@ class NotedPaths:
 
     def guards(self, now: float) -> list[Relay]:
         return self.in_use
+
+    def delay(self, path: Sequence[Relay]) -> float | None:
+        return self.lane_delay
 
     def failed(self, relay: Relay, now: float) -> None:
         self.shunned.append(relay)
@@ -101,14 +105,22 @@ class NotedPaths:
 class Attempt:
     """A circuit, and all that came of it."""
 
-    def __init__(self, circuits: Circuits, path: Sequence[Relay], request: bytes, now: float) -> None:
+    def __init__(
+        self, circuits: Circuits, path: Sequence[Relay], request: bytes, now: float, padded: bool = False
+    ) -> None:
         self.reply: bytes | None = None
         self.why: Closed | None = None
         self.cells: list[bytes] = []
         self.took: float | None = None  # until it first opened or closed
         self._started = now
         self.circuit: Circuit = circuits.build(
-            path, request, now, on_open=self._opened, on_cell=self._heard, on_close=self._closed
+            path,
+            request,
+            now,
+            on_open=self._opened,
+            on_cell=self._heard,
+            on_close=self._closed,
+            padded=padded,
         )
 
     def _opened(self, reply: bytes, now: float) -> None:
@@ -143,6 +155,7 @@ class Bed:
             self.relays.append(Relay(identity.public, machine.address, Side.DOWNLOAD, int(upload)))
         self.directory_client.current = RelayList(1, self.relays)
         self.user = self.add_user("user")
+        self.padded = False  # whether new circuits ask their guards for padding
 
     @property
     def held(self) -> list[int]:
@@ -152,7 +165,9 @@ class Bed:
         return self.sim.machine(name, nat=True).start(BareUser)
 
     def begin(self, request=ECHO, path=(0, 1, 2), user: BareUser | None = None) -> Attempt:
-        return Attempt((user or self.user).circuits, [self.relays[n] for n in path], request, self.sim.now)
+        return Attempt(
+            (user or self.user).circuits, [self.relays[n] for n in path], request, self.sim.now, self.padded
+        )
 
     def build(self, request=ECHO, path=(0, 1, 2), user: BareUser | None = None) -> Attempt:
         attempt = self.begin(request, path, user)

@@ -13,6 +13,7 @@ from random import Random
 from types import SimpleNamespace
 
 from lab import MBIT
+from lab.rigs.lanes import lasting_middles
 from lab.rigs.recording import Auditor
 from lab.rigs.rendezvous import Downloader, Seeder
 from lab.simulator import Machine
@@ -83,9 +84,7 @@ def seconds_once_a_middle(seed: int) -> float:
         offer = seeder.offer()
         world.sim.run_until(lambda: seeder.findable)
         paths = seeder.circuits.paths
-        middle = world.sim.random.choice(
-            [relay for relay in paths._middles.members if relay not in paths.guards(world.sim.now)]
-        )
+        middle = world.sim.random.choice(lasting_middles(paths, world.sim.now))
         for relay in world.relays:
             auditor.recruit(relay)
         stalker = Stalker(world, middle)
@@ -119,8 +118,7 @@ def days_to_become_a_middle(attacker_mbit: float, churn: float, days: int, seed:
         honest = [relay() if random.random() > (1 - churn) ** step else each for each in honest]
         directory_client.current = RelayList(hour, [attacker, *honest])
         for paths in list(seeders):
-            paths.guards(hour * HOUR)
-            if attacker in paths._middles.members:
+            if attacker in lasting_middles(paths, hour * HOUR):
                 seeders.remove(paths)
                 found.append(hour / 24)
     return found + [math.inf] * len(seeders)

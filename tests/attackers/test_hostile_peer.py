@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from lab.rigs.lanes import lasting_middles
 from lab.rigs.recording import Auditor
 from lab.rigs.rendezvous import URI, Downloader, Seeder
 from lab.weather import ROUGH_WITHOUT_JITTER
@@ -60,7 +61,7 @@ def test_breaking_connections_shows_a_hidden_seeder_s_middles_and_nothing_more(s
     scene.watch(seeder)
     Stalker(scene.world, scene.outsider()).pester(offer.descriptor, 80)
     trails = scene.check(Request.JOIN, 60)
-    assert len({trail.relays[1] for trail in trails}) <= 8
+    assert len({(trail.relays[0], trail.relays[1]) for trail in trails}) == 3
 
 
 def test_a_seeder_goes_to_its_own_guard_or_middle_as_to_any_other_rendezvous_point(scene):
@@ -69,11 +70,14 @@ def test_a_seeder_goes_to_its_own_guard_or_middle_as_to_any_other_rendezvous_poi
     scene.watch(seeder)
     stalker = Stalker(scene.world, scene.outsider())
     scene.sim.run(2)
-    for stalker.rendezvous_point in [*scene.guards, *seeder.circuits.paths._middles.members]:
+    for stalker.rendezvous_point in [
+        *scene.guards,
+        *lasting_middles(seeder.circuits.paths, scene.sim.now),
+    ] * 2:
         stalker.meet(offer.descriptor)
         scene.sim.run(0.1)
-    scene.sim.run_until(lambda: len(stalker.connections) == 11, 10)
-    scene.check(Request.JOIN, 11)
+    scene.sim.run_until(lambda: len(stalker.connections) == 12, 10)
+    scene.check(Request.JOIN, 12)
 
 
 def test_crowding_a_rendezvous_point_does_not_show_whether_it_is_the_seeder_s_guard(scene):

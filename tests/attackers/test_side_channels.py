@@ -5,6 +5,9 @@ import pytest
 from lanternfish.directory import Side
 from tests.attackers.side_channels import (
     load_reports,
+    long_links,
+    loss_rates,
+    lost_handshakes,
     rations,
     replayed_create,
     ring_round_trips,
@@ -12,6 +15,7 @@ from tests.attackers.side_channels import (
     same_seeder,
     seeding_daemon,
     slow_handshakes,
+    stray_cells,
     warm_links,
 )
 from tests.attackers.side_channels.both_addresses import shares
@@ -43,7 +47,16 @@ def test_guards_are_found_only_without_the_fix(attack, side, relays, seconds):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("attack", "seconds"), [(rations, 240), (slow_handshakes, 600)], ids=["rations", "slow_handshakes"]
+    ("attack", "seconds"),
+    [
+        (rations, 240),
+        (slow_handshakes, 600),
+        (long_links, 200),
+        (lost_handshakes, 600),
+        (loss_rates, 200),
+        (stray_cells, 200),
+    ],
+    ids=lambda value: getattr(value, "__name__", str(value)).rpartition(".")[2],
 )
 def test_an_adapted_attack_finds_a_guard_only_without_its_fix(attack, seconds):
     def hits(fixed: bool) -> int:

@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 from lanternfish.directory import Side
 from lanternfish.directory.authority.voting import Voting
-from lanternfish.directory.client import PathSelector, path_selection
+from lanternfish.directory.client import PathSelector, guard_sample
 from lanternfish.directory.client.guards import Guards
 from lanternfish.directory.consensus import Subject
 from lanternfish.link import uplink
@@ -114,7 +114,7 @@ def enters_on_the_wrong_side() -> Patch:
 
 def keeps_no_guards() -> Patch:
     stack = contextlib.ExitStack()
-    stack.enter_context(patch.object(path_selection, "GUARDS", 99))
+    stack.enter_context(patch.object(guard_sample, "GUARDS", 99))
     stack.enter_context(patch.object(Guards, "in_use", lambda guards, now: guards._members))
     return stack
 

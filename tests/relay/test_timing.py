@@ -6,15 +6,15 @@ import pytest
 
 from lab import Weather
 from lab.rigs.onion import ECHO, SAY, Bed
-from lanternfish.directory import Side
 from lanternfish.link.outgoing import DummyLink
+from lanternfish.onion import lane_delay
 from lanternfish.relay import next_hops, padding
 
 
-def bed_with(guard_to_middle: float, side: Side = Side.DOWNLOAD) -> Bed:
+def bed_with(guard_to_middle: float, padded: bool = False) -> Bed:
     bed = Bed()
     bed.sim.connect(bed.machines[0], bed.machines[1], Weather(rtt=guard_to_middle))
-    bed.user.paths.side = side
+    bed.padded = padded
     return bed
 
 
@@ -37,6 +37,66 @@ def test_a_users_handshake_lapses_before_its_link_could():
     assert bed.build().took == pytest.approx(again + 0.2, abs=0.011)
 
 
+def test_a_users_handshake_lasts_while_the_user_keeps_coming():
+    bed = Bed()
+    bed.build(path=(0, 1, 2))
+    for _ in range(3):
+        bed.sim.run(next_hops.HANDSHAKE_LASTS / 2)
+        handshakes = list(bed.machines[0].node.circuit_table._next_hops._handshakes.values())
+        bed.build()
+        assert list(bed.machines[0].node.circuit_table._next_hops._handshakes.values()) == handshakes
+
+
+def test_a_lanes_delay_is_added_half_each_way_and_counted_in_its_round_trip():
+    def times(delay: float) -> list[float]:
+        bed = Bed()
+        bed.user.paths.lane_delay = delay
+        bed.build()
+        attempt = bed.build()
+        attempt.circuit.send(SAY, b"there", bed.sim.now)
+        there = bed.sim.run_until(lambda: bed.machines[2].node.heard, step=0.001)
+        back = bed.sim.run_until(lambda: attempt.cells, step=0.001)
+        return [attempt.took, attempt.circuit.rtt, there, back]
+
+    added = [slow - quick for slow, quick in zip(times(0.2), times(0), strict=True)]
+    assert added == pytest.approx([0.2, 0.2, 0.1, 0.1], abs=0.011)
+
+
+def test_a_flood_of_a_lane_loses_cells_and_lets_none_go_early(monkeypatch):
+    monkeypatch.setattr(lane_delay, "MAX_DELAYED_CELLS", 10)
+    bed = Bed()
+    bed.user.paths.lane_delay = 2
+    attempt = bed.build()
+    bed.sim.run(3)
+    for number in range(50):
+        attempt.circuit.send(SAY, b"%d" % number, bed.sim.now)
+    bed.sim.run(1)
+    assert not bed.machines[2].node.heard
+    bed.sim.run(1)
+    assert len(bed.machines[2].node.heard) == 10
+
+
+@pytest.mark.parametrize("forgetful", ["guard", "seeder"])
+def test_a_stray_cell_from_the_last_hop_gets_no_answer_that_could_be_timed(forgetful):
+    bed = Bed()
+    bed.user.paths.lane_delay = 0.1
+    attempt = bed.build()
+    bed.sim.run(1)
+    machine = bed.machines[0] if forgetful == "guard" else bed.sim.machines["user"]
+    machine.cut()  # so that its DESTROYs are lost
+    if forgetful == "guard":
+        (hop,) = machine.node.circuit_table._admission.hops
+        hop.destroy(bed.sim.now)
+    else:
+        attempt.circuit.close(bed.sim.now)
+    bed.sim.run(0.5)
+    machine.heal()
+    (last,) = bed.machines[2].node.circuit_table._admission.hops
+    last.end.send(SAY, b"anyone?", bed.sim.now)
+    bed.sim.run(2)
+    assert not last.closed
+
+
 def test_a_dummy_handshake_leaves_no_link_at_either_end():
     bed = Bed()
     bed.build()
@@ -46,9 +106,9 @@ def test_a_dummy_handshake_leaves_no_link_at_either_end():
     assert not bed.machines[0].host.drops["unknown link"]
 
 
-def test_a_seeders_circuit_takes_as_long_whatever_its_guards_distance_from_the_middle():
+def test_a_padded_circuit_takes_as_long_whatever_its_guards_distance_from_the_middle():
     def times(guard_to_middle: float) -> list[float]:
-        bed = bed_with(guard_to_middle, Side.SEED)
+        bed = bed_with(guard_to_middle, padded=True)
         first, second = bed.build(), bed.build()
         second.circuit.send(SAY, b"there", bed.sim.now)
         there = bed.sim.run_until(lambda: bed.machines[2].node.heard, step=0.001)
@@ -60,7 +120,7 @@ def test_a_seeders_circuit_takes_as_long_whatever_its_guards_distance_from_the_m
 
 def test_a_middle_that_asks_for_cookies_does_not_shorten_the_padding(monkeypatch):
     def round_trip(guard_to_middle: float) -> float:
-        bed = bed_with(guard_to_middle, Side.SEED)
+        bed = bed_with(guard_to_middle, padded=True)
         monkeypatch.setattr(bed.machines[1].node.links._gate, "_admits_unproven", lambda *_: False)
         bed.build()
         return bed.build().took
@@ -76,7 +136,7 @@ def test_other_circuits_are_not_padded():
 
 def test_a_full_delay_line_lets_cells_go_early_and_loses_none(monkeypatch):
     monkeypatch.setattr(padding, "MAX_DELAYED_CELLS", 10)
-    bed = bed_with(0.02, Side.SEED)
+    bed = bed_with(0.02, padded=True)
     attempt, held = bed.build(ECHO), []
     bed.sim.taps.append(lambda *_: held.append(len(bed.machines[0].node.circuit_table._delay_line)))
     for number in range(50):

@@ -26,6 +26,7 @@ class Periods:
     scan: float  # between the scanner's trials of one relay
     measure_budget: float  # bytes a second that an authority spends on trains
     new_guard: float  # between a user's draws of new guards
+    absence: float  # for which a user waits for a delisted guard or middle, before it draws another
     demand: float  # the period over which a ring relay counts downloads
     large_network: int  # with more relays than this, lists and routine messages slow down in proportion
 
@@ -50,6 +51,7 @@ REAL = Periods(
     scan=6 * HOUR,
     measure_budget=400_000,
     new_guard=2 * HOUR,
+    absence=DAY,
     demand=4 * HOUR,
     large_network=5000,
 )
@@ -70,6 +72,7 @@ TESTING = Periods(
     scan=3 * HOUR,
     measure_budget=4_000_000,
     new_guard=30,
+    absence=MINUTE,
     demand=15,
     large_network=300,
 )

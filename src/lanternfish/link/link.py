@@ -7,7 +7,7 @@ from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.link.cell import CIRCUIT_KINDS, CIRCUIT_MASK, KIND_SHIFT, Kind
-from lanternfish.link.uplink import FlowQueue, Held, Uplink
+from lanternfish.link.uplink import FlowQueue, Held, Transmitter, Uplink
 from lanternfish.wire import Address, Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
 
@@ -69,8 +69,9 @@ class Link(ABC):
     def messages_waiting(self) -> int:
         return self._common_flow_queue.waiting if self._common_flow_queue else 0
 
-    def flow_queue(self, circuit_id: int) -> FlowQueue:
-        return FlowQueue(self._uplink, self, circuit_id)
+    def flow_queue(self, circuit_id: int, through: Transmitter | None = None) -> FlowQueue:
+        """A circuit's queue in the uplink. `through` stands between that queue and this link."""
+        return FlowQueue(self._uplink, through or self, circuit_id)
 
     def send(self, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
         """Sends a cell that has no flow queue of its own, such as a refusal.

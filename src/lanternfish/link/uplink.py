@@ -49,7 +49,8 @@ Held = tuple[Kind, bytes, int]  # what `FlowQueue.push` was given
 class Transmitter(Protocol):
     """What a flow queue needs of its link."""
 
-    is_open: bool
+    @property
+    def is_open(self) -> bool: ...
 
     def transmit(self, head: int, body: bytes, now: float) -> None: ...
 

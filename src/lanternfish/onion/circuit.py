@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from enum import Enum
+from functools import partial
 from typing import Protocol
 
 from lanternfish.crypto import Opener, Sealer
@@ -9,8 +10,9 @@ from lanternfish.directory import Relay
 from lanternfish.host import Host, ignore
 from lanternfish.link import DATA, Kind, Link
 from lanternfish.onion.handshake import Progress, Proposal, Report, Verdict
+from lanternfish.onion.lane_delay import DelayedLink
 from lanternfish.onion.layers import CARRY, KEEPALIVE, PING, PONG, core, layer_size
-from lanternfish.onion.outbound import OutboundCircuit
+from lanternfish.onion.outbound import OutboundCircuit, destroy_copies
 
 # A CREATE and its answer cross six lossy links. Waiting out a round trip to learn of a loss would double
 # the build, so copies are sent before any could be missed. journal/circuit-building.md has the figures.
@@ -72,6 +74,7 @@ class Circuit:
         *,
         padded: bool = False,
         sparingly: bool = False,
+        lane: DelayedLink | None = None,
     ) -> None:
         self.path = tuple(path)
         self.is_open = self.has_opened = False
@@ -97,8 +100,12 @@ class Circuit:
         self._pinged_at = now
 
         self._link = link
-        self._id = OutboundCircuit(self._receive, self._lose_link).attach(link, host.random)
-        self._flow_queue = link.flow_queue(self._id)
+        self._lane_delay = lane.delay if lane else 0.0
+        outbound = OutboundCircuit(
+            partial(lane.receive, self._receive) if lane else self._receive, self._lose_link
+        )
+        self._id = outbound.attach(link, host.random, silent=lane is not None)
+        self._flow_queue = link.flow_queue(self._id, through=lane)
         self._flow_queue.push(Kind.CREATE, self._proposal.create, now)
         self._repeat_every = SPARING_REPEAT_EVERY if sparingly else REPEAT_EVERY
         self._timer = host.timer(self._expire, now + (self._repeat_every if sparingly else SECOND_COPY_AFTER))
@@ -192,7 +199,8 @@ class Circuit:
         self._sealers = [Sealer(report.keys.send) for report in reversed(reports)]
         self._openers = [Opener(report.keys.receive) for report in reports]
         # The build's own time includes link handshakes and repeats, so it is only a cap on the hops' reports.
-        self.rtt = min(self._link.rtt + sum(report.rtt for report in reports), now - self._started_at)
+        reported = self._link.rtt + self._lane_delay + sum(report.rtt for report in reports)
+        self.rtt = min(reported, now - self._started_at)
         self.is_open = self.has_opened = True
         self._heard_at = self._sent_at = now
         self._flow_queue.source = self._pull
@@ -272,7 +280,8 @@ class Circuit:
         self._timer.cancel()
         self._link.circuits.pop(self._id, None)
         if why is not Closed.DESTROYED:
-            self._flow_queue.push(Kind.DESTROY, b"", now)
+            for _ in range(destroy_copies(self._id)):
+                self._flow_queue.push(Kind.DESTROY, b"", now)
         self._flow_queue.close()
         on_close = self.on_close
         self._proposal = self._on_confirmed = self.source = self._flow_queue.source = None

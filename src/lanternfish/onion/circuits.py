@@ -5,9 +5,10 @@ from collections.abc import Callable, Sequence
 
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import PathSelector
-from lanternfish.host import Host
-from lanternfish.link import Links
+from lanternfish.host import Host, trim
+from lanternfish.link import Link, Links
 from lanternfish.onion.circuit import Circuit, Closed
+from lanternfish.onion.lane_delay import DelayedLink
 from lanternfish.onion.retry_budget import RetryBudget
 from lanternfish.onion.seed_guards import SeedGuards
 from lanternfish.onion.unknown_circuits import UnknownCircuits
@@ -20,6 +21,8 @@ CUT = (Closed.DESTROYED, Closed.SILENT, Closed.FORGED)  # how a guard can end a 
 # others late, and those would then be replaced too.
 MAX_BACKLOG = 0.25
 
+MAX_DELAYED_LINKS = 6  # then the least recently used is left to the circuits that it still has
+
 
 class Circuits:
     def __init__(
@@ -30,6 +33,7 @@ class Circuits:
         self.busy: Counter[bytes] = Counter()  # open or building circuits through each relay, by id
         self.budget = RetryBudget()
         self._host = host
+        self._delayed_links: dict[bytes, DelayedLink] = {}  # by guard id
         self.links = links
         links.on_stray = UnknownCircuits(links).disown
 
@@ -50,10 +54,9 @@ class Circuits:
     ) -> Circuit:
         """Builds a circuit. The request's first byte names a service, whose reply goes to `on_open`.
 
-        `padded` is for a last hop that a stranger chose, and hides the guard from its timing. A seeder's
-        circuits are always padded, because it keeps its middles for days.
+        `padded` is for a downloader's last hop that a stranger chose, and hides the guard from its timing. A
+        seeder has lanes for that instead.
         """
-        padded = padded or self.paths.side is Side.SEED
         link = self.links.connect(path[0].address, path[0].key, now)
         sparingly = self.budget.strained(now)
         circuit = Circuit(
@@ -68,6 +71,7 @@ class Circuits:
             on_close,
             padded=padded,
             sparingly=sparingly,
+            lane=self._delayed(link, path),
         )
         self.budget.spend(now)
         self.busy.update(relay.id for relay in self._counted(path))
@@ -102,6 +106,18 @@ class Circuits:
         for relay in self._counted(circuit.path):
             if relay in circuit.suspects(now):
                 self.paths.doubt(relay, now)
+
+    def _delayed(self, link: Link, path: Sequence[Relay]) -> DelayedLink | None:
+        """What adds the secret delay to the circuits of this path's lane, if it has one."""
+        delay = self.paths.delay(path)
+        if delay is None:
+            return None
+        delayed = self._delayed_links.pop(path[0].id, None)
+        if delayed is None or delayed.link is not link or delayed.delay != delay:
+            delayed = DelayedLink(self._host, link, delay)
+        self._delayed_links[path[0].id] = delayed
+        trim(self._delayed_links, MAX_DELAYED_LINKS)
+        return delayed
 
     def _charge(self, circuit: Circuit, why: Closed, now: float) -> None:
         """Charges a failed build to the retry budget.

@@ -1,9 +1,11 @@
 """Answers to cells for circuits that do not exist here.
 
-DESTROY is sent once and may be lost. Whoever missed it goes on sending, and is told again.
+DESTROY may be lost. Whoever missed it goes on sending, and is told again, unless the circuit was a silent
+one.
 """
 
 from lanternfish.link import Kind, Link, Links
+from lanternfish.onion.outbound import SILENT
 from lanternfish.wire import sizes
 
 # A closed circuit may have hundreds of cells on their way, and junk has no end, so answers are rate-limited.
@@ -20,7 +22,7 @@ class UnknownCircuits:
         self._answered: dict[Link, list[int]] = {}
 
     def disown(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
-        if kind is not Kind.DESTROY:
+        if kind is not Kind.DESTROY and not (link.outgoing and circuit_id & SILENT):
             self.answer(link, circuit_id, Kind.DESTROY, b"", now)
 
     def answer(self, link: Link, circuit_id: int, kind: Kind, body: bytes, now: float) -> None:

@@ -1,8 +1,8 @@
 """Forwards cells at a guard or a middle, once it has extended the circuit to the next relay."""
 
 from lanternfish.link import DATA, FlowQueue, Kind, Link
-from lanternfish.onion.handshake import Progress, Proposed, Verdict
-from lanternfish.onion.outbound import OutboundCircuit
+from lanternfish.onion.handshake import DEEPEST, Progress, Proposed, Verdict
+from lanternfish.onion.outbound import OutboundCircuit, destroy_copies
 from lanternfish.relay.hop import Hop, Table
 from lanternfish.relay.next_hops import Handshake
 from lanternfish.wire import sizes
@@ -33,9 +33,9 @@ class Transit(Hop):
 
     def extend(self, next_link: Link, handshake: Handshake, now: float) -> None:
         self._next_link, self._handshake = next_link, handshake
-        self._next_id = OutboundCircuit(self._backward, self._lose_next).attach(
-            next_link, self._table.host.random
-        )
+        is_guard = self._proposed is not None and self._proposed.depth == DEEPEST
+        outbound = OutboundCircuit(self._backward, self._lose_next)
+        self._next_id = outbound.attach(next_link, self._table.host.random, silent=is_guard)
         self._next_flow_queue = next_link.flow_queue(self._next_id)
         if handshake.rtt is None:
             handshake.waiting += (self._proceed,)
@@ -108,5 +108,6 @@ class Transit(Hop):
         if flow_queue is not None:
             self._next_link.circuits.pop(self._next_id, None)
             if tell_next and self._extending:
-                flow_queue.push(Kind.DESTROY, b"", now)
+                for _ in range(destroy_copies(self._next_id)):
+                    flow_queue.push(Kind.DESTROY, b"", now)
             flow_queue.close()

@@ -15,6 +15,7 @@ from tests.attackers.side_channels.rig import BEST, Cities, Setting
 
 ATTACKS = ["warm_links", "round_trips", "load_reports", "ring_round_trips"]
 ATTACKS += ["rations", "spare_handshakes", "slow_handshakes", "lost_handshakes", "long_links"]  # on seeders
+ATTACKS += ["loss_rates", "stray_cells"]
 
 
 @click.command(context_settings={"show_default": True})
@@ -31,13 +32,15 @@ def main(name, seeds, relays, seconds, downloader, without_fix, cities, jobs) ->
     settings = [
         Setting(seed, relays, seconds, side, not without_fix, weather) for seed in range(1, seeds + 1)
     ]
-    hits, chance, places = 0, 0.0, []
-    with ProcessPoolExecutor(jobs) as pool:
+    hits, wins, chance, places = 0, 0, 0.0, []
+    with ProcessPoolExecutor(jobs, max_tasks_per_child=1) as pool:
         attack = importlib.import_module(f"{__package__}.{name}").attack
         for seed, result in enumerate(pool.map(attack, settings), 1):
             click.echo(f"seed {seed}: the true guards rank {result.ranks} of {result.candidates}")
             hits, chance = hits + result.hits, chance + result.chance
+            wins += result.hits > 0
             places += [(rank - 0.5) / result.candidates for rank in result.ranks]
+    click.echo(f"runs with a true guard among the best {BEST}: {wins} of {seeds}")
     click.echo(f"their mean place is {statistics.mean(places):.2f}, where 0 is first and chance gives 0.5")
     click.echo(
         f"true guards among the best {BEST}: {hits}, {hits / chance:.1f} times the {chance:.1f} of chance"

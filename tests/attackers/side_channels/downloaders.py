@@ -12,6 +12,7 @@ from unittest.mock import patch
 
 from lab import MBIT
 from lab.options import new_parser
+from lab.rigs.lanes import lasting_middles
 from lab.rigs.rendezvous import Downloader, Seeder, uri_for
 from lab.weather import ROUGH
 from lab.world import Original, World
@@ -99,11 +100,11 @@ def round_trips(seed: int) -> str:
             )
             net.sim.run(6)
         rtt = partial(distance, net, setting)
-        if sample := victim.circuits.paths._middles:
+        if middles := lasting_middles(victim.circuits.paths, net.sim.now):
             # It cannot tell which middle a connection crosses, so it tries each. The wrong ones scatter.
             beyond = {
                 middle: [time - rtt(middle, point) for point, times in beyond.items() for time in times]
-                for middle in sample.members
+                for middle in middles
             }
         result = net.rank(victim, Side.DOWNLOAD, partial(agreement, beyond, rtt))
         return f"{result.hits} named; the true guards rank {result.ranks} of {result.candidates}"

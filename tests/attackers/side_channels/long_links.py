@@ -1,11 +1,17 @@
-"""The attack by round trips, where some links are longer than the 300 ms to which guards pad them."""
+"""The attack by round trips, where some links are longer than the 300 ms to which guards pad them.
+
+Without the fix, the victim has a padded mesh of middles. With it, the attacker knows that lanes are not
+padded.
+"""
 
 import math
 from collections import Counter
 from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import replace
 
-from lanternfish.directory import Relay
+from lab.rigs.lanes import mesh
+from lanternfish.directory import Relay, Side
 from lanternfish.relay.padding import PADDED_RTT
 from tests.attackers.side_channels.rig import Hunt, Net, Result, Setting, running
 from tests.attackers.side_channels.round_trips import SAMPLES, WINDOW
@@ -15,10 +21,11 @@ ROUND_TRIPS = 0.08, 0.4  # so three links in ten are too long
 
 def attack(setting: Setting) -> Result:
     setting = replace(setting, weather=replace(setting.weather, rtt=ROUND_TRIPS))
-    with running(setting) as net:
+    with nullcontext() if setting.fixed else mesh(), running(setting) as net:
         hunt = Hunt(net, setting.side)
         hunt.provoke(SAMPLES, gap=setting.seconds / SAMPLES)
-        return rank(net, hunt, setting, lambda rtt: max(rtt, PADDED_RTT))
+        floor = 0 if setting.fixed and setting.side is Side.SEED else PADDED_RTT
+        return rank(net, hunt, setting, lambda rtt: max(rtt, floor))
 
 
 def rank(net: Net, hunt: Hunt, setting: Setting, padded: Callable[[float], float]) -> Result:

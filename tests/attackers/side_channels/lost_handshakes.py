@@ -1,8 +1,12 @@
 """As `slow_handshakes`, with more HELLOs than the middles send cookies for, so that guards repeat theirs.
 
-A guard cannot tell a repeated handshake from a link that needs no padding.
+A guard cannot tell a repeated handshake from a link that needs no padding. Without the fix, the seeder has a
+padded mesh of middles.
 """
 
+from contextlib import nullcontext
+
+from lab.rigs.lanes import mesh
 from lanternfish.link import WIRE_BYTES
 from tests.attackers.side_channels.long_links import rank
 from tests.attackers.side_channels.rig import Result, Setting, running
@@ -12,6 +16,6 @@ FLOOD = 0.6  # of each middle's uplink, and so 15% of its downlink
 
 
 def attack(setting: Setting) -> Result:
-    with running(setting) as net:
+    with nullcontext() if setting.fixed else mesh(), running(setting) as net:
         hunt = time_after_floods(net, setting, lambda middle: FLOOD * middle.capacity / WIRE_BYTES)
         return rank(net, hunt, setting, lambda rtt: rtt)

@@ -4,6 +4,9 @@ Without the fix, a relay divides that ration among all its active neighbours. So
 to the middle through each of many relays, after which a single circuit uses up a neighbour's part for many
 seconds. Then it makes the seeder build, and tries the middle through every candidate. Those that are refused
 have just been there. Other users cross the middle too, so it takes a few rounds.
+
+The seeder here has a mesh of middles in place of lanes. A lane's middle is faster, which only makes the
+attack cost more.
 """
 
 import math
@@ -13,6 +16,7 @@ from dataclasses import replace
 from functools import partial
 from unittest.mock import patch
 
+from lab.rigs.lanes import mesh
 from lanternfish.directory import Relay, Side
 from lanternfish.host import ignore
 from lanternfish.link import WIRE_BYTES
@@ -30,7 +34,7 @@ def attack(setting: Setting) -> Result:
     divided = patch.multiple(
         admission, RELAY=replace(admission.RELAY, most_parts=math.inf), ALL_RELAYS_PER_CELL=1e6
     )
-    with nullcontext() if setting.fixed else divided, running(setting) as net:
+    with nullcontext() if setting.fixed else divided, mesh(), running(setting) as net:
         sim, hunt, prober, others = net.sim, Hunt(net, Side.SEED), Prober(net), Prober(net)
         end, candidates, refused = sim.now + setting.seconds, net.candidates(Side.SEED), Counter[Relay]()
         hunt.provoke(MEETINGS, gap=0.05)

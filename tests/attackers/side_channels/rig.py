@@ -14,6 +14,7 @@ from lab import MBIT, Simulator, Weather
 from lab.internet import Route
 from lab.memory_disk import MemoryDisk
 from lab.rigs.directory import NETWORK
+from lab.rigs.lanes import lasting_middles
 from lab.rigs.rendezvous import Actor, Downloader, Seeder
 from lab.simulator import UNIX_TIME_AT_START, Machine
 from lab.weather import ROUGH
@@ -131,7 +132,7 @@ class Spy:
 
     def __init__(self, net: Net, victim: Actor, side: Side) -> None:
         paths = victim.node.circuits(side).paths
-        theirs = paths.guards(net.sim.now) + (paths._middles.members if side is Side.SEED else [])
+        theirs = paths.guards(net.sim.now) + lasting_middles(paths, net.sim.now)
         self.relay = min((r for r in net.machines if r not in theirs), key=lambda relay: relay.capacity)
         self.round_trips: defaultdict[Relay, list[float]] = defaultdict(list)  # by middle
         self.host = net.machines[self.relay].host

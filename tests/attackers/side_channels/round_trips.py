@@ -5,11 +5,12 @@ leaves the same remainder at every middle, but only for a true guard. The attack
 trips between all relays, since it could measure them.
 """
 
-from collections.abc import Callable
-from contextlib import nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from unittest.mock import patch
 
+from lab.rigs.lanes import mesh
 from lanternfish.directory import Relay
 from lanternfish.relay import padding
 from tests.attackers.side_channels.rig import Hunt, Net, Result, Setting, running
@@ -18,8 +19,15 @@ SAMPLES = 400
 WINDOW = 0.012  # about the jitter of six links
 
 
+@contextmanager
+def _undefended() -> Iterator[None]:
+    """Seeders have no lanes, and guards do not pad."""
+    with mesh(), patch.object(padding, "PADDED_RTT", 0):
+        yield
+
+
 def attack(setting: Setting) -> Result:
-    with running(setting) as net, nullcontext() if setting.fixed else patch.object(padding, "PADDED_RTT", 0):
+    with nullcontext() if setting.fixed else _undefended(), running(setting) as net:
         hunt = Hunt(net, setting.side)
         hunt.provoke(SAMPLES, gap=setting.seconds / SAMPLES)
         rtt = partial(distance, net, setting)

@@ -2,13 +2,15 @@
 
 A trickle of HELLOs makes each middle ask for cookies, so that a handshake takes two round trips. Without the
 fix, a guard takes that for the link's round trip and pads too little, for the next four minutes. The fix does
-not help against `lost_handshakes`.
+not help against `lost_handshakes`. Only downloaders rely on padding now, so the victim here is a seeder with
+a padded mesh in place of its lanes.
 """
 
 from collections.abc import Callable
 from contextlib import nullcontext
 from unittest.mock import patch
 
+from lab.rigs.lanes import mesh
 from lanternfish.directory import Relay, Side
 from lanternfish.link import WIRE_BYTES, handshake
 from lanternfish.link.gate import COOKIE_FRACTION
@@ -26,7 +28,7 @@ NOWHERE = "198.51.100.1", 7000
 
 def attack(setting: Setting) -> Result:
     whole_handshake = patch.object(OutgoingLink, "_note_answer", _only_replies)
-    with running(setting) as net, nullcontext() if setting.fixed else whole_handshake:
+    with mesh(), running(setting) as net, nullcontext() if setting.fixed else whole_handshake:
         hunt = time_after_floods(net, setting, _trickle)
         return rank(net, hunt, setting, lambda rtt: max(rtt, PADDED_RTT - rtt))
 

@@ -5,9 +5,11 @@ Its own probes open the links, so it waits for them to close between rounds.
 """
 
 from collections import Counter
-from contextlib import nullcontext
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from random import Random
 
+from lab.rigs.lanes import mesh
 from lab.rigs.onion import without_dummy_handshakes
 from lanternfish.directory import Relay, Side
 from lanternfish.link.outgoing import IDLE_TIMEOUT, KEEPALIVE_INTERVAL
@@ -20,8 +22,15 @@ NO_SLOWER = 0.04  # half of the shortest round trip
 CANDIDATES_PER_S = 25
 
 
+@contextmanager
+def _undefended() -> Iterator[None]:
+    """Seeders have no lanes, and relays use a link at once."""
+    with mesh(), without_dummy_handshakes():
+        yield
+
+
 def attack(setting: Setting) -> Result:
-    with running(setting) as net, nullcontext() if setting.fixed else without_dummy_handshakes():
+    with nullcontext() if setting.fixed else _undefended(), running(setting) as net:
         sim, hunt, prober = net.sim, Hunt(net, setting.side), Prober(net)
         candidates, warm = net.candidates(setting.side), Counter[Relay]()
 

@@ -1,4 +1,4 @@
-"""Guards, a seeder's middles, and the rules and weights of path choice."""
+"""Guards, and the rules and weights of path choice."""
 
 from collections import Counter
 from dataclasses import replace
@@ -110,17 +110,15 @@ def test_when_all_three_die_at_once_the_stand_ins_get_their_turn():
 
 def test_a_month_of_broken_links_herds_a_seeder_nowhere():
     _, paths = paths_over(RELAYS, Side.SEED)
-    random, guards, middles = Random(1), set(), set()
+    random, lanes = Random(1), set()
     for now in range(0, 30 * DAY, HOUR):
         for second in range(now, now + 40, 10):
-            guard, middle, rendezvous_point = paths.towards(random.choice(RELAYS), second)
-            guards.add(guard)
-            if now < 3 * DAY:
-                middles.add(middle)
-            paths.guard_failed(guard, second)
+            guard, middle, last = paths.choose(second)
+            lanes.add((guard, middle))
+            random.choice([paths.guard_failed, paths.lane_failed, paths.failed_through])(guard, second)
             paths.failed(middle, second)
-            paths.opened([rendezvous_point], second)
-    assert len(guards) == 6 and len(middles) == 8
+            paths.opened([last], second)
+    assert len(lanes) == len({guard for guard, _ in lanes}) == 6
 
 
 def test_even_delisting_draws_new_guards_only_slowly():
@@ -141,9 +139,15 @@ def test_a_guard_that_turns_up_on_the_other_side_is_never_used():
 
 
 def test_a_seeder_chooses_the_same_hops_whichever_rendezvous_point_is_named():
-    own = paths_over(RELAYS, Side.SEED)[1].towards(RELAYS[0], 0)[:2]
+    def towards(rendezvous_point):
+        _, paths = paths_over(RELAYS, Side.SEED)
+        for guard in paths.guards(0):
+            paths.opened(paths.along(guard, 0), 0)
+        return paths.towards(rendezvous_point, 0)
+
+    own = towards(RELAYS[0])[:2]
     for rendezvous_point in own:
-        assert paths_over(RELAYS, Side.SEED)[1].towards(rendezvous_point, 0) == (*own, rendezvous_point)
+        assert towards(rendezvous_point) == (*own, rendezvous_point)
 
 
 def test_a_doubt_lowers_a_relays_chance_and_fades():

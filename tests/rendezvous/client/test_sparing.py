@@ -8,6 +8,7 @@ import pytest
 
 from lab import Weather
 from lab.rigs.directory import made_up
+from lab.rigs.onion import NotedPaths
 from lab.world import Original, World
 from lanternfish.directory import Side
 from lanternfish.onion import Circuits
@@ -61,7 +62,9 @@ def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):
         link = links.connect.return_value
         link.heard_at, link.flow_queue.return_value.waiting = math.inf, 0
         host, due = Mock(random=Random(1)), [0.0]
-        Circuits(host, links, Mock()).build(path, b"", 0, on_open=Mock(), on_cell=Mock(), on_close=Mock())
+        Circuits(host, links, NotedPaths()).build(
+            path, b"", 0, on_open=Mock(), on_cell=Mock(), on_close=Mock()
+        )
         expire, due[0] = host.timer.call_args.args
         host.timer.return_value.set.side_effect = due.append
         while due[-1] < 2:

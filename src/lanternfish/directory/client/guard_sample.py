@@ -1,60 +1,97 @@
-"""A few relays that a user draws once and then keeps, like Tor's guard sample.
+"""A few guards that a user draws once and then keeps, like Tor's guard sample.
 
-Each new draw is another chance for an attacker's relay. So nothing that happens to a circuit or link changes
-a sample. A member is replaced only when the authorities delist it or its term ends, and then at a bounded
-rate.
+Nothing that happens to a circuit or a link changes the sample. A member is replaced when its term ends, when
+it has long been off the list, or when its pool has outgrown it, and then only at a bounded rate.
 """
 
-import math
+import struct
 from collections.abc import Callable
 
+from lanternfish.directory.client.tenure import DrawBudget, Tenure
+from lanternfish.directory.periods import DAY, Periods
 from lanternfish.directory.relays import ID_SIZE, Relay
 from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
 
-MAX_REMEMBERED = 24  # delisted members count, as they may return; the oldest of those is forgotten
+GUARDS = 6
+MIN_LISTED = 4  # the guards in use and one stand-in. With fewer, we do not wait for absent members
+GUARD_TERM = 120 * DAY
 MIN_TERM = 1 / 3  # of the longest term. Terms differ, so that members do not all leave together
+MAX_REMEMBERED = 24  # delisted members count, as they may return; the oldest of those is forgotten
+
+_TENURE = struct.Struct(f">{ID_SIZE}sQQ")
+
+Draw = Callable[[list[Relay]], Relay | None]  # given the relays to avoid, returns another
 
 
 class GuardSample:
-    def __init__(self, host: Host, name: str, size: int, term: float, interval: float) -> None:
-        """One member may be drawn for each `interval`, with a burst of two whole samples."""
+    """The guards of one side, in order of preference, which last across restarts."""
+
+    def __init__(self, host: Host, name: str, periods: Periods) -> None:
         self.members: list[Relay] = []  # the listed ones, in order of preference
-        self._host, self._name = host, name
-        self._size, self._term, self._interval = size, term, interval
+        self._host = host
+        self._name = name
+        self._absence = periods.absence
+        self._budget = DrawBudget(periods.new_guard, burst=2 * GUARDS)
         self._ends: dict[bytes, int] = {}  # when each term ends, in Unix time, by relay id
-        self._paid_until = -math.inf
-        reader = Reader(host.recall(name) or b"")
+        self._tenures: dict[bytes, Tenure] = {}
+        self._restore()
+
+    def __contains__(self, relay_id: object) -> bool:
+        """Whether that relay is a member, even one that is off the list."""
+        return relay_id in self._ends
+
+    def review(self, listed: Callable[[bytes], Relay | None], draw: Draw, pool: int, now: float) -> None:
+        """Follows the list. `pool` is the capacity of all the relays that `draw` chooses from."""
+        unix = self._host.unix_time(now)
+        self._ends = {id: end for id, end in self._ends.items() if end > unix}
+        self._tenures = {id: self._tenures.get(id) or Tenure(pool) for id in self._ends}
+        for id, tenure in self._tenures.items():
+            tenure.observe(listed(id) is not None, pool, unix)
+        present = [relay for id in self._ends if (relay := listed(id))]
+
+        for place, old in enumerate(present[:GUARDS]):
+            if self._tenures[old.id].is_outgrown(pool) and self._budget.allows(unix):
+                present[place] = draw([relay for relay in present if relay is not old]) or old
+                self._admit(present[place], pool, unix, in_place_of=old)
+
+        awaited = sum(tenure.may_return(self._absence, unix) for tenure in self._tenures.values())
+        while len(present) < max(MIN_LISTED, GUARDS - awaited) and self._budget.allows(unix):
+            if (new := draw(present)) is None:
+                break
+            present.append(new)
+            self._admit(new, pool, unix)
+
+        for id in [id for id in self._ends if not listed(id)][: max(0, len(self._ends) - MAX_REMEMBERED)]:
+            del self._ends[id], self._tenures[id]
+        self.members = present[:GUARDS]
+        self._save()
+
+    def _admit(self, relay: Relay, pool: int, unix: float, in_place_of: Relay | None = None) -> None:
+        self._budget.spend()
+        if in_place_of is not None:
+            self._ends = {relay.id if id == in_place_of.id else id: end for id, end in self._ends.items()}
+            del self._tenures[in_place_of.id]
+        self._ends[relay.id] = int(unix + GUARD_TERM * self._host.random.uniform(MIN_TERM, 1))
+        self._tenures[relay.id] = Tenure(pool)
+
+    def _restore(self) -> None:
+        reader = Reader(self._host.recall(self._name) or b"")
         try:
-            self._paid_until = reader.uint(8)
+            self._budget.paid_until = reader.uint(8)
             while reader.remaining:
                 id = reader.take(ID_SIZE)
                 self._ends[id] = reader.uint(8)
         except Malformed:
             pass  # a first start
+        # Tenures have a key of their own, so that earlier releases can still read the members.
+        for id, *figures in _TENURE.iter_unpack(self._host.recall(f"tenures-{self._name}") or b""):
+            self._tenures[id] = Tenure(*figures)
 
-    def review(
-        self, listed: Callable[[bytes], Relay | None], draw: Callable[[list[Relay]], Relay | None], now: float
-    ) -> None:
-        """Drops expired members, and fills the sample.
-
-        `draw` is given the members so far, and returns another.
-        """
-        unix, before = self._host.unix_time(now), self._ends
-        self._ends = {id: end for id, end in before.items() if end > unix}
-        self.members = [relay for id in self._ends if (relay := listed(id))][: self._size]
-        credit = 2 * self._size * self._interval
-        # A clock that was once far ahead must not stop all draws until that day comes.
-        self._paid_until = min(max(self._paid_until, unix - credit), unix)
-        while len(self.members) < self._size and self._paid_until + self._interval <= unix:
-            relay = draw(self.members)
-            if relay is None:
-                break
-            self.members.append(relay)
-            self._ends[relay.id] = int(unix + self._term * self._host.random.uniform(MIN_TERM, 1))
-            self._paid_until += self._interval
-        for id in [id for id in self._ends if not listed(id)][: max(0, len(self._ends) - MAX_REMEMBERED)]:
-            del self._ends[id]
-        if self._ends != before:
-            rows = b"".join(id + end.to_bytes(8) for id, end in self._ends.items())
-            self._host.remember(self._name, int(max(0, self._paid_until)).to_bytes(8) + rows)
+    def _save(self) -> None:
+        members = b"".join(id + end.to_bytes(8) for id, end in self._ends.items())
+        if members != (self._host.recall(self._name) or b"")[8:]:
+            self._host.remember(self._name, self._budget.paid_until.to_bytes(8) + members)
+        tenures = b"".join(_TENURE.pack(id, t.least_pool, t.absent_since) for id, t in self._tenures.items())
+        if tenures != (self._host.recall(f"tenures-{self._name}") or b""):
+            self._host.remember(f"tenures-{self._name}", tenures)

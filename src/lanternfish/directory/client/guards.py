@@ -15,6 +15,8 @@ ALONE_AFTER = 8.0  # if nobody at all answers for this long, the next guards are
 
 
 class Guards:
+    """Tracks which members of the sample have failed lately."""
+
     def __init__(self) -> None:
         self._members: list[Relay] = []
         self._suspects: dict[bytes, float] = {}  # since when, by relay id
@@ -55,11 +57,16 @@ class Guards:
         id = next((relay.id for relay in self._members if address in relay.addresses), b"")
         if id not in self._suspects:
             for suspect in self._suspects:
-                _, last = self._rests.get(suspect, (now, FIRST_REST / 2))
-                length = min(2 * last, MAX_REST)
-                self._rests[suspect] = now + length, length
+                self.rest(suspect, now)
         self._suspects.clear()
         self._rests.pop(id, None)
+
+    def rest(self, id: bytes, now: float) -> None:
+        """Takes a guard out of use for a while, so that the next in the sample stands in for it."""
+        if not self._resting(id, now):
+            _, last = self._rests.get(id, (now, FIRST_REST / 2))
+            length = min(2 * last, MAX_REST)
+            self._rests[id] = now + length, length
 
     def _resting(self, id: bytes, now: float) -> bool:
         return id in self._rests and now < self._rests[id][0]

@@ -1,29 +1,27 @@
 """Chooses a user's guards, and the other relays of its circuits, in one role: downloading or seeding.
 
-The first hop is always one of the role's guards. A seeder's second hop comes from a small lasting set too,
-like Tor's vanguards: the downloader chooses the third, and could otherwise retry until the middle was its
-own. No two hops that we choose share a relay, a family or a subnet.
+The first hop is always one of the role's guards. A downloader draws the middle afresh for each circuit. A
+seeder uses each guard with one lasting middle: see `lanes.py`. No two hops that we choose share a relay, a
+family or a subnet.
 """
 
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
-from functools import lru_cache
+from functools import lru_cache, partial
 from types import MappingProxyType
 from typing import Any
 
 from lanternfish.directory.addresses import is_ipv6, subnet
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.guard_sample import GuardSample
-from lanternfish.directory.client.guards import Guards
+from lanternfish.directory.client.guards import IN_USE, Guards
+from lanternfish.directory.client.lanes import Lane, Lanes
 from lanternfish.directory.client.path_bias import SUSPICIOUS_BELOW, PathBias
 from lanternfish.directory.client.weights import Doubts, Pool, Weights
-from lanternfish.directory.periods import DAY
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.host import Host, ignore, trim
 
-GUARDS, GUARD_TERM = 6, 120 * DAY
-MIDDLES, MIDDLE_TERM = 8, 12 * DAY
 REVIEW_EVERY = 10.0
 WARN_EVERY = 3600.0
 
@@ -31,7 +29,7 @@ SHUN_FOR = 20.0
 MAX_SHUNNED = 1024  # then the oldest is forgiven
 LAST_RESORT = 1e-6  # the weight of a relay that failed lately: in a tiny network it may be the only way
 
-SHUFFLE = 1.25  # guards and middles are ranked with a random factor up to this, which breaks near ties
+SHUFFLE = 1.25  # guards are ranked with a random factor up to this, which breaks near ties
 
 Path = tuple[Relay, Relay, Relay]
 NOT_BUSY: Mapping[bytes, int] = MappingProxyType({})
@@ -41,17 +39,17 @@ _weigh = lru_cache(maxsize=1)(Weights)
 
 
 class PathSelector:
+    """One role's guards and lanes, and what its circuits have shown about relays."""
+
     def __init__(self, host: Host, directory_client: DirectoryClient, side: Side) -> None:
         self.side = side
         self._host, self._random, self._directory_client = host, host.random, directory_client
-        interval = directory_client.periods.new_guard
         # Only some relays can be reached without IPv4, so such a network has guards of its own.
         self._ipv6_only = not host.has_ipv4
-        name = f"entries-{side.value}" + "-ipv6" * self._ipv6_only
-        self._guard_sample = GuardSample(host, name, GUARDS, GUARD_TERM, interval)
-        self._middles = (
-            GuardSample(host, "middles", MIDDLES, MIDDLE_TERM, interval) if side is Side.SEED else None
-        )
+        name = side.value + "-ipv6" * self._ipv6_only
+        self._guard_sample = GuardSample(host, f"entries-{name}", directory_client.periods)
+        self._lanes = Lanes(host, f"lanes-{name}", directory_client.periods) if side is Side.SEED else None
+        self._lane_middles: dict[bytes, Relay] = {}  # by guard id, for the lanes that have both their relays
         self._guards = Guards()
         self._doubts = Doubts()
         self._path_bias = PathBias()
@@ -83,23 +81,52 @@ class PathSelector:
         """A path that ends at `last`, or else at any relay of `last_side`. None if the list allows none."""
         self._directory_client.used(now)
         for guard in self._ranked(self.guards(now), busy, now):
-            end = last or self._draw(last_side, [guard], now)
-            if end and not self._related(guard, [end]) and (middle := self._middle([guard, end], busy, now)):
-                return guard, middle, end
+            if path := self.along(guard, now, last=last, last_side=last_side, busy=busy):
+                return path
         return None
+
+    def along(
+        self,
+        guard: Relay,
+        now: float,
+        *,
+        last: Relay | None = None,
+        last_side: Side | None = None,
+        busy: Mapping[bytes, int] = NOT_BUSY,
+    ) -> Path | None:
+        """As `choose`, but the path starts at this guard."""
+        middle = self._lane_middles.get(guard.id)
+        if self._lanes is not None and middle is None:
+            return None
+        fixed = [guard, middle] if middle else [guard]
+        end = last or self._draw(last_side, fixed, now)
+        if end is None or self._related(end, fixed):
+            return None
+        middle = middle or self._draw(None, [guard, end], now, busy)
+        return (guard, middle, end) if middle else None
 
     def towards(
         self, rendezvous_point: Relay, now: float, busy: Mapping[bytes, int] = NOT_BUSY
     ) -> Path | None:
-        """A path to a relay that a stranger chose.
+        """A seeder's path to a relay that a stranger chose, along a warm lane.
 
-        It may be one of our own guards or middles. Avoiding those would tell the stranger which they are.
+        That relay may be one of our own guards or middles. Avoiding those would tell the stranger which they
+        are.
         """
         self._directory_client.used(now)
-        for guard in self._ranked(self.guards(now), busy, now):
-            if middle := self._middle([guard], busy, now):
-                return guard, middle, rendezvous_point
+        warm = [guard for guard, lane in self.lanes_in_use(now) if lane.is_warm(now)]
+        for guard in self._ranked(warm, busy, now):
+            return guard, self._lane_middles[guard.id], rendezvous_point
         return None
+
+    def lanes_in_use(self, now: float) -> list[tuple[Relay, Lane]]:
+        """Each guard in use with its lane. A downloader has none."""
+        return [(guard, lane) for guard in self.guards(now) if (lane := self._lane(guard))]
+
+    def delay(self, path: Sequence[Relay]) -> float | None:
+        """The secret delay that we add to this path's round trip, or None if it is not along a lane."""
+        lane = self._lane(path[0]) if len(path) > 1 else None
+        return lane.delay if lane else None
 
     def pick(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
         self._directory_client.used(now)
@@ -119,9 +146,19 @@ class PathSelector:
         """Notes that our link to a guard failed."""
         self.failed(relay, now)
         self._guards.failed(relay, now)
+        if lane := self._lane(relay):
+            lane.suspect = True
         self._directory_client.hurry(now)  # any answer will show that the fault is not ours
 
+    def lane_failed(self, guard: Relay, now: float) -> None:
+        """Notes that our own test found this guard's middle dead or flooded. A stand-in lane takes over."""
+        self._guards.rest(guard.id, now)
+
     def opened(self, path: Sequence[Relay], now: float) -> None:
+        if len(path) > 1 and (lane := self._lane(path[0])):
+            lane.opened_at = now
+            lane.suspect = False
+            path = path[:2]  # a stranger may have chosen the last hop, to see whether it is one of our guards
         for relay in path:
             self._shunned.pop(relay.id, None)
             self._guards.heard(relay.address, now)
@@ -138,6 +175,9 @@ class PathSelector:
 
     def failed_through(self, guard: Relay, now: float, *, opened: bool = False) -> None:
         """Notes that a guard answered, but that the circuit failed where no peer could have made it."""
+        if lane := self._lane(guard):
+            lane.suspect = True  # a guard with one middle has none to choose among, so there is no path bias
+            return
         guards = self.guards(now)
         if guard not in guards:
             return
@@ -170,13 +210,19 @@ class PathSelector:
             candidates = Pool(
                 [relay for relay in listed.relays if self._as_guard(relay.id)], lambda relay: relay.capacity
             )
-        self._guard_sample.review(self._as_guard, lambda members: self._recruit(candidates, members), now)
-        members = self._guard_sample.members
-        self._guards.update([_by_ipv6(relay) for relay in members] if self._ipv6_only else members)
-        if self._middles:
-            self._middles.review(
-                listed.get, lambda members: self._recruit(self._weights.middles, members), now
+        sample = self._guard_sample
+        sample.review(self._as_guard, partial(self._recruit, candidates), candidates.capacity, now)
+        members = sample.members
+        if self._lanes is not None:
+            pool = self._weights.middles.capacity
+            self._lane_middles = self._lanes.review(
+                sample, members, listed.get, self._recruit_middle, pool, now
             )
+            members = [guard for guard in members if guard.id in self._lane_middles] or members
+        self._guards.update([_by_ipv6(relay) for relay in members] if self._ipv6_only else members)
+
+    def _lane(self, guard: Relay) -> Lane | None:
+        return self._lanes.by_guard[guard.id] if self._lanes and guard.id in self._lane_middles else None
 
     def _as_guard(self, relay_id: bytes) -> Relay | None:
         relay = self._listed.get(relay_id)
@@ -185,19 +231,29 @@ class PathSelector:
         return relay if not self._ipv6_only or is_ipv6(relay.addresses[-1]) else None
 
     def _recruit(self, pool: Pool, members: list[Relay]) -> Relay | None:
-        """Draws a new guard or middle, by the list's weights alone.
+        """Draws a new guard, by the list's weights alone.
 
         Our own failures must not count here, or whoever can break our circuits could steer the choice.
         """
-        return pool.draw(self._random, lambda relay: not self._related(relay, members)) or pool.draw(
+        return pool.draw(self._random, partial(self._unrelated, members)) or pool.draw(
             self._random, lambda relay: relay not in members
         )
 
-    def _middle(self, others: list[Relay], busy: Mapping[bytes, int], now: float) -> Relay | None:
-        if self._middles is None:
-            return self._draw(None, others, now, busy)
-        ranked = self._ranked(self._middles.members, busy, now)
-        return next((relay for relay in ranked if not self._related(relay, others)), None)
+    def _recruit_middle(self, guard: Relay, other_middles: list[Relay]) -> Relay | None:
+        """Draws a lane's middle.
+
+        Lanes that share a relay fill and fail together, so they do that only in a tiny network.
+        """
+        first_guards = self._guard_sample.members[:IN_USE]
+        for pool, avoided in (
+            (self._weights.middles, [guard, *first_guards, *other_middles]),
+            (self._weights.others[None], [guard, *first_guards, *other_middles]),
+            (self._weights.others[None], [guard, *first_guards]),
+            (self._weights.others[None], [guard]),
+        ):
+            if middle := pool.draw(self._random, partial(self._unrelated, avoided)):
+                return middle
+        return None
 
     def _draw(
         self, side: Side | None, others: list[Relay], now: float, busy: Mapping[bytes, int] = NOT_BUSY
@@ -217,22 +273,35 @@ class PathSelector:
         return self._weights.others[side].draw(self._random, appeal)
 
     def _ranked(self, relays: Sequence[Relay], busy: Mapping[bytes, int], now: float) -> list[Relay]:
-        """Sorts guards or middles, best first.
+        """Sorts guards, best first.
 
         A user has too few circuits for chance to spread them evenly.
         """
-        return sorted(
-            relays, key=lambda relay: -self._promise(relay, busy, now) * self._random.uniform(1, SHUFFLE)
-        )
+        score = self._promise if self._lanes is None else self._lane_promise
+        return sorted(relays, key=lambda relay: -score(relay, busy, now) * self._random.uniform(1, SHUFFLE))
 
     def _promise(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
-        """A score that spreads our circuits in proportion to capacity."""
+        """A score that spreads a downloader's circuits in proportion to capacity."""
         appeal = self._standing(relay, now) * self._path_bias.appeal(relay.id, now)
         places = busy.get(relay.id, 0) + self._path_bias.kept_places.get(relay.id, 0)
         return appeal * relay.capacity / (1 + 2 * places)
 
+    def _lane_promise(self, guard: Relay, busy: Mapping[bytes, int], now: float) -> float:
+        """A score that spreads a seeder's circuits in proportion to the slower relay of each lane."""
+        lane = self._lane(guard)
+        if lane is None:
+            return 0
+        middle = self._lane_middles[guard.id]
+        return (LAST_RESORT if lane.suspect else 1) * min(
+            self._standing(relay, now) * capacity / (1 + 2 * busy.get(relay.id, 0))
+            for relay, capacity in ((guard, lane.guard_capacity), (middle, middle.capacity))
+        )
+
     def _standing(self, relay: Relay, now: float) -> float:
         return LAST_RESORT if now < self._shunned.get(relay.id, now) else self._doubts.appeal(relay, now)
+
+    def _unrelated(self, others: Iterable[Relay], relay: Relay) -> bool:
+        return not self._related(relay, others)
 
     def _related(self, relay: Relay, others: Iterable[Relay]) -> bool:
         testing = self._directory_client.network.testing

@@ -1,7 +1,8 @@
 """How likely each relay is to be chosen: what the list says about it, and what our circuits have shown.
 
-Relays' uplinks are what a busy network runs out of, so all of them should fill at the same pace. Guard duty
-falls on the faster relays, and the other positions get whatever capacity that leaves.
+Relays' uplinks are what a busy network runs out of, so all of them should fill at the same pace. The duties
+of guards and of seeders' middles fall on the faster relays, and the other positions get whatever capacity
+that leaves.
 """
 
 import math
@@ -16,6 +17,11 @@ from lanternfish.host import trim
 GUARD_DUTY = 1 / 5  # of all relayed bytes, for each side's guards: a hidden seeder's path has five relays
 GUARD_CAPACITY = 0.8  # guards are the fastest relays that together hold this much of their side's capacity
 MIN_GUARD_CANDIDATES = 6
+# A lane is as slow as its slower relay. So its middle is one of the fastest relays of either side, which
+# together hold this much of all capacity.
+MIDDLE_CAPACITY = 0.7
+MIN_MIDDLE_CANDIDATES = 12
+MIDDLE_DUTY = 1 / 5
 MIN_SPARE = 0.1  # a relay keeps at least this fraction of its capacity as its weight for other positions
 
 DRAWS_BEFORE_SCAN = 24
@@ -31,6 +37,7 @@ class Pool:
 
     def __init__(self, relays: Sequence[Relay], weight: Callable[[Relay], float]) -> None:
         self.relays = relays
+        self.capacity = sum(relay.capacity for relay in relays)
         self._weights = [weight(relay) for relay in relays]
         self._totals = list(accumulate(self._weights))
 
@@ -55,15 +62,17 @@ class Weights:
         self.capacity = sum(relay.capacity for relay in listed.relays)
         self.guards: dict[Side, Pool] = {}
         self.others: dict[Side | None, Pool] = {}
-        self._duty: dict[bytes, float] = {}
+        middles = _fastest(listed.relays, MIDDLE_CAPACITY, MIN_MIDDLE_CANDIDATES)
+        self.middles = Pool(middles, _capacity)
+        self._duty = _duty(middles, self.capacity * MIDDLE_DUTY)
         for side in Side:
             relays = [relay for relay in listed.relays if relay.side is side]
-            candidates = _guard_candidates(relays)
-            self._duty |= _guard_duty(candidates, self.capacity * GUARD_DUTY)
+            candidates = _fastest(relays, GUARD_CAPACITY, MIN_GUARD_CANDIDATES)
+            for id, duty in _duty(candidates, self.capacity * GUARD_DUTY).items():
+                self._duty[id] = self._duty.get(id, 0) + duty
             self.guards[side] = Pool(candidates, _capacity)
             self.others[side] = Pool(relays, self.spare)
         self.others[None] = Pool(listed.relays, self.spare)
-        self.middles = Pool(_stable(listed.relays, 2 * MIN_GUARD_CANDIDATES), self.spare)
 
     def spare(self, relay: Relay) -> float:
         return max(relay.capacity - self._duty.get(relay.id, 0), relay.capacity * MIN_SPARE)
@@ -79,21 +88,22 @@ def _stable(relays: Sequence[Relay], fewest: int) -> Sequence[Relay]:
     return stable if len(stable) >= fewest else relays
 
 
-def _guard_candidates(relays: list[Relay]) -> list[Relay]:
-    fastest = sorted(_stable(relays, MIN_GUARD_CANDIDATES), key=lambda relay: -relay.capacity)
+def _fastest(relays: Sequence[Relay], part: float, fewest: int) -> list[Relay]:
+    """The fastest stable relays that together hold that part of the stable relays' capacity."""
+    fastest = sorted(_stable(relays, fewest), key=lambda relay: -relay.capacity)
     totals = list(accumulate(relay.capacity for relay in fastest))
     if not totals:
         return []
-    last = max(bisect(totals, totals[-1] * GUARD_CAPACITY), MIN_GUARD_CANDIDATES - 1)
+    last = max(bisect(totals, totals[-1] * part), fewest - 1)
     slowest = fastest[min(last, len(fastest) - 1)].capacity
     return [relay for relay in fastest if relay.capacity >= slowest]
 
 
-def _guard_duty(candidates: list[Relay], duty: float) -> dict[bytes, float]:
-    """The traffic that each relay can expect as a guard.
+def _duty(candidates: list[Relay], duty: float) -> dict[bytes, float]:
+    """The traffic that each relay can expect as a guard, or as a lane's middle.
 
-    Capacity counts twice: in the chance of being drawn, and in its part of a user's circuits beside two other
-    guards.
+    Capacity counts twice: in the chance of being drawn, and in its part of a user's circuits beside two
+    others.
     """
     if not candidates:
         return {}

@@ -15,6 +15,7 @@ from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, label, r
 from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor
 from lanternfish.rendezvous.service.intro_circuits import IntroCircuits
 from lanternfish.rendezvous.service.join import Join
+from lanternfish.rendezvous.service.lane_keeper import LaneKeeper
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
 
@@ -47,6 +48,7 @@ class Listener:
         self._secret = _secret_for(secret, public)
         self._public = public
         self._announcer = Announcer(host, circuits, directory_client, public)
+        self._lane_keeper = LaneKeeper(host, circuits)
         self._offers: dict[bytes, Offer] = {}  # by label
         self._sets: dict[IntroCircuits, list[Offer]] = {}
         self._seen: dict[bytes, None] = {}
@@ -75,6 +77,7 @@ class Listener:
         assert offer._label not in self._offers, "offered twice"
         self._offers[offer._label] = offer
         self._sets[intro_circuits].append(offer)
+        self._lane_keeper.start(now)
         return offer
 
     def _open_intro_circuits(self, now: float) -> IntroCircuits:
@@ -164,6 +167,8 @@ class Listener:
         if not self._sets[offer._intro_circuits]:
             del self._sets[offer._intro_circuits]
             offer._intro_circuits.close(now)
+        if not self._offers:
+            self._lane_keeper.stop(now)
 
 
 class Offer:

@@ -1,0 +1,139 @@
+"""A seeder's lanes, and when guards and middles are drawn again."""
+
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+
+from lab import MBIT
+from lab.rigs.directory import Reader, made_up
+from lanternfish.directory import Side
+from lanternfish.directory.client import PathSelector
+from lanternfish.directory.client.lanes import MAX_DELAY, WARM_FOR
+from lanternfish.directory.periods import DAY, HOUR
+
+RELAYS = [made_up(number) for number in range(200)]
+
+
+def seeder_over(relays, side=Side.SEED, **options):
+    reader = Reader(relays, **options)
+    return reader, PathSelector(reader.host, reader.directory_client, side)
+
+
+def lanes(paths, now):
+    """The middle and the delay of each guard in use."""
+    chosen = [paths.along(guard, now) for guard in paths.guards(now)]
+    return {path[0]: (path[1], paths.delay(path)) for path in chosen}
+
+
+def without(relays, gone):
+    return [relay for relay in relays if relay not in gone]
+
+
+def test_each_guard_has_its_own_middle_and_delay_and_they_survive_a_restart():
+    reader, paths = seeder_over(RELAYS)
+    before = lanes(paths, 0)
+    assert {paths.choose(0)[:2] for _ in range(200)} == {(g, middle) for g, (middle, _) in before.items()}
+    assert len({*before, *(middle for middle, _ in before.values())}) == 6
+    assert len({delay for _, delay in before.values() if 0 < delay < MAX_DELAY}) == 3
+    assert lanes(seeder_over(RELAYS, seed=2, memory=reader.host.unsaved)[1], 30 * DAY) == before
+
+
+def test_a_middle_that_is_flooded_off_the_list_is_waited_for_and_then_replaced_under_the_same_guard():
+    reader, paths = seeder_over(RELAYS)
+    before = lanes(paths, 0)
+    guard, (middle, delay) = next(iter(before.items()))
+    reader.publish(without(RELAYS, [middle]))
+    assert len(paths.guards(1)) == 3 and guard not in paths.guards(1) + paths.guards(23 * HOUR)
+    reader.publish(RELAYS)
+    assert lanes(paths, DAY) == before
+    reader.publish(without(RELAYS, [middle]))
+    paths.guards(2 * DAY)
+    new_middle, new_delay = lanes(paths, 3 * DAY + 1)[guard]
+    assert new_middle != middle and new_delay != delay
+
+
+def test_flooding_every_visible_middle_off_the_list_draws_nothing_until_too_few_lanes_are_left():
+    reader, paths = seeder_over(RELAYS)
+    paths.guards(0)
+    drawn = {lane.middle_id for lane in paths._lanes.by_guard.values()}
+    gone = [middle for middle, _ in lanes(paths, 0).values()]
+    reader.publish(without(RELAYS, gone))
+    stand_ins = [middle for middle, _ in lanes(paths, 1).values()]
+    assert len(stand_ins) == 3 and {middle.id for middle in gone + stand_ins} == drawn
+    reader.publish(without(RELAYS, gone + stand_ins))
+    assert len(lanes(paths, 2)) == 3
+
+
+def test_a_strangers_circuit_takes_only_a_warm_lane():
+    _, paths = seeder_over(RELAYS)
+    assert paths.towards(RELAYS[0], 0) is None
+    tested = paths.choose(0)
+    paths.opened(tested, 0)
+    assert {paths.towards(RELAYS[0], 1)[:2] for _ in range(20)} == {tested[:2]}
+    assert paths.towards(RELAYS[0], WARM_FOR + 1) is None
+
+
+def test_naming_a_resting_guard_as_the_rendezvous_point_does_not_bring_its_lane_back():
+    _, paths = seeder_over(RELAYS)
+    resting, other, _ = paths.guards(0)
+    paths.lane_failed(resting, 0)
+    paths.opened((*paths.along(other, 1)[:2], resting), 1)
+    assert resting not in paths.guards(2)
+
+
+def spread(paths, circuits=140):
+    busy = Counter()
+    for _ in range(circuits):
+        busy.update(relay.id for relay in paths.choose(0, busy=busy)[:2])
+    return [busy[guard.id] for guard in sorted(paths.guards(0), key=lambda guard: guard.key)]
+
+
+@pytest.mark.parametrize("error", [0.8, 1, 1.3])
+def test_circuits_are_spread_by_each_lanes_slower_relay_but_do_not_show_a_guards_exact_capacity(error):
+    guards = sorted((made_up(n, Side.SEED) for n in range(3)), key=lambda guard: guard.key)
+    guards = [
+        replace(g, capacity=int(2**power * error)) for g, power in zip(guards, (20, 21, 25), strict=True)
+    ]
+    _, paths = seeder_over(guards + [made_up(n, Side.DOWNLOAD, 2**22) for n in range(10, 30)])
+    assert spread(paths) == pytest.approx([20, 40, 80], abs=6)
+
+
+@pytest.mark.parametrize("side", Side)
+def test_a_short_absence_of_two_guards_draws_no_others(side):
+    reader, paths = seeder_over(RELAYS, side)
+    guards = paths.guards(0)
+    sample = list(paths._guard_sample.members)
+    reader.publish(without(RELAYS, guards[:2]))
+    for now in 1, 23 * HOUR:
+        paths.guards(now)
+        assert paths._guard_sample.members == sample[2:]
+    paths.guards(DAY + 2)
+    assert len(paths._guard_sample.members) == 6
+    reader.publish(RELAYS)
+    assert paths.guards(DAY + 3) == guards
+
+
+@pytest.mark.parametrize("side", Side)
+@pytest.mark.parametrize("restart", [False, True])
+def test_slow_guards_and_middles_are_drawn_again_when_the_capacity_returns_under_new_keys(side, restart):
+    slow = [made_up(n, capacity=5 * MBIT) for n in range(40)]
+    reader, paths = seeder_over(slow + [made_up(n, capacity=100 * MBIT) for n in range(100, 124)], side)
+    paths.guards(0)
+    reader.publish(slow)
+    assert all(relay in slow for relay in paths.choose(DAY)[:2])
+    relays = slow + [made_up(n, capacity=100 * MBIT) for n in range(200, 224)]
+    reader.publish(relays)
+    if restart:
+        _, paths = seeder_over(relays, side, memory=reader.host.unsaved)
+    lasting = 2 if side is Side.SEED else 1
+    assert not any(relay in slow for _ in range(20) for relay in paths.choose(DAY + 60)[:lasting])
+
+
+def test_a_third_of_the_capacity_leaving_and_returning_draws_nothing():
+    reader, paths = seeder_over(RELAYS)
+    before = lanes(paths, 0)
+    ours = [*paths._guard_sample.members, *paths._lane_middles.values()]
+    for hour in range(1, 10):
+        reader.publish(without(RELAYS, without(RELAYS, ours)[: 66 * (hour % 2)]))
+        assert lanes(paths, hour * HOUR) == before

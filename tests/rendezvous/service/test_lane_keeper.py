@@ -1,0 +1,64 @@
+"""Lanes on a running network: they stay warm, stand-ins take over, and a peer cannot break them."""
+
+import pytest
+
+from lab.rigs.lanes import lasting_middles
+from lab.rigs.rendezvous import Downloader, Seeder, machine_of, uri_for
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import World
+from lanternfish.directory.client.lanes import WARM_FOR
+from lanternfish.host import ignore
+from lanternfish.onion import Closed
+from lanternfish.relay.admission import Refusal
+from lanternfish.rendezvous.service import announcer
+
+
+def seeded(seed: int):
+    world = World(seed, ROUGH_WITHOUT_JITTER, relays=24)
+    seeder = Seeder(world)
+    offer = seeder.offer()
+    world.sim.run_until(lambda: seeder.findable)
+    world.sim.run(3)
+    return world, seeder, offer
+
+
+def warm_guards(world, seeder):
+    now = world.sim.now
+    return [guard for guard, lane in seeder.circuits.paths.lanes_in_use(now) if lane.is_warm(now)]
+
+
+def test_an_idle_seeder_keeps_every_lane_warm(monkeypatch):
+    monkeypatch.setattr(announcer, "MIN_INTERVAL", 3600)
+    world, seeder, _ = seeded(1)
+    world.sim.run(WARM_FOR + 10)
+    assert len(warm_guards(world, seeder)) == 3
+
+
+@pytest.mark.parametrize("harm", ["dead", "flooded"])
+@pytest.mark.parametrize("seed", [1, 2])
+def test_stand_in_lanes_take_over_from_all_three_middles_without_a_new_draw(seed, harm):
+    world, seeder, offer = seeded(seed)
+    paths, sim = seeder.circuits.paths, world.sim
+    guards, drawn = paths.guards(sim.now), dict(paths._lane_middles)
+    for middle in lasting_middles(paths, sim.now):
+        machine = machine_of(world, middle.id)
+        if harm == "dead":
+            machine.cut()
+        else:
+            machine.node.circuit_table._admission.consider = lambda *_: Refusal.PROCESSOR
+    seeder.offer(uri_for("another"))  # so that it has circuits to build
+    sim.run_until(lambda: set(warm_guards(world, seeder)) - set(guards), 12)
+    assert all(drawn[id].id == middle.id for id, middle in paths._lane_middles.items())
+    Downloader(world).search().reach(offer.key, timeout=60)
+
+
+def test_circuits_that_a_peer_makes_fail_bring_in_no_stand_in():
+    world, seeder, _ = seeded(3)
+    circuits, sim = seeder.circuits, world.sim
+    guards = circuits.paths.guards(sim.now)
+    for _ in range(40):
+        path = circuits.paths.towards(guards[0], sim.now, circuits.busy)
+        circuit = circuits.build(path, b"", sim.now, on_open=ignore, on_cell=ignore, on_close=ignore)
+        circuit._fail(Closed.UNREACHABLE, 1, sim.now)  # as when a last hop's DESTROY overtakes its CREATED
+        sim.run(0.5)
+        assert circuits.paths.guards(sim.now) == guards
