@@ -56,6 +56,8 @@ _NEXT_HOP_FAILURES = {
 class Owner(Protocol):
     def opened(self, circuit: "Circuit", now: float) -> None: ...
 
+    def measured(self, circuit: "Circuit", rate: float, now: float) -> None: ...
+
     def ended(self, circuit: "Circuit", why: Closed | None, now: float) -> None: ...
 
 
@@ -153,6 +155,10 @@ class Circuit:
         self._quiet_allowed = interval
         if self.is_open:
             self._timer.set_by(max(now, self._heard_at + interval))
+
+    def report_rate(self, rate: float, now: float) -> None:
+        """Says how many chunks a second the circuit is carrying, for the choice of later paths."""
+        self._owner.measured(self, rate, now)
 
     def close(self, now: float) -> None:
         self._end(None, now)

@@ -82,6 +82,9 @@ class Circuits:
         self.budget.opened(circuit.path[0].id, now)
         self._pace(circuit, now)
 
+    def measured(self, circuit: Circuit, rate: float, now: float) -> None:
+        self.paths.measured(circuit.path, rate, now)
+
     def ended(self, circuit: Circuit, why: Closed | None, now: float) -> None:
         if why is None:
             self.paths.closed(len(self._counted(circuit.path)) / self.busy.total())

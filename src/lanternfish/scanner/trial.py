@@ -60,7 +60,7 @@ class Trial:
     def opened(self, circuit: Circuit, *_: object) -> None:
         """Does nothing. A user learns from its circuits which relays to avoid, but a scanner must not."""
 
-    ended = opened
+    ended = measured = opened
 
     def _build(
         self, path: Sequence[Relay], request: bytes, on_open: Callable[[bytes, float], None], now: float

@@ -82,6 +82,19 @@ def test_naming_a_resting_guard_as_the_rendezvous_point_does_not_bring_its_lane_
     assert resting not in paths.guards(2)
 
 
+def test_a_lane_whose_circuits_are_slower_gets_fewer_new_ones():
+    _, paths = seeder_over(RELAYS)
+    guards = paths.guards(0)
+    for guard in guards:
+        paths.opened(paths.along(guard, 0), 0)
+    for guard, rate in zip(guards, (50, 100), strict=False):
+        paths.measured(paths.along(guard, 0), rate, 0)
+    busy = Counter()
+    for _ in range(90):
+        busy.update(relay.id for relay in paths.towards(RELAYS[0], 0, busy)[:2])
+    assert [busy[guard.id] for guard in guards] == pytest.approx([10, 40, 40], abs=5)
+
+
 def spread(paths, circuits=140):
     busy = Counter()
     for _ in range(circuits):

@@ -2,10 +2,12 @@
 
 import pytest
 
+from lab import MBIT
 from lab.rigs.lanes import lasting_middles
 from lab.rigs.rendezvous import Downloader, Seeder, machine_of, uri_for
 from lab.weather import ROUGH_WITHOUT_JITTER
-from lab.world import World
+from lab.world import Original, World
+from lanternfish.directory import Side
 from lanternfish.directory.client.lanes import WARM_FOR
 from lanternfish.host import ignore
 from lanternfish.onion import Closed
@@ -62,3 +64,17 @@ def test_circuits_that_a_peer_makes_fail_bring_in_no_stand_in():
         circuit._fail(Closed.UNREACHABLE, 1, sim.now)  # as when a last hop's DESTROY overtakes its CREATED
         sim.run(0.5)
         assert circuits.paths.guards(sim.now) == guards
+
+
+def test_new_connections_avoid_a_lane_whose_middle_has_become_slow():
+    world = World(1, ROUGH_WITHOUT_JITTER, relays=24)
+    film = Original.make("film", [12_000_000])
+    seeder = world.seeder(film, up=4 * MBIT)
+    world.settle()
+    sim, circuits = world.sim, seeder.machine.node.circuits(Side.SEED)
+    slow = lasting_middles(circuits.paths, sim.now)[0]
+    world.downloader(film, circuits=6)
+    sim.run(8)
+    machine_of(world, slow.id).up.rate = 0.4 * MBIT
+    sim.run(8)
+    assert all(circuits.paths.towards(slow, sim.now, circuits.busy)[1].id != slow.id for _ in range(20))

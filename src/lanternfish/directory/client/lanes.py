@@ -24,12 +24,19 @@ REDRAW_BURST = 6
 # hop could time that link alone. So a peer's circuit takes only a lane on which one opened within this time.
 WARM_FOR = 180.0
 
+# The list does not say how busy a lane's relays are, but the rates of our own circuits do. A lane's appeal
+# goes with this power of its rate. A slow lane loses its circuits, so its rate is remembered for a while, and
+# fades by a factor of e in `RATE_MEMORY`.
+RATE_POWER = 2
+RATE_MEMORY = 20.0
+RATE_WINDOW = 2.0  # over which its circuits' reports are averaged
+
 _ROW = struct.Struct(f">{ID_SIZE}s{ID_SIZE}sdQQQ")
 
 
 @dataclass(slots=True, repr=False)
 class Lane:
-    """What a seeder keeps for one guard. The last two fields do not outlast a restart."""
+    """What a seeder keeps for one guard. The fields with defaults do not outlast a restart."""
 
     middle_id: bytes
     delay: float
@@ -39,6 +46,14 @@ class Lane:
     tenure: Tenure  # the middle's
     opened_at: float = -math.inf  # of its latest circuit
     suspect: bool = False  # a circuit has failed on it since
+    rate: float = 0  # what one of its circuits gets, in chunks a second
+    reports: float = 0  # how many that is the mean of, with older ones counting less
+    measured_at: float = -math.inf
+
+    def note_rate(self, rate: float, now: float) -> None:
+        self.reports = 1 + self.reports * math.exp((self.measured_at - now) / RATE_WINDOW)
+        self.rate += (rate - self.rate) / self.reports
+        self.measured_at = now
 
     def is_warm(self, now: float) -> bool:
         return now < self.opened_at + WARM_FOR
@@ -96,6 +111,15 @@ class Lanes:
                 self.by_guard[guard.id] = Lane(middle.id, delay, capacity, Tenure(pool))
         self._save()
         return middles
+
+    def appeal(self, lane: Lane, now: float) -> float:
+        """A factor up to 1 on the lane's share of new circuits, by how its rate compares with the best."""
+        if lane.measured_at == -math.inf:
+            return 1
+        since = lane.measured_at - RATE_MEMORY
+        best = max(each.rate for each in self.by_guard.values() if each.measured_at > since)
+        shortfall = (1 - lane.rate / best if best else 0) * math.exp((lane.measured_at - now) / RATE_MEMORY)
+        return math.pow(1 - shortfall, RATE_POWER)
 
     def _is_due(self, lane: Lane, whole_lanes: int, pool: int, unix: float) -> bool:
         """Whether a lane's middle should be replaced.

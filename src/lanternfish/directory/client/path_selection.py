@@ -164,6 +164,11 @@ class PathSelector:
             self._guards.heard(relay.address, now)
         self._path_bias.count(path[0].id, True, now)
 
+    def measured(self, path: Sequence[Relay], rate: float, now: float) -> None:
+        """Notes the rate that one of a seeder's circuits gets."""
+        if len(path) > 1 and (lane := self._lane(path[0])) and path[1].id == lane.middle_id:
+            lane.note_rate(rate, now)
+
     def cut(self, guard: Relay) -> None:
         """Notes that somebody else ended an open circuit. For a seeder, that is how they all end."""
         if self.side is not Side.SEED:
@@ -287,12 +292,13 @@ class PathSelector:
         return appeal * relay.capacity / (1 + 2 * places)
 
     def _lane_promise(self, guard: Relay, busy: Mapping[bytes, int], now: float) -> float:
-        """A score that spreads a seeder's circuits in proportion to the slower relay of each lane."""
+        """A score that spreads a seeder's circuits by each lane's slower relay, and by its measured rate."""
         lane = self._lane(guard)
-        if lane is None:
+        if self._lanes is None or lane is None:
             return 0
+        appeal = self._lanes.appeal(lane, now) * (LAST_RESORT if lane.suspect else 1)
         middle = self._lane_middles[guard.id]
-        return (LAST_RESORT if lane.suspect else 1) * min(
+        return appeal * min(
             self._standing(relay, now) * capacity / (1 + 2 * busy.get(relay.id, 0))
             for relay, capacity in ((guard, lane.guard_capacity), (middle, middle.capacity))
         )

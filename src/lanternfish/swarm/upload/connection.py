@@ -29,6 +29,8 @@ NEWS_WHEN_BUSY = 3.0
 
 ENDGAME_COPIES = 2
 
+RATE_KNOWN_AFTER = 3.0  # until then, a connection's rate is mostly its first guess
+
 HARDLY_EVER = 0.1
 FULL_INTERVAL = 6.0
 
@@ -48,7 +50,8 @@ class UploadConnection:
         self.token = hello.token
         self.circuit = established.circuit
         self.sent_chunks = 0
-        self.asked_at = now
+        self.asked_at = self._opened_at = self._counted_at = now
+        self._counted = 0  # the chunks that had been sent by then
         self._host = host
         self._piece_reader = piece_reader
         self._on_introduction = on_introduction
@@ -110,6 +113,13 @@ class UploadConnection:
         """Whether it had a cell ready at nearly every turn since the last call: our uplink limits it."""
         turns, passed, self._turns, self._turns_passed = self._turns, self._turns_passed, 0, 0
         return passed < turns * HARDLY_EVER
+
+    def report_rate(self, now: float) -> None:
+        """Tells the circuit what it has carried since the last call, which shows if its lane has room."""
+        if self.busy and now > self._counted_at > self._opened_at + RATE_KNOWN_AFTER:
+            self.circuit.report_rate((self.sent_chunks - self._counted) / (now - self._counted_at), now)
+        self._counted = self.sent_chunks
+        self._counted_at = now
 
     def say_full(self, now: float) -> None:
         if self._watched and now > self._said_full_at + FULL_INTERVAL:

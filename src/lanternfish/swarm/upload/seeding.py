@@ -92,6 +92,7 @@ class Seeder:
         self._weigh(now)
         for connection in self._connections:
             connection.offer_news(now)
+            connection.report_rate(now)
         if now >= self._census_at:
             sent, self._sent_bytes = self._uplink.sent_bytes - self._sent_bytes, self._uplink.sent_bytes
             full = sent > FULL_ABOVE * self._uplink.rate * (now - self._census_at + CENSUS_INTERVAL)
