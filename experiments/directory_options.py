@@ -39,7 +39,7 @@ def fair_trains():
 
 
 def even_guard_duty():
-    def duty(candidates, total):
+    def duty(candidates, total, _weight):
         scale = total / max(1, sum(relay.capacity for relay in candidates))
         return {relay.id: relay.capacity * scale for relay in candidates}
 

@@ -143,6 +143,22 @@ def test_slow_guards_and_middles_are_drawn_again_when_the_capacity_returns_under
     assert not any(relay in slow for _ in range(20) for relay in paths.choose(DAY + 60)[:lasting])
 
 
+def first_guards(relays, seeders=300):
+    return Counter(seeder_over(relays, seed=seed)[1].guards(0)[0] for seed in range(seeders))
+
+
+def test_one_address_is_drawn_as_a_seeders_guard_no_more_often_for_being_very_fast():
+    address = "99.0.0.1"
+    hoarder = [made_up(n, Side.SEED, 240 * MBIT, address=(address, n)) for n in (901, 902)]
+    drawn = first_guards(hoarder + [made_up(n, capacity=80 * MBIT) for n in range(18)])
+    assert sum(drawn[relay] for relay in hoarder) / drawn.total() == pytest.approx(1 / 10, abs=0.05)
+
+
+def test_the_few_relays_that_last_do_not_become_everybodys_guards():
+    drawn = first_guards([made_up(n, stable=n < 14) for n in range(200)], seeders=100)
+    assert sum(count for relay, count in drawn.items() if relay.stable) < 20
+
+
 def test_a_third_of_the_capacity_leaving_and_returning_draws_nothing():
     reader, paths = seeder_over(RELAYS)
     before = lanes(paths, 0)

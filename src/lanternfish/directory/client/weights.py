@@ -7,6 +7,7 @@ that leaves.
 
 import math
 from bisect import bisect
+from collections import Counter
 from collections.abc import Callable, Sequence
 from itertools import accumulate
 from random import Random
@@ -17,6 +18,12 @@ from lanternfish.host import trim
 GUARD_DUTY = 1 / 5  # of all relayed bytes, for each side's guards: a hidden seeder's path has five relays
 GUARD_CAPACITY = 0.8  # guards are the fastest relays that together hold this much of their side's capacity
 MIN_GUARD_CANDIDATES = 6
+# A guard sees a hidden seeder's address, so one fast machine must not be drawn by too many. The relays at one
+# IP address count for this much capacity at most in that draw, and do other duty with the rest.
+MAX_SEED_GUARD_WEIGHT = 80e6 / 8
+# Where hardly any relay lasts, the few that do would be everybody's guards, an attacker's among them. So
+# stability is ignored while the stable relays hold less than this part of the capacity.
+MIN_STABLE_CAPACITY = 0.1
 # A lane is as slow as its slower relay. So its middle is one of the fastest relays of either side, which
 # together hold this much of all capacity.
 MIDDLE_CAPACITY = 0.7
@@ -64,13 +71,14 @@ class Weights:
         self.others: dict[Side | None, Pool] = {}
         middles = _fastest(listed.relays, MIDDLE_CAPACITY, MIN_MIDDLE_CANDIDATES)
         self.middles = Pool(middles, _capacity)
-        self._duty = _duty(middles, self.capacity * MIDDLE_DUTY)
+        self._duty = _duty(middles, self.capacity * MIDDLE_DUTY, _capacity)
         for side in Side:
             relays = [relay for relay in listed.relays if relay.side is side]
             candidates = _fastest(relays, GUARD_CAPACITY, MIN_GUARD_CANDIDATES)
-            for id, duty in _duty(candidates, self.capacity * GUARD_DUTY).items():
+            weight = _limited_by_address(candidates) if side is Side.SEED else _capacity
+            for id, duty in _duty(candidates, self.capacity * GUARD_DUTY, weight).items():
                 self._duty[id] = self._duty.get(id, 0) + duty
-            self.guards[side] = Pool(candidates, _capacity)
+            self.guards[side] = Pool(candidates, weight)
             self.others[side] = Pool(relays, self.spare)
         self.others[None] = Pool(listed.relays, self.spare)
 
@@ -82,10 +90,19 @@ def _capacity(relay: Relay) -> float:
     return relay.capacity
 
 
+def _limited_by_address(relays: Sequence[Relay]) -> Callable[[Relay], float]:
+    """Weights by capacity, scaled down wherever one address has more than `MAX_SEED_GUARD_WEIGHT`."""
+    at_address: Counter[str] = Counter()
+    for relay in relays:
+        at_address[relay.address[0]] += relay.capacity
+    return lambda relay: relay.capacity * min(1, MAX_SEED_GUARD_WEIGHT / at_address[relay.address[0]])
+
+
 def _stable(relays: Sequence[Relay], fewest: int) -> Sequence[Relay]:
-    """The stable relays, or all of them if a young network has too few."""
+    """The stable relays, or all of them if the network has too few."""
     stable = [relay for relay in relays if relay.stable]
-    return stable if len(stable) >= fewest else relays
+    enough = sum(map(_capacity, stable)) >= MIN_STABLE_CAPACITY * sum(map(_capacity, relays))
+    return stable if enough and len(stable) >= fewest else relays
 
 
 def _fastest(relays: Sequence[Relay], part: float, fewest: int) -> list[Relay]:
@@ -99,7 +116,7 @@ def _fastest(relays: Sequence[Relay], part: float, fewest: int) -> list[Relay]:
     return [relay for relay in fastest if relay.capacity >= slowest]
 
 
-def _duty(candidates: list[Relay], duty: float) -> dict[bytes, float]:
+def _duty(candidates: list[Relay], duty: float, weight: Callable[[Relay], float]) -> dict[bytes, float]:
     """The traffic that each relay can expect as a guard, or as a lane's middle.
 
     Capacity counts twice: in the chance of being drawn, and in its part of a user's circuits beside two
@@ -107,8 +124,8 @@ def _duty(candidates: list[Relay], duty: float) -> dict[bytes, float]:
     """
     if not candidates:
         return {}
-    typical = sum(relay.capacity**2 for relay in candidates) / sum(relay.capacity for relay in candidates)
-    shares = [relay.capacity**2 / (relay.capacity + 2 * typical) for relay in candidates]
+    typical = sum(weight(relay) * relay.capacity for relay in candidates) / sum(map(weight, candidates))
+    shares = [weight(relay) * relay.capacity / (relay.capacity + 2 * typical) for relay in candidates]
     scale = duty / sum(shares)
     return {relay.id: share * scale for relay, share in zip(candidates, shares, strict=True)}
 
