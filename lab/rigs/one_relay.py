@@ -1,6 +1,6 @@
 """Many small transfers between users who all both download and seed, while relays and circuits fail.
 
-python -m lab.rigs.one_relay FIRST_SEED LAST_SEED [--without-sides]
+python -m lab.rigs.one_relay FIRST_SEED LAST_SEED [--without-sides] [--outbound]
 """
 
 import sys
@@ -20,6 +20,7 @@ from lab.world import SHARED, Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector, weights
 from lanternfish.host import Event
+from lanternfish.rendezvous.messages import Request
 from lanternfish.store import Destination, SharedPath
 
 USERS = 12
@@ -45,9 +46,13 @@ def without_sides() -> Iterator[None]:
 
 
 class Market:
-    def __init__(self, seed: int, auditor: Auditor) -> None:
+    def __init__(self, seed: int, auditor: Auditor, outbound: bool = False) -> None:
         self.auditor = auditor
         self.world = World(seed, ROUGH_WITHOUT_JITTER, relays=8 + seed % 5 * 3)
+        if outbound:
+            for nat in "firewall", "symmetric", "symmetric":
+                self.world.relay(nat=nat)
+            self.world.settle()
         self.sim, self.random = self.world.sim, self.world.sim.random
         self.users = [Actor(self.world) for _ in range(USERS)]
         self.originals = [Original.make(f"note{n}", [500 * 2 ** (n % 6)]) for n in range(USERS)]
@@ -102,10 +107,11 @@ class Market:
         self.auditor.recruit(relay)
 
 
-def audit(seed: int, transfers: int) -> Counter[str]:
+def audit(seed: int, transfers: int, outbound: bool = False) -> Counter[str]:
+    """With `outbound`, three more relays are behind NAT."""
     auditor = Auditor()
     with auditor.reading_everything():
-        Market(seed, auditor).trade(transfers)
+        Market(seed, auditor, outbound).trade(transfers)
     connections = auditor.connections()
     return Counter(
         {
@@ -114,6 +120,12 @@ def audit(seed: int, transfers: int) -> Counter[str]:
             "channels": len(connections),
             "to public seeders": sum(len(far.relays) == 1 for _, far in connections),
             "short downloader paths": sum(len(near.relays) != 3 for near, _ in connections),
+            "outbound middles of downloaders": sum(near.relays[1].nat for near, _ in connections),
+            "outbound relays anywhere else": sum(
+                relay.nat and (place, trail.request) != (1, Request.WAIT)
+                for trail in auditor.trails()
+                for place, relay in enumerate(trail.relays)
+            ),
             "megabytes read": auditor.decrypted_bytes // 10**6,
             "addresses read": int(auditor.addresses_were_read()),
             "next to both ends of a channel": auditor.next_to_both_ends_of_a_connection(),
@@ -128,5 +140,5 @@ if __name__ == "__main__":
     total: Counter[str] = Counter()
     with without_sides() if "--without-sides" in sys.argv else nullcontext():
         for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-            total.update(audit(seed, 250))
+            total.update(audit(seed, 250, "--outbound" in sys.argv))
             print(f"up to seed {seed}: {dict(total)}", flush=True)

@@ -26,6 +26,13 @@ def test_no_relay_is_next_to_both_ends_or_reads_an_address(seed, transfers):
     assert found["addresses read"] == 0
 
 
+def test_the_promise_holds_among_relays_behind_nat_which_are_only_ever_downloaders_middles():
+    found = audit(101, 30, outbound=True)
+    assert found["outbound middles of downloaders"] > 10 and found["outbound relays anywhere else"] == 0
+    assert found["next to both ends of anything"] == found["public ends at a guard of the downloader"] == 0
+    assert found["short downloader paths"] == found["addresses read"] == 0
+
+
 def test_the_check_fails_without_the_sides_rule():
     with without_sides():
         found = audit(101, 30)

@@ -60,13 +60,19 @@ def test_a_relay_rests_when_its_quota_is_used_also_after_a_restart(reader):
 def test_a_relay_that_cannot_be_reached_is_told_why(reader):
     listen, elsewhere = free_addresses(2)
     relay = reader.start("relay", "--listen", listen, "--announce", elsewhere, "--upload", "20Mbit")
-    relay.wait_for("waiting", lambda event: "cannot reach this relay" in event["cause"])
-    assert not relay.said("ready")
+    assert f"forward UDP port {elsewhere.split(':')[1]}" in relay.wait_for("reach")["message"]
+    assert reader.ask("status")["registration"]["outbound_only"]
+
+
+def test_a_relay_that_listens_on_every_address_learns_its_own(reader):
+    port = free_addresses(1)[0].split(":")[1]
+    relay = reader.start("relay", "--listen", f"0.0.0.0:{port}", "--upload", "20Mbit")
+    relay.wait_for("ready")
+    assert not relay.said("reach") and relay.terminate() == 0
 
 
 def test_bad_settings_are_refused(reader):
     relay = "relay", "--upload", "20Mbit", "--listen"
-    assert "--announce" in reader.refusal(*relay, "0.0.0.0:7400")
     assert "Leave out" in reader.refusal(*relay, "0.0.0.0:7400", "--upnp", "--announce", "192.0.2.1:7400")
     assert "No relay is running" in reader.refusal("monitor")
     with socket.create_server(("127.0.0.1", 0)) as taken:

@@ -25,6 +25,7 @@ class Part:
     up_mbit: float = 10
     down_mbit: float = 100
     side: str = ""
+    nat: str = ""  # a relay's
     public: bool = False
     stays: bool = False  # a downloader with --seed
     returns: bool = False  # a downloader that has some of the files in view from the start

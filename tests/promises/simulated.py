@@ -114,7 +114,7 @@ class Simulated:
     def create(self, node: Node) -> None:
         part, world = node.part, self.world
         if part.role == "relay":
-            self._enrol(node, world.relay(up=part.up_mbit * MBIT, side=Side(part.side)))
+            self._enrol(node, world.relay(up=part.up_mbit * MBIT, side=Side(part.side), nat=part.nat))
             return
         line = {"up": part.up_mbit * MBIT * SCALE, "down": part.down_mbit * MBIT * SCALE}
         if part.role in ("seeder", "liar"):
@@ -154,13 +154,18 @@ class Simulated:
                 machine.kill()
 
 
-def weather_a_storm(seed: int, relays: int = 0) -> Record:
-    """By default, the seed chooses how many relays there are."""
+def weather_a_storm(seed: int, relays: int = 0, behind_nat: int = 0) -> Record:
+    """By default, the seed chooses how many relays there are. Those `behind_nat` come on top."""
     random = Random(seed)
     mangled = random.choice([0, 0, 0.02])
     weather = Weather((0.08, 0.3), (0.01, 0.05), 0.005, random.choice([1, 3]), mangled, mangled)
     sizes = [random.randint(900_000, 1_500_000), *(random.randint(0, 60_000) for _ in range(12)), 0]
-    stage = Simulated(usual_cast(relays or random.choice([8, 12, 20]), 4, random), weather, sizes, seed)
+    cast = usual_cast(relays or random.choice([8, 12, 20]), 4, random)
+    cast += [
+        Part(f"home{n}", "relay", side="seed", nat=("symmetric", "firewall")[n % 2])
+        for n in range(behind_nat)
+    ]
+    stage = Simulated(cast, weather, sizes, seed)
     gap_s, longest_s = random.choice([(0.5, 5), (1, 20), (2, 40), (4, 150)])
     storm = Storm(stage, random, gap_s, longest_s)
     storm.blow(rounds=random.choice([1, 2]))

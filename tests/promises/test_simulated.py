@@ -33,6 +33,11 @@ def test_every_promise_holds_through_a_storm(seed):
     assert record.evidence()["visible_files_are_right"] >= MIN_LOOKS
 
 
+@pytest.mark.parametrize("seed", range(1, 3))
+def test_every_promise_holds_through_a_storm_among_relays_behind_nat(seed):
+    assert weather_a_storm(seed, behind_nat=4).broken() == {}
+
+
 def test_every_promise_holds_and_is_tried_in_a_wide_storm():
     record = weather_a_storm(1, WIDE)
     assert record.broken() == {}

@@ -91,6 +91,8 @@ def _state(status: dict[str, Any]) -> str:
         return "resting until the quota renews"
     if status["draining"]:
         return "leaving"
+    if registration.get("outbound_only") and not registration["waiting"]:
+        return f"listed as outbound-only, with links to {registration['anchors']} entry relays"
     return registration["waiting"] or f"listed on the {registration['side']} side"
 
 

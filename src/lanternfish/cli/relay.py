@@ -1,6 +1,5 @@
 """The command for volunteers."""
 
-import hashlib
 import ipaddress
 
 import click
@@ -10,14 +9,13 @@ from lanternfish.cli.output import remark
 from lanternfish.cli.process import Process
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Side
-from lanternfish.directory.addresses import show_address, subnet
-from lanternfish.host import Host
+from lanternfish.directory.addresses import is_public
 from lanternfish.runtime import Refused
 from lanternfish.wire import Address
 
 
 @click.command()
-@setting("--listen", type=ADDRESS, required=True, help="This machine's address, and a UDP port.")
+@setting("--listen", type=ADDRESS, required=True, help="An address and a UDP port, such as 0.0.0.0:7400.")
 @setting("--listen6", type=ADDRESS, help="A public IPv6 address as well, for users who have no IPv4.")
 @setting("--upload", type=RATE, required=True, help="The most it may send, such as 20Mbit.")
 @setting(
@@ -30,7 +28,9 @@ from lanternfish.wire import Address
     metavar="PHRASE",
     help="A secret shared by all your relays, so that no path has two. Best kept in settings.toml.",
 )
-@setting("--announce", type=ADDRESS, help="The public address, if a router forwards it to --listen.")
+@setting(
+    "--announce", type=ADDRESS, help="The public address, if a router forwards another port to --listen."
+)
 @setting("--upnp/--no-upnp", default=False, help="Ask the router to forward the port.")
 @setting("--monthly-quota", type=SIZE, help="The most to send and receive in a month, such as 500GB.")
 @setting("--metrics-port", type=click.IntRange(1, 65535), help="Serve Prometheus metrics on 127.0.0.1.")
@@ -55,12 +55,12 @@ def relay(
 
     if upnp and announce:
         raise Refused("With --upnp the router says what the public address is. Leave out --announce.")
-    if not upnp and ipaddress.ip_address((announce or listen)[0]).is_unspecified:
-        raise Refused("Others need an address at which to reach a relay. Give it in --listen or --announce.")
     if listen6 and ipaddress.ip_address(listen6[0]).is_unspecified:
         raise Refused("Users need an address at which to reach a relay. Give the real one in --listen6.")
     with Process(common, "relay", "relay", listen, listen6) as process:
         host, driver = process.host, process.driver
+        # A private address may be a tunnel's, and its owner may not want the relay to go on without it.
+        driver.udp.outlives_address = is_public(listen) or process.network.testing
         if metrics_port:
             from lanternfish.operator.metrics import Metrics
 
@@ -77,7 +77,7 @@ def relay(
             identity,
             address,
             upload,
-            _side(host, side, subnet(address, process.network.testing)),
+            Side(side) if side else None,
             now,
             family,
             listen6,
@@ -88,16 +88,8 @@ def relay(
         if mapping:
             volunteer.keep_mapped(mapping, now)
         if not common.json:
-            remark(f"Asking the directories to list this relay at {show_address(address)}.")
+            remark(f"Asking the directories to list this relay, on UDP port {address[1]}.")
         process.run(volunteer, on_signal=lambda now: volunteer.stop(process.finish, now))
-
-
-def _side(host: Host, asked: str | None, neighbourhood: bytes) -> Side:
-    """The relay's side. A subnet has only one, so neighbours who leave the choice to us must get the same."""
-    kept = next((side for side in Side if side.value.encode() == host.recall("side")), None)
-    side = Side(asked or kept or list(Side)[hashlib.sha256(neighbourhood).digest()[0] % 2])
-    host.remember("side", side.value.encode())
-    return side
 
 
 COMMANDS = (relay,)

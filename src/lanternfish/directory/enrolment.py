@@ -7,7 +7,8 @@ from enum import Enum
 from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, PrivateKey, SigningKey, verify
 from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
 from lanternfish.directory.records import FAMILY_SIZE, MAX_CLAIMS_SIZE, claims, decode_relay, encode_relay
-from lanternfish.directory.relays import Relay
+from lanternfish.directory.relays import NO_ADDRESS, Relay
+from lanternfish.directory.versions import OUTBOUND_PROTOCOL, Protocols
 from lanternfish.wire import Address, Malformed, Reader
 from lanternfish.wire.reader import sized
 
@@ -50,6 +51,12 @@ def _membership(relay: Relay) -> bytes:
     return b"lanternfish member" + relay.key
 
 
+def as_outbound_only(relay: Relay) -> Relay:
+    """The relay as it is listed while nobody can call it. Its protocols hide it from older users."""
+    protocols = Protocols(max(relay.protocols.oldest, OUTBOUND_PROTOCOL), relay.protocols.newest)
+    return replace(relay, address=NO_ADDRESS[relay.side], address6=None, protocols=protocols)
+
+
 def describe(relay: Relay, family_phrase: str | None) -> bytes:
     """Encodes a relay's description of itself.
 
@@ -68,6 +75,8 @@ def read_description(reader: Reader) -> Relay:
     relay = claims(decode_relay(reader.sized()))
     if relay.extensions.size > MAX_CLAIMS_SIZE:
         raise Malformed("claims too much room in the list")
+    if relay.outbound_only and relay != as_outbound_only(relay):
+        raise Malformed("not the record of an outbound-only relay")
     # No probe tries this key, and no CREATE can be made under an unusable one. Any secret of ours shows that.
     PrivateKey(bytes(KEY_SIZE)).exchange(relay.onion_key)
     if relay.family:

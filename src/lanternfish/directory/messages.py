@@ -27,6 +27,8 @@ class Heading(IntEnum):
     GAUGE = 7  # an authority to a relay: send me a train, to show your speed
     GOSSIP = 8  # between authorities: votes and signatures
     BUSY = 9  # an authority's answer to ASK for a whole list: come back in so many seconds
+    IDENTITY = 10  # an outbound-only relay to a neighbour: this link is mine
+    STANDING = 11  # the answer to IDENTITY, on a link that its sender will keep open
 
 
 def listen(

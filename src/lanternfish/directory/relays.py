@@ -14,6 +14,7 @@ from lanternfish.wire import NO_EXTENSIONS, Address, Extensions
 
 ID_SIZE = 16
 ONION_KEY = 1  # the type of a record's extension
+SUBNET = 128  # another: the subnet at which the authorities see an outbound-only relay
 MIN_RING = 8  # a topic's replicas and their reserves. With fewer stable relays, others make up the number
 
 
@@ -22,12 +23,19 @@ class Side(Enum):
     SEED = "seed"
 
 
+# What an outbound-only relay's record has in place of an address. No network routes these. Every release puts
+# all the relays of a subnet on one side, so each side has its own.
+NO_ADDRESS: dict[Side, Address] = {Side.DOWNLOAD: ("240.0.0.1", 1), Side.SEED: ("240.1.0.1", 1)}
+
+
 def relay_id(key: bytes) -> bytes:
     return hashlib.sha256(b"lanternfish relay id" + key).digest()[:ID_SIZE]
 
 
 @dataclass(frozen=True, slots=True)
 class Relay:
+    """One record of the list."""
+
     key: bytes = field(repr=False)  # X25519, for links
     address: Address = field(repr=False)
     side: Side
@@ -49,24 +57,41 @@ class Relay:
         return self.extensions.get(ONION_KEY, self.key)
 
     @property
+    def outbound_only(self) -> bool:
+        """Whether nobody can call this relay, so that it serves only over the links that it opens."""
+        return self.address in NO_ADDRESS.values()
+
+    @property
     def addresses(self) -> tuple[Address, ...]:
         return (self.address,) if self.address6 is None else (self.address, self.address6)
 
 
 class RelayList:
-    """Every relay of one period, in the order of their ids."""
+    """Every relay of one period, in the order of their ids.
+
+    Outbound-only relays are kept apart, in `outbound`. Only `find` also looks there, so no guard, ring relay,
+    introduction point or rendezvous point can be one of them.
+    """
 
     def __init__(
         self, serial: int, relays: Iterable[Relay], shared_random: SharedRandom = NO_SHARED_RANDOM
     ) -> None:
         self.serial = serial
         self.shared_random = shared_random
-        self.relays = tuple(sorted(relays, key=lambda relay: relay.id))
+        in_order = sorted(relays, key=lambda relay: relay.id)
+        self.relays = tuple(relay for relay in in_order if not relay.outbound_only)
+        self.outbound = tuple(relay for relay in in_order if relay.outbound_only)
         self._by_id = {relay.id: relay for relay in self.relays}
+        self._outbound_by_id = {relay.id: relay for relay in self.outbound}
         self._rings: dict[bytes, list[tuple[bytes, Relay]]] = {}  # by shared random value
 
     def get(self, id: bytes) -> Relay | None:
+        """The relay with that id, if it is reachable."""
         return self._by_id.get(id)
+
+    def find(self, id: bytes) -> Relay | None:
+        """The relay with that id, whether it is reachable or outbound-only."""
+        return self._by_id.get(id) or self._outbound_by_id.get(id)
 
     def has_address(self, address: Address) -> bool:
         return address in self._addresses

@@ -87,6 +87,7 @@ class Advice(NamedTuple):
         )
 
 
-PROTOCOLS = Protocols(1, 1)
+PROTOCOLS = Protocols(1, 2)
+OUTBOUND_PROTOCOL = 2  # the first with outbound-only relays, which users of protocol 1 must leave alone
 RELEASE = Release.parse(__version__)
 NO_ADVICE = Advice()

@@ -51,10 +51,11 @@ class Host:
         self.load = 0.0  # the fraction of recent time in which the loop was busy; the driver sets it
         self.lag = 0.0  # seconds by which the loop's turns are later than on an idle machine; likewise
         self.room = 1.0  # the part of their limits that the large tables may use: see `budget.room`
-        self.has_ipv4 = True  # if not, a user can reach only the guards that have an IPv6 address
         self.trace: Callable[[Event], object] | None = None  # set if the owner wants a trace of decisions
+        self.has_ipv4 = True  # if IPv4 has no route or stays silent, a user takes guards that have IPv6
         self.now = 0.0  # for coroutines only. Callbacks are told the time
         self.task: Task | None = None  # the one that is taking a step
+        self.is_reachable = False  # strangers are known to be able to call this node
         self._memory = dict(memory or {})
 
     def unix_time(self, now: float) -> float:

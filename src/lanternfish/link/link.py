@@ -39,16 +39,22 @@ class Link(ABC):
         "closed",
         "heard_at",
         "is_open",
+        "neighbour_key",
         "outgoing",
         "rtt",
         "sound_at",
+        "standing",
     )
 
     def __init__(
         self, switchboard: Switchboard, uplink: Uplink, address: Address, outgoing: bool, now: float
     ) -> None:
         self.address = address
-        self.outgoing = outgoing  # only the side that opened a link creates circuits on it
+        self.outgoing = (
+            outgoing  # only the side that opened a link creates circuits on it, unless it is standing
+        )
+        self.standing = False  # we opened it, and keep it open so that the neighbour can create circuits too
+        self.neighbour_key = b""  # of a neighbour that opened the link, and has since proved who it is
         self.is_open = False
         self.closed = False
         self.rtt = 0.0

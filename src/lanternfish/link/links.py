@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Container
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.host import Host, TokenBucket, budget
+from lanternfish.host import Host, TokenBucket, budget, ignore
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, WIRE_BYTES, Kind
 from lanternfish.link.gate import Gate, netblock_of
@@ -58,8 +58,12 @@ class Links:
         self.on_stray: Callable[[Link, Kind, int, bytes, float], None] = self._drop_stray
         self.headings: dict[int, Callable[[Link, bytes, float], None]] = {}
         self.is_relay: Callable[[Address], bool] = lambda address: False
+        self.is_outbound_relay: Callable[[bytes], bool] = lambda key: False
         self.is_busy: Callable[[], bool] = lambda: False  # while it is, only relays get new links
-        self.behind_nat = identity is None
+        self.on_opened: Callable[[Link, bytes, float], None] = ignore  # told an outgoing link, and its key
+        self.is_user = identity is None
+        self.behind_nat = self.is_user
+        self.standing: dict[bytes, Link] = {}  # the links that neighbours keep open to us, by their keys
         self.by_index: dict[bytes, tuple[SealedLink, Session]] = {}
         self.dialling: dict[bytes, OutgoingLink] = {}  # by the index of the session to come
         self.by_token: dict[bytes, OutgoingLink] = {}
@@ -203,6 +207,8 @@ class Links:
         if isinstance(link, OutgoingLink):
             del self._outgoing[link if isinstance(link, DummyLink) else (link.address, link.key)]
             return
+        if self.standing.get(link.neighbour_key) is link:
+            del self.standing[link.neighbour_key]
         del self._incoming[link], self._by_netblock[link.netblock][link]
         if not self._by_netblock[link.netblock]:
             del self._by_netblock[link.netblock]
@@ -236,8 +242,8 @@ class Links:
 
 
 def _close_idle(links: Collection[SealedLink], limit: float, now: float) -> None:
-    """Closes the oldest that carry no circuit, until no more than `limit` links are left."""
-    idle = (link for link in links if not link.circuits)
+    """Closes the oldest idle links, until no more than `limit` links are left."""
+    idle = (link for link in links if not link.circuits and not link.standing)
     for link in list(itertools.islice(idle, math.ceil(max(0, len(links) - limit)))):
         link.close(now)
 

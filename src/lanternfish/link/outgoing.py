@@ -10,6 +10,7 @@ from lanternfish.crypto.hybrid import Initiator
 from lanternfish.host import budget, ignore
 from lanternfish.link import handshake
 from lanternfish.link.cell import INDEX, Kind
+from lanternfish.link.link import Link
 from lanternfish.link.meters import DelayMeter
 from lanternfish.link.sealed import SealedLink, Table
 from lanternfish.link.session import Session
@@ -45,7 +46,9 @@ class Dialler(Table, Protocol):
     by_token: dict[bytes, "OutgoingLink"]
     dialling: dict[bytes, "OutgoingLink"]
     held: int
+    is_user: bool
     behind_nat: bool
+    on_opened: Callable[[Link, bytes, float], None]
 
     def is_free(self, index: bytes) -> bool: ...
 
@@ -112,6 +115,8 @@ class OutgoingLink(SealedLink):
                 first, self._cookie = not self._cookie, cookie
                 self._say_hello(self._hello_rounds[0][0] * first, now)
         elif self._finish(datagram[INDEX : INDEX + handshake.REPLY], now):
+            if not isinstance(self, DummyLink):
+                self._dialler.on_opened(self, self.key, now)  # first, so that its cells lead any CREATE
             self._report_handshake(self._first_answer_after, now)
             self._opened(now)
 
@@ -150,21 +155,25 @@ class OutgoingLink(SealedLink):
         if not self.is_open:
             self._dial(now)
             return
-        if not self.circuits and now - self._sent_at >= IDLE_TIMEOUT:
+        in_use = self.standing or bool(self.circuits)
+        if not in_use and now - self._sent_at >= IDLE_TIMEOUT:
             self.close(now)
             return
         self._slim()
         self._timer.set(now + KEEPALIVE_INTERVAL)
-        if self._initiator or (self.circuits and now - self._keyed_at >= REKEY_AFTER):
+        if self._initiator or (in_use and now - self._keyed_at >= REKEY_AFTER):
             self._initiator = self._initiator or self._initiate(handshake.REKEY_PROLOGUE)
             for body in handshake.rekey_bodies(self._initiator.message):
                 self._control.push(Kind.REKEY, body, now)
             self._timer.set(now + REKEY_RETRY_AFTER)
-        elif self.circuits and self._dialler.behind_nat:
-            if now >= self._sent_at + KEEPALIVE_INTERVAL:
+        elif in_use and self._dialler.behind_nat:
+            if now < self._sent_at + KEEPALIVE_INTERVAL:
+                self._timer.set(self._sent_at + KEEPALIVE_INTERVAL)
+            elif self.circuits:
                 self.ping(now)
             else:
-                self._timer.set(self._sent_at + KEEPALIVE_INTERVAL)
+                # A PONG gets no answer, so it costs half as much. A neighbour without the link sends a RESET.
+                self._control.push(Kind.PONG, b"", now)
 
     def _dial(self, now: float) -> None:
         if self._hello_round == len(self._hello_rounds):
@@ -228,7 +237,7 @@ class OutgoingLink(SealedLink):
                 flow_queue.wake(now)
         # The neighbour has no link until a cell arrives, and our delay meter no baseline until one returns.
         self.ping(now)
-        for delay in CALIBRATION_PINGS if self._dialler.behind_nat and not self._gently else ():
+        for delay in CALIBRATION_PINGS if self._dialler.is_user and not self._gently else ():
             self._host.timer(self._calibrate, now + delay)
 
     def _note_answer(self, now: float) -> None:

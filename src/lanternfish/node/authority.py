@@ -26,6 +26,7 @@ class AuthorityNode:
     ) -> None:
         """`bandwidth` is that of this machine's link, in the slower direction."""
         self.host = host
+        host.is_reachable = True
         keys = AuthoritySecret(secret)
         self.links = Links(
             host, identity=PrivateKey(keys.link_secret), ceiling=bandwidth, testing=network.testing

@@ -5,6 +5,7 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side
 from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.identities import accept_identities
 from lanternfish.directory.periods import periods
 from lanternfish.directory.relay import DirectoryCache, RelayPublisher
 from lanternfish.host import Host, budget
@@ -24,7 +25,7 @@ class RelayNode:
         identity: PrivateKey,
         address: Address,
         upload: float,
-        side: Side,
+        side: Side | None,
         now: float,
         family: str | None = None,
         address6: Address | None = None,
@@ -37,6 +38,8 @@ class RelayNode:
         self.links.is_relay = self._is_listed
         self.receive = self.links.receive
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=None)
+        self.links.is_outbound_relay = self.directory_client.lists_key
+        accept_identities(host, self.links, identity)
         self.cache = DirectoryCache(host, self.links, self.directory_client)
         self.publisher = RelayPublisher(
             host, self.links, self.directory_client, identity, address, side, upload, family, now, address6

@@ -88,7 +88,7 @@ class Admission:
         self.leaving = False
         self._host = host
         self._links = links
-        self._sources: dict[Address | str, Source] = {}
+        self._sources: dict[Address | bytes | str, Source] = {}
         self._repeats_rested_at = -math.inf
         self._from_relays = TokenBucket(ALL_RELAYS_BURST)
         # The active sources of each kind: those that had lately made handshakes at the last sweep, or have
@@ -171,8 +171,13 @@ class Admission:
         return largest if largest and len(largest.hops) > 2 * len(source.hops) + 1 else None
 
     def _source_of(self, link: Link, now: float) -> Source | None:
-        listed = self._links.is_relay(link.address)
-        key = link.address if listed else netblock_of(link.address, self._links.testing)
+        key: Address | bytes | str
+        if self._links.is_relay(link.address):
+            key, ration = link.address, RELAY
+        elif link.neighbour_key and self._links.is_outbound_relay(link.neighbour_key):
+            key, ration = link.neighbour_key, RELAY
+        else:
+            key, ration = netblock_of(link.address, self._links.testing), USER
         if key not in self._sources and len(self._sources) < MAX_SOURCES:
-            self._sources[key] = Source(RELAY if listed else USER, now)
+            self._sources[key] = Source(ration, now)
         return self._sources.get(key)

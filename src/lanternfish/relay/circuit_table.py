@@ -17,7 +17,7 @@ from lanternfish.relay.admission import Admission, Refusal
 from lanternfish.relay.forwarding import Transit
 from lanternfish.relay.hop import Hop
 from lanternfish.relay.last_hop import LastHop
-from lanternfish.relay.next_hops import NextHops
+from lanternfish.relay.next_hops import Handshake, NextHops
 from lanternfish.relay.padding import DelayLine, PaddedTransit
 from lanternfish.relay.replays import Replays
 from lanternfish.wire import Address, Malformed
@@ -89,7 +89,7 @@ class CircuitTable:
         self._admission.remove(hop)
 
     def _on_stray(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
-        if kind is Kind.CREATE and not link.outgoing and body not in self._replays:
+        if kind is Kind.CREATE and (link.standing or not link.outgoing) and body not in self._replays:
             self._create(link, circuit_id, body, now)
         else:
             self.host.drops["no such circuit"] += 1
@@ -136,11 +136,15 @@ class CircuitTable:
     def _extend(self, transit: Transit, relay_id: bytes, user: Address | None, now: float) -> None:
         """Extends to a listed relay. Its address comes from the list, so no user can aim us at another."""
         listed = self._directory_client.current
-        relay = listed.get(relay_id) if listed is not None else None
+        relay = listed.find(relay_id) if listed is not None else None
         if relay is None:
             transit.give_up(Verdict.NEXT_NOT_LISTED, now)
-        else:
+        elif not relay.outbound_only:
             transit.extend(*self._next_hops.reach(relay, user, now), now)
+        elif user and (link := self.links.standing.get(relay.key)):
+            transit.extend(link, Handshake(now, link.rtt), now)  # this link is open whoever uses it
+        else:
+            transit.give_up(Verdict.NEXT_UNREACHABLE, now)
 
     def _sweep(self, now: float) -> None:
         for hop in list(self._admission.hops):

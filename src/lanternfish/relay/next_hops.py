@@ -25,10 +25,10 @@ class Handshake:
 
     __slots__ = ("began_at", "lapses_at", "rtt", "waiting")
 
-    def __init__(self, now: float) -> None:
+    def __init__(self, now: float, rtt: float | None = None) -> None:
         self.began_at = now
         self.lapses_at = now + HANDSHAKE_LASTS
-        self.rtt: float | None = None  # once it is answered
+        self.rtt = rtt  # once it is answered
         self.waiting: tuple[Callable[[float], None], ...] = ()  # called once it is answered
 
 

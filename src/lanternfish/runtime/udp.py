@@ -39,6 +39,8 @@ MAX_SEGMENTS = 44
 # A fresh port is replaced after this long. Answers that are on their way to the old one are then lost.
 FRESH_PORT_LASTS = 10.0
 
+_NO_ROUTE = (errno.ENETUNREACH, errno.EINVAL, errno.EADDRNOTAVAIL)  # which of these depends on the system
+
 _ADVICE = {
     errno.EADDRINUSE: "Stop the program that uses it, or choose another port.",
     errno.EADDRNOTAVAIL: "Give an address that belongs to this machine.",
@@ -59,6 +61,11 @@ class Udp:
         self.received = 0
         self._v4 = _open(socket.AF_INET, listen)
         self._v6 = _open(socket.AF_INET6, listen6 or listen)
+        # Linux gives segmented datagrams wrong checksums if its own NAT rewrites them on the way to a tunnel.
+        # Nothing tells the sender. So only a node that is known to be reachable should allow segmenting.
+        self.may_segment = True
+        # If set, and the machine loses the IPv4 address that we listen on, we listen on all its addresses.
+        self.outlives_address = False
         self._fresh: list[socket.socket] = []
         self._fresh_until = -math.inf
         self._index_sockets()
@@ -110,6 +117,20 @@ class Udp:
                     self.sent += 1
                 except OSError as error:
                     drops[f"send: {error.strerror}"] += 1
+                    refused |= sock is self._v4 and error.errno in _NO_ROUTE
+        if refused and self.outlives_address:
+            self._replace_lost_address()
+
+    def _replace_lost_address(self) -> None:
+        assert self._v4
+        host, port = self._v4.getsockname()
+        try:
+            _bound(socket.AF_INET, (host, 0)).close()
+        except OSError as error:
+            if error.errno == errno.EADDRNOTAVAIL:
+                self._v4.close()
+                self._v4 = _open(socket.AF_INET, ("0.0.0.0", port))
+                self._index_sockets()
 
     def send_from_fresh_port(
         self, outbox: list[tuple[bytes, Address]], drops: Counter[str], now: float

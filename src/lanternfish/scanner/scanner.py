@@ -13,7 +13,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from statistics import median
 
-from lanternfish.directory import Relay, Side
+from lanternfish.directory import Relay, RelayList, Side
+from lanternfish.directory.anchors import Anchors
 from lanternfish.directory.authority.bandwidth import LOWEST
 from lanternfish.directory.authority.history import History
 from lanternfish.directory.authority.votes import owners
@@ -63,14 +64,15 @@ class Scanner:
         self._timer = host.timer(self._start_next, now + IDLE_PAUSE)
 
     def _start_next(self, now: float) -> None:
-        relays = self._directory_client.current.relays if self._directory_client.current else ()
+        listed = self._directory_client.current or RelayList(0, ())
+        relays = listed.relays + listed.outbound
         self._scans = {relay.key: self._scans.get(relay.key) or self._next_scan(now) for relay in relays}
         relay = min(relays, key=lambda relay: self._scans[relay.key].due, default=None)
         if relay is None or self._scans[relay.key].due > now:
             self._timer.set(now + IDLE_PAUSE)
             return
         pace = min(relay.capacity * self._host.random.uniform(*PACE), self._bandwidth * MAX_PACE)
-        helpers = self._helpers(relay, relays, pace)
+        helpers = self._helpers(relay, listed, pace)
         if helpers is None:
             self._judge(relay, None, now)
             return
@@ -99,12 +101,15 @@ class Scanner:
         self._free_at = max(self._free_at, now) + size / (self._bandwidth * BUDGET)
         Trial(self._host, self._links, path, pace, now, on_done)
 
-    def _helpers(self, relay: Relay, relays: tuple[Relay, ...], pace: float) -> list[Relay] | None:
+    def _helpers(self, relay: Relay, listed: RelayList, pace: float) -> list[Relay] | None:
         """A guard, a control and a rendezvous point, of which none shares a subnet or family with another."""
         testing = self._directory_client.network.testing
         taken, helpers = set(owners(relay, testing)), []
-        for side in Side.DOWNLOAD, None, None:
-            free = [r for r in relays if side in (r.side, None) and taken.isdisjoint(owners(r, testing))]
+        guards = [other for other in listed.relays if other.side is Side.DOWNLOAD]
+        if relay.outbound_only:
+            guards = Anchors(listed).of(relay.id)
+        for candidates in guards, listed.relays, listed.relays:
+            free = [other for other in candidates if taken.isdisjoint(owners(other, testing))]
             if not free:
                 return None
             # We prefer fast relays, since through slow ones every relay would pass.

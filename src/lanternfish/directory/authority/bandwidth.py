@@ -16,7 +16,7 @@ from lanternfish.directory.messages import Heading
 from lanternfish.directory.periods import Periods
 from lanternfish.directory.trains import ATTEMPTS, TRAIN_TIME, train_length
 from lanternfish.host import Host, Timer
-from lanternfish.link import WIRE_BYTES, Kind, Links
+from lanternfish.link import WIRE_BYTES, Kind, Link
 from lanternfish.wire import Address
 
 TRAIN_TIMEOUT = 0.4  # beyond the link's round trip, and again while the train is late
@@ -71,10 +71,16 @@ class Rating:
 
 class BandwidthScanner:
     def __init__(
-        self, host: Host, links: Links, periods: Periods, bandwidth: float, badge: Callable[[bytes], bytes]
+        self,
+        host: Host,
+        link_to: Callable[[Address, bytes, float], Link | None],
+        periods: Periods,
+        bandwidth: float,
+        badge: Callable[[bytes], bytes],
     ) -> None:
         """`bandwidth` is that of our downlink. `badge` makes our proof of identity for a relay's key."""
-        self._links, self._badge = links, badge
+        self._link_to = link_to
+        self._badge = badge
         self._host, self._periods, self._bandwidth = host, periods, bandwidth
         self._budget = min(periods.measure_budget, bandwidth / 3)
         self._newcomers: deque[Rating] = deque()  # each rating is in at most one of these, once
@@ -119,7 +125,11 @@ class BandwidthScanner:
         if not queue:
             return
         rating, train = queue.popleft(), Train()
-        link = self._links.connect(rating.address, rating.key, now)
+        link = self._link_to(rating.address, rating.key, now)
+        if link is None:  # an outbound-only relay without a link sends nothing, like a silent one
+            self._judge(rating, 0, now)
+            self._timer.set(now)
+            return
         cells = train_length(min(rating.claim, self._bandwidth))
         circuit_id = self._host.random.randrange(1, 1 << 24)
         link.circuits[circuit_id] = train

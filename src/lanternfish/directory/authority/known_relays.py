@@ -3,12 +3,13 @@
 from collections import deque
 
 from lanternfish.directory.addresses import is_public, machine
-from lanternfish.directory.authority.votes import owners
+from lanternfish.directory.authority.votes import owners, subnet_owner
 from lanternfish.directory.enrolment import Ruling
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.records import MAX_RELAYS
 from lanternfish.directory.relays import Relay, Side
 from lanternfish.host import trim
+from lanternfish.wire import Address
 
 MAX_PER_MACHINE = 2
 # Each new key costs the authorities a measurement, and escapes the old key's history.
@@ -17,29 +18,39 @@ MAX_REMEMBERED = 100_000  # entries in the tables of sides and admissions; then 
 
 
 class KnownRelays:
+    """The admitted relays. An outbound-only relay counts against the machine that it is seen at."""
+
     def __init__(self, testing: bool) -> None:
         self.relays: dict[bytes, Relay] = {}  # by key
         self._testing = testing
         self._by_owner: dict[bytes, dict[bytes, Relay]] = {}
+        self._outbound_machines: dict[bytes, bytes] = {}  # by key
         self._sides: dict[bytes, Side] = {}  # by key; kept after the relay has been removed
         self._admissions: dict[bytes, deque[float]] = {}  # by machine
 
-    def admit(self, relay: Relay, now: float) -> Ruling | None:
-        """Admits a relay that has just answered a probe, or updates it. Returns any refusal."""
-        before = self.relays.get(relay.key)
-        if not before or (before.addresses, before.family, before.side) != (
-            relay.addresses,
-            relay.family,
-            relay.side,
-        ):
-            refusal = self._objection(relay, now)
+    def admit(self, relay: Relay, now: float, seen_at: Address | None = None) -> Ruling | None:
+        """Admits a relay that has just answered a probe, or updates it. Returns any refusal.
+
+        `seen_at` is where an outbound-only relay's link comes from.
+        """
+        before, address = self.relays.get(relay.key), seen_at or relay.address
+        arrives = self.arrives(relay, seen_at)
+        if arrives or not before or _checked_fields(before) != _checked_fields(relay):
+            refusal = self._objection(relay, address) or (self._no_room(address, now) if arrives else None)
             if refusal:
-                self.remove(relay.key)
                 return refusal
-        if self._arrives(relay):
-            self._count_admission(relay, now)
+        if arrives:
+            self._count_admission(address, now)
         self.enter(relay)
+        if seen_at:
+            self._outbound_machines[relay.key] = machine(seen_at, self._testing)
         return None
+
+    def arrives(self, relay: Relay, seen_at: Address | None) -> bool:
+        """Whether it is new or has moved. Moves count, or a relay could move to avoid being measured."""
+        if seen_at:
+            return self._outbound_machines.get(relay.key) != machine(seen_at, self._testing)
+        return relay.key not in self.relays or self.relays[relay.key].address != relay.address
 
     def enter(self, relay: Relay) -> None:
         """Adds a relay without any check, as when a majority has listed it."""
@@ -53,6 +64,7 @@ class KnownRelays:
 
     def remove(self, key: bytes) -> None:
         relay = self.relays.pop(key, None)
+        self._outbound_machines.pop(key, None)
         for owner in owners(relay, self._testing) if relay else ():
             del self._by_owner[owner][key]
             if not self._by_owner[owner]:
@@ -60,37 +72,48 @@ class KnownRelays:
 
     def displaced_by(self, relay: Relay) -> list[Relay]:
         """The relays that had this one's address and port, under another key."""
+        if relay.outbound_only:
+            return []
         neighbours = self._by_owner.get(owners(relay, self._testing)[0], {}).values()
         return [other for other in neighbours if other.address == relay.address and other.key != relay.key]
 
-    def _arrives(self, relay: Relay) -> bool:
-        """Whether it is new or has moved. Moves count, or a relay could move to avoid being measured."""
-        return relay.key not in self.relays or self.relays[relay.key].address != relay.address
-
-    def _objection(self, relay: Relay, now: float) -> Ruling | None:
-        if not self._testing and not all(map(is_public, relay.addresses)):
+    def _objection(self, relay: Relay, address: Address) -> Ruling | None:
+        addresses = (address, *relay.addresses[1:])
+        if not self._testing and not all(map(is_public, addresses)):
             return Ruling.PRIVATE
-        kin = [
-            [other for other in self._by_owner.get(owner, {}).values() if other.key != relay.key]
-            for owner in owners(relay, self._testing)
-        ]
-        sides = [self._sides.get(relay.key, relay.side), *(other.side for group in kin for other in group)]
+        kin = [other for owner in owners(relay, self._testing) for other in self._owned_by(owner, relay)]
+        sides = [self._sides.get(relay.key, relay.side), *(other.side for other in kin)]
         if any(side is not relay.side for side in sides):
             return Ruling.OTHER_SIDE
-        for address, neighbours in zip(relay.addresses, kin, strict=False):
-            machines = [machine(each, self._testing) for other in neighbours for each in other.addresses]
-            if machines.count(machine(address, self._testing)) >= MAX_PER_MACHINE:
-                return Ruling.CROWDED
-        if not self._arrives(relay):
-            return None
-        admissions = self._admissions.get(machine(relay.address, self._testing), ())
+        if any(self._others_at(each, relay) >= MAX_PER_MACHINE for each in addresses):
+            return Ruling.CROWDED
+        return None
+
+    def _owned_by(self, owner: bytes, but: Relay) -> list[Relay]:
+        return [other for other in self._by_owner.get(owner, {}).values() if other.key != but.key]
+
+    def _others_at(self, address: Address, relay: Relay) -> int:
+        """How many other relays are on the machine that has this address."""
+        where = machine(address, self._testing)
+        in_subnet = self._owned_by(subnet_owner(address, self._testing), relay)
+        machines = [machine(each, self._testing) for other in in_subnet for each in other.addresses]
+        machines += [each for key, each in self._outbound_machines.items() if key != relay.key]
+        return machines.count(where)
+
+    def _no_room(self, address: Address, now: float) -> Ruling | None:
+        admissions = self._admissions.get(machine(address, self._testing), ())
         if sum(now - then < DAY for then in admissions) >= MAX_ADMISSIONS_PER_DAY:
             return Ruling.CROWDED
         return Ruling.FULL if len(self.relays) >= MAX_RELAYS else None
 
-    def _count_admission(self, relay: Relay, now: float) -> None:
+    def _count_admission(self, address: Address, now: float) -> None:
         if self._testing:
             return  # a limit for each day would stop tests from restarting relays
-        where = machine(relay.address, self._testing)
+        where = machine(address, self._testing)
         self._admissions.setdefault(where, deque(maxlen=MAX_ADMISSIONS_PER_DAY)).append(now)
         trim(self._admissions, MAX_REMEMBERED)
+
+
+def _checked_fields(relay: Relay) -> tuple[object, ...]:
+    """The parts of a record that the rules for admission look at."""
+    return relay.addresses, relay.family, relay.side

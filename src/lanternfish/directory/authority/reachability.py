@@ -4,6 +4,9 @@ A KNOCK proves nothing. The authority first calls the address from a fresh port,
 can reach it. It then opens a link of its own to that address and key, sends probes, and believes only what
 comes back over that link. It calls again every few probes, in case a firewall has appeared.
 
+A relay that cannot be called may apply as outbound-only. It is then probed over the standing link that it
+has opened to the authority, and on which it has proved its key.
+
 Silence is counted in unanswered calls and probes, not in seconds, and only while somebody else is heard. So
 an authority that was paused or cut off does not blame the relays.
 """
@@ -15,7 +18,7 @@ from dataclasses import replace
 from typing import Any
 
 from lanternfish.crypto import KEY_SIZE, PrivateKey
-from lanternfish.directory.addresses import is_public, machine
+from lanternfish.directory.addresses import is_public, machine, subnet
 from lanternfish.directory.authority.bandwidth import BandwidthScanner, Rating
 from lanternfish.directory.authority.history import History
 from lanternfish.directory.authority.known_relays import KnownRelays
@@ -25,13 +28,15 @@ from lanternfish.directory.enrolment import (
     RULINGS,
     Ruling,
     credential,
+    encode_any_address,
     read_any_address,
     read_description,
 )
+from lanternfish.directory.identities import accept_identities
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.messages import Heading, listen
 from lanternfish.directory.records import Records, claims, encode_relay
-from lanternfish.directory.relays import Relay, relay_id
+from lanternfish.directory.relays import NO_ADDRESS, SUBNET, Relay, relay_id
 from lanternfish.host import Host, Timer, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
@@ -66,7 +71,13 @@ class Watch:
         self.probes_before_call = 0  # the answered probes that may pass before the next call
         self.misses6 = IPV6_MISSES
         self.since = now  # when it was admitted
-        self.candidate = False
+        self.candidate: bytes | None = None  # the machine that knocked, until the relay is admitted
+        self.outbound_only = address in NO_ADDRESS.values()
+        self.subnet: bytes | None = None  # where an outbound-only relay was last seen
+
+    @property
+    def call_is_due(self) -> bool:
+        return not self.outbound_only and not self.probes_before_call
 
 
 class ReachabilityTester:
@@ -87,12 +98,13 @@ class ReachabilityTester:
         self.calls = Calls(host, links)
         self._known_relays = KnownRelays(self._testing)
         self.history = History(host, self._periods, self._known_relays.relays, now)
-        self._scanner = BandwidthScanner(host, links, self._periods, bandwidth, self._badge)
+        self._scanner = BandwidthScanner(host, self._link_to, self._periods, bandwidth, self._badge)
         self._watches: dict[tuple[bytes, Address], Watch] = {}
         self._candidates: Counter[bytes] = Counter()  # by machine
         self._rulings: dict[tuple[bytes, Address], Ruling] = {}
         self._adopt(now)
         directory_client.listeners.append(self._adopt)
+        accept_identities(host, links, self._link_key)
         listen(host, links, Heading.KNOCK, self._on_knock)
         listen(host, links, Heading.DESCRIPTION, self._on_description)
 
@@ -106,6 +118,8 @@ class ReachabilityTester:
             awaited = not standing.burst and not self._scanner.swamped
             wait = self._periods.measure_wait if awaited else self._periods.probation
             if listed or (uptime if awaited else max(uptime, standing.service)) >= wait:
+                if watch.subnet:
+                    relay = replace(relay, extensions=relay.extensions | {SUBNET: watch.subnet})
                 records.append(encode_relay(self._judged(relay, rating, listed)))
         return tuple(sorted(records))
 
@@ -130,18 +144,20 @@ class ReachabilityTester:
         return {"vouched_for": len(self._known_relays.relays), "candidates": self._candidates.total()}
 
     def _listed(self, key: bytes) -> Relay | None:
-        return self._directory_client.current.get(relay_id(key)) if self._directory_client.current else None
+        return self._directory_client.current.find(relay_id(key)) if self._directory_client.current else None
 
     def _adopt(self, now: float) -> None:
         """Starts probing listed relays that we do not know, as after a restart.
 
         Meanwhile they count as alive.
         """
-        for relay in self._directory_client.current.relays if self._directory_client.current else ():
+        listed = self._directory_client.current
+        for relay in listed.relays + listed.outbound if listed else ():
             if (relay.key, relay.address) not in self._watches and relay.key not in self._known_relays.relays:
                 watch = self._watch(relay.key, relay.address, now)
                 watch.timer.set(now + self._host.random.uniform(0, self._interval()))
                 watch.address6, watch.misses6 = relay.address6, 0 if relay.address6 else IPV6_MISSES
+                watch.subnet = relay.extensions.get(SUBNET)
                 self._known_relays.enter(claims(relay))
                 self._rate(watch, relay, now)
 
@@ -153,14 +169,17 @@ class ReachabilityTester:
     def _on_knock(self, link: Link, reader: Reader, now: float) -> None:
         key, address = reader.take(KEY_SIZE), read_any_address(reader)
         self.hear(now)
-        ruling = self._consider(key, address, link.address, now)
-        link.send_message(Heading.RULING, bytes([RULINGS.index(ruling)]), now)
+        ruling = RULINGS.index(self._consider(key, address, link, now))
+        addresses = encode_any_address(address) + encode_any_address(link.address)
+        link.send_message(Heading.RULING, bytes([ruling]) + addresses, now)
 
-    def _consider(self, key: bytes, address: Address, source: Address, now: float) -> Ruling:
-        if not self._testing and not is_public(address):
+    def _consider(self, key: bytes, address: Address, link: Link, now: float) -> Ruling:
+        source = link.address
+        is_outbound = address in NO_ADDRESS.values() and self._links.standing.get(key) is link
+        where = machine(source if is_outbound else address, self._testing)
+        if not self._testing and not is_public(source if is_outbound else address):
             return Ruling.PRIVATE
         # Otherwise anybody could aim our handshakes at a stranger.
-        where = machine(address, self._testing)
         if address[0] != source[0] and where != machine(source, self._testing):
             return Ruling.WRONG_ADDRESS
         watch = self._watches.get((key, address))
@@ -170,7 +189,7 @@ class ReachabilityTester:
             if len(self._candidates) >= MAX_CANDIDATES:
                 return Ruling.FULL
             watch = self._watch(key, address, now)
-            watch.candidate = True
+            watch.candidate = where
             self._candidates[where] += 1
             watch.timer.set(now)
         # Whoever shares the relay's address can knock in its name, so while we are overloaded a knock must
@@ -187,17 +206,17 @@ class ReachabilityTester:
                 return
         seat = self._directory_client.network.seat(self._secret.public)
         if seat is not None:
-            if watch.probes_before_call:
-                self._send_probe(watch, seat, now)
-            else:
+            if watch.call_is_due:
                 self._call(watch)
+            else:
+                self._send_probe(watch, seat, now)
             self._note_outcome(watch, answered=False)
-            watch.misses += watch.candidate or now - self._heard_at < self._periods.consensus
+            watch.misses += bool(watch.candidate) or now - self._heard_at < self._periods.consensus
         watch.timer.set(now + (self._interval() if dead or self._strained() else self._periods.retry))
 
     def _call(self, watch: Watch) -> None:
         def answered(now: float) -> None:
-            if not watch.probes_before_call and self._watches.get((watch.key, watch.address)) is watch:
+            if watch.call_is_due and self._watches.get((watch.key, watch.address)) is watch:
                 self.hear(now)
                 self._note_outcome(watch, answered=True)
                 watch.misses = 0
@@ -210,13 +229,19 @@ class ReachabilityTester:
 
     def _send_probe(self, watch: Watch, seat: int, now: float) -> None:
         probe = bytes([seat]) + watch.credential + self._directory_client.consensus.serial.to_bytes(8)
-        watch.link = self._links.connect(watch.address, watch.key, now)
-        watch.link.send_message(Heading.PROBE, probe, now)
+        watch.link = self._link_to(watch.address, watch.key, now)
+        if watch.link:
+            watch.link.send_message(Heading.PROBE, probe, now)
         if watch.address6 and not watch.misses and self._directory_client.network.authorities[seat].address6:
             if watch.misses6 < IPV6_SELDOM or not watch.misses6 % IPV6_SELDOM:
                 watch.link6 = self._links.connect(watch.address6, watch.key, now)
                 watch.link6.send_message(Heading.PROBE, probe, now)
             watch.misses6 += 1
+
+    def _link_to(self, address: Address, key: bytes, now: float) -> Link | None:
+        if address in NO_ADDRESS.values():
+            return self._links.standing.get(key)
+        return self._links.connect(address, key, now)
 
     def _note_outcome(self, watch: Watch, answered: bool) -> None:
         if watch.misses == 1 and not watch.candidate:  # only a relay that answered its last probe counts
@@ -251,8 +276,8 @@ class ReachabilityTester:
             return
         self._note_outcome(watch, answered=True)
         watch.misses = 0
-        if watch.probes_before_call:  # otherwise unasked descriptions could put the call off for ever
-            watch.probes_before_call -= 1
+        if not watch.call_is_due:  # otherwise unasked descriptions could put the call off for ever
+            watch.probes_before_call -= not watch.outbound_only
             watch.timer.set(now + self._interval() * self._host.random.uniform(0.9, 1))
         if not reader.remaining:
             self._strike_off(watch, Ruling.CHECKING)  # it is leaving
@@ -260,6 +285,12 @@ class ReachabilityTester:
         relay = read_description(reader)
         if (relay.key, relay.address) != (key, watch.address):
             raise Malformed("describes another relay")
+        if watch.outbound_only:
+            watch.subnet = subnet(
+                link.address, testing=False
+            )  # under test, the port would differ by authority
+            self._enrol(watch, relay, now, seen_at=link.address)
+            return
         if relay.address6 != watch.address6 and (
             not relay.address6 or self._testing or is_public(relay.address6)
         ):
@@ -268,9 +299,12 @@ class ReachabilityTester:
             watch, replace(relay, address6=watch.address6 if watch.misses6 < IPV6_MISSES else None), now
         )
 
-    def _enrol(self, watch: Watch, relay: Relay, now: float) -> None:
+    def _enrol(self, watch: Watch, relay: Relay, now: float, seen_at: Address | None = None) -> None:
         before = self._known_relays.relays.get(relay.key)
-        if relay == before:
+        if relay == before and not self._known_relays.arrives(relay, seen_at):
+            return
+        if relay.outbound_only and before and not before.outbound_only:
+            self._strike_off(watch, Ruling.CHECKING)  # a relay that we can call is of more use that way
             return
         for other in self._known_relays.displaced_by(relay):
             self._strike_off(self._watches[other.key, other.address], Ruling.UNREACHABLE)
@@ -278,13 +312,13 @@ class ReachabilityTester:
         refusal = (
             Ruling.OTHER_SIDE
             if listed and listed.side is not relay.side
-            else self._known_relays.admit(relay, now)
+            else self._known_relays.admit(relay, now, seen_at)
         )
-        if before and before.address != relay.address:
-            self._strike_off(self._watches[before.key, before.address], Ruling.UNREACHABLE)
         if refusal:
             self._strike_off(watch, refusal)
             return
+        if before and before.address != relay.address:
+            self._strike_off(self._watches[before.key, before.address], Ruling.UNREACHABLE)
         self._rate(watch, relay, now)
         self._end_candidacy(watch)
         self._rulings.pop((watch.key, watch.address), None)
@@ -324,9 +358,8 @@ class ReachabilityTester:
             del self._watches[name]
 
     def _end_candidacy(self, watch: Watch) -> None:
-        if watch.candidate:
-            watch.candidate = False
-            where = machine(watch.address, self._testing)
+        if where := watch.candidate:
+            watch.candidate = None
             self._candidates[where] -= 1
             if not self._candidates[where]:
                 del self._candidates[where]

@@ -43,7 +43,7 @@ from lanternfish.directory.records import (
 from lanternfish.directory.relays import Relay, Side
 from lanternfish.directory.shared_random import VALUE_SIZE, SharedRandom
 from lanternfish.directory.versions import NO_ADVICE, Advice
-from lanternfish.wire import NO_EXTENSIONS, Extensions, Malformed, Reader
+from lanternfish.wire import NO_EXTENSIONS, Address, Extensions, Malformed, Reader
 
 MAX_CHANGES = 480  # in one vote, to keep it small. The rest wait for the next
 
@@ -97,9 +97,13 @@ def commit(reveal: bytes) -> bytes:
     return hashlib.sha256(b"lanternfish commitment" + reveal).digest()[:DRAW_SIZE]
 
 
+def subnet_owner(address: Address, testing: bool) -> bytes:
+    return b"subnet" + subnet(address, testing)
+
+
 def owners(relay: Relay, testing: bool) -> list[bytes]:
     """A relay's subnets and family. Relays that share any may have one operator, so must be on one side."""
-    subnets = [b"subnet" + subnet(address, testing) for address in relay.addresses]
+    subnets = [subnet_owner(address, testing) for address in relay.addresses]
     return [*subnets, b"family" + relay.family] if relay.family else subnets
 
 

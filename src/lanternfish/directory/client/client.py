@@ -15,7 +15,7 @@ from lanternfish.directory.consensus import Consensus, decode_records
 from lanternfish.directory.messages import Heading, Part, listen
 from lanternfish.directory.network import Network
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, periods
-from lanternfish.directory.relays import Relay, RelayList
+from lanternfish.directory.relays import Relay, RelayList, relay_id
 from lanternfish.directory.versions import PROTOCOLS, Advice
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
@@ -106,6 +106,10 @@ class DirectoryClient:
         """Whether a relay of the current list is at that address."""
         return self.current is not None and self.current.has_address(address)
 
+    def lists_key(self, key: bytes) -> bool:
+        """Whether a relay of the current list has that key."""
+        return self.current is not None and self.current.find(relay_id(key)) is not None
+
     def retry_in(self, now: float) -> int:
         """The seconds until it next asks for a list."""
         return max(1, round(self._timer.due - now))
@@ -115,6 +119,7 @@ class DirectoryClient:
             return {"relays": 0, "waiting": self.waiting}
         return {
             "relays": len(self.current.relays),
+            "outbound_relays": len(self.current.outbound),
             "serial": self.current.serial,
             "age_s": round(self._age(now)),
             "upgrade": self.advice.warning,
@@ -179,7 +184,7 @@ class DirectoryClient:
     def _publish(self, now: float) -> None:
         old, new = self.current, self._usable()
         self.current = new
-        if old is None or (old.relays, old.shared_random) != (new.relays, new.shared_random):
+        if old is None or _contents(old) != _contents(new):
             for listener in list(self.listeners):
                 listener(now)
 
@@ -329,3 +334,7 @@ class DirectoryClient:
         if self._caches is None:
             usual *= UNHURRIED
         return min(retry, usual) if self._silent_rounds else usual
+
+
+def _contents(listed: RelayList) -> tuple[object, ...]:
+    return listed.relays, listed.outbound, listed.shared_random

@@ -17,6 +17,7 @@ from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.guard_sample import GuardSample
 from lanternfish.directory.client.guards import IN_USE, Guards
 from lanternfish.directory.client.lanes import Lane, Lanes
+from lanternfish.directory.client.outbound_middles import OutboundMiddles
 from lanternfish.directory.client.path_bias import SUSPICIOUS_BELOW, PathBias
 from lanternfish.directory.client.weights import Doubts, Pool, Weights
 from lanternfish.directory.relays import Relay, RelayList, Side
@@ -57,6 +58,7 @@ class PathSelector:
         self._shunned: dict[bytes, float] = {}  # until when, by relay id
         self._listed = RelayList(0, ())
         self._weights = Weights(self._listed)
+        self._outbound_middles = OutboundMiddles(self._listed)
         self._review_at = -math.inf
         self.on_guards: Callable[[list[Relay], float], None] = ignore  # called before the guards are used
         directory_client.on_answer.append(self._guards.heard)
@@ -127,6 +129,21 @@ class PathSelector:
         """The secret delay that we add to this path's round trip, or None if it is not along a lane."""
         lane = self._lane(path[0]) if len(path) > 1 else None
         return lane.delay if lane else None
+
+    def offload(self, path: Path, now: float) -> Path:
+        """The path, or one with an outbound-only relay as its middle. Only for a downloader's rendezvous.
+
+        The last hop learns from such a middle that the guard is among its anchors. So the last hop must be
+        one that we drew ourselves, and never one that a stranger or a share URI chose.
+        """
+        guard, last = path[0], path[-1]
+        middle = self._outbound_middles.draw(
+            guard,
+            last,
+            self._random,
+            lambda relay: 0 if self._related(relay, [guard, last]) else self._standing(relay, now),
+        )
+        return (guard, middle, last) if middle else path
 
     def pick(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
         self._directory_client.used(now)
@@ -207,8 +224,9 @@ class PathSelector:
         listed = self._directory_client.current
         if listed is None or (listed is self._listed and now < self._review_at):
             return
-        if listed.relays != self._listed.relays:
+        if (listed.relays, listed.outbound) != (self._listed.relays, self._listed.outbound):
             self._weights = _weigh(listed)
+            self._outbound_middles = OutboundMiddles(listed)
         self._listed, self._review_at = listed, now + REVIEW_EVERY
         candidates = self._weights.guards[self.side]
         if self._ipv6_only:

@@ -17,6 +17,7 @@ from lanternfish.host import trim
 
 GUARD_DUTY = 1 / 5  # of all relayed bytes, for each side's guards: a hidden seeder's path has five relays
 GUARD_CAPACITY = 0.8  # guards are the fastest relays that together hold this much of their side's capacity
+MAX_OUTBOUND = 1 / 4  # of the reachable capacity. Outbound-only relays serve in one place of the five
 MIN_GUARD_CANDIDATES = 6
 # A guard sees a hidden seeder's address, so one fast machine must not be drawn by too many. The relays at one
 # IP address count for this much capacity at most in that draw, and do other duty with the rest.
@@ -28,7 +29,7 @@ MIN_STABLE_CAPACITY = 0.1
 # together hold this much of all capacity.
 MIDDLE_CAPACITY = 0.7
 MIN_MIDDLE_CANDIDATES = 12
-MIDDLE_DUTY = 1 / 5
+MIDDLE_DUTY = 1 / 5  # likewise, for seeders' middles, and as much again for downloaders'
 MIN_SPARE = 0.1  # a relay keeps at least this fraction of its capacity as its weight for other positions
 
 DRAWS_BEFORE_SCAN = 24
@@ -67,16 +68,19 @@ class Weights:
 
     def __init__(self, listed: RelayList) -> None:
         self.capacity = sum(relay.capacity for relay in listed.relays)
+        # Outbound-only relays take over downloaders' middles, so the other positions have more to carry.
+        outbound = sum(relay.capacity for relay in listed.outbound)
+        traffic = self.capacity + min(outbound, self.capacity * MAX_OUTBOUND)
         self.guards: dict[Side, Pool] = {}
         self.others: dict[Side | None, Pool] = {}
         middles = _fastest(listed.relays, MIDDLE_CAPACITY, MIN_MIDDLE_CANDIDATES)
         self.middles = Pool(middles, _capacity)
-        self._duty = _duty(middles, self.capacity * MIDDLE_DUTY, _capacity)
+        self._duty = _duty(middles, traffic * MIDDLE_DUTY, _capacity)
         for side in Side:
             relays = [relay for relay in listed.relays if relay.side is side]
             candidates = _fastest(relays, GUARD_CAPACITY, MIN_GUARD_CANDIDATES)
             weight = _limited_by_address(candidates) if side is Side.SEED else _capacity
-            for id, duty in _duty(candidates, self.capacity * GUARD_DUTY, weight).items():
+            for id, duty in _duty(candidates, traffic * GUARD_DUTY, weight).items():
                 self._duty[id] = self._duty.get(id, 0) + duty
             self.guards[side] = Pool(candidates, weight)
             self.others[side] = Pool(relays, self.spare)

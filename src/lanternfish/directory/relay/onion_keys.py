@@ -45,7 +45,7 @@ class OnionKeys:
 
     def _listed_key(self) -> bytes:
         relays = self._directory_client.current
-        relay = relays.get(self._id) if relays else None
+        relay = relays.find(self._id) if relays else None
         return relay.onion_key if relay else self._identity.public
 
     def _follow_the_list(self) -> None:

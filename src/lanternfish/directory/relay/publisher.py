@@ -1,36 +1,74 @@
-"""A relay's dealings with the authorities: it knocks, answers their probes, and says when it is listed."""
+"""A relay's dealings with the authorities: it knocks, answers their probes, and says when it is listed.
 
+The authorities' rulings also tell the relay where it stands on the internet. If a majority see it at another
+address, it moves there. If a majority cannot call it, it applies as outbound-only too. It goes on knocking
+for its own address meanwhile, so it becomes an ordinary relay as soon as its port is opened.
+"""
+
+import hashlib
 import math
+from collections import Counter
 from dataclasses import dataclass, field, replace
+from ipaddress import ip_address
 from statistics import mode
 from typing import Any
 
 from lanternfish.crypto import SIGNATURE_SIZE, PrivateKey
+from lanternfish.directory.addresses import subnet
 from lanternfish.directory.calls import call_secret, is_call
 from lanternfish.directory.client.client import DirectoryClient
-from lanternfish.directory.enrolment import RULINGS, Ruling, credential, describe, encode_any_address
+from lanternfish.directory.enrolment import (
+    RULINGS,
+    Ruling,
+    as_outbound_only,
+    credential,
+    describe,
+    encode_any_address,
+    read_any_address,
+)
 from lanternfish.directory.forgeries import Forgeries
 from lanternfish.directory.keys import AuthorityKey
 from lanternfish.directory.messages import Heading, listen
 from lanternfish.directory.network import AuthorityInfo
 from lanternfish.directory.records import MAX_CAPACITY
 from lanternfish.directory.relay.onion_keys import OnionKeys
+from lanternfish.directory.relay.standing_links import StandingLinks
 from lanternfish.directory.relays import ONION_KEY, Relay, Side
 from lanternfish.directory.trains import ATTEMPTS, send_train, train_length
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
+SIDE_MEMORY = "side"
+SERVED_MEMORY = "served-on-side"
+
 NEGLECTED_AFTER = 3  # probe intervals without a probe: the authority has probably forgotten us
 FIRST_KNOCK_PAUSE = 1.0  # doubles with each knock, up to MAX_KNOCK_PAUSE probe intervals
 MAX_KNOCK_PAUSE = 5
+# An authority repeats its last ruling while it checks again, so its first few may be from before our start.
+KNOCKS_BEFORE_BELIEVING = 4
 SETTLING = 3.0  # once listed, time for the other authorities and relays to get the same list
 LISTING_REPORT_DELAY = 15.0  # before telling the operator what we are waiting for
 MAX_TRAINS = 3 * ATTEMPTS  # for one authority in a `remeasure` period, so that a hostile one costs us little
+
+UNKNOWN_HOST = "127.0.0.1"  # what a relay that listens on every address gives, until it is told its own
+MISPLACED = (Ruling.WRONG_ADDRESS, Ruling.PRIVATE)
+
 NO_ANSWER = (
     "no directory answers: check the network file, and that UDP packets of 1,280 bytes can leave this machine"
     " (`lanternfish doctor` tests both)"
 )
+CHECKING_OUTBOUND = "the directories cannot reach this relay, and are checking it over its own links instead"
+CANNOT_BE_CALLED = (
+    "Nobody can call this relay, so it carries downloads over links that it opens itself; if you forward UDP"
+    " port {port} to it, it can also be an entry relay, carry seeders' traffic, and help people to find"
+    " collections."
+)
+MOVED_TO_OTHER_SIDE = (
+    "This relay has moved to a subnet of the other side, so it carries downloads over links that it opens"
+    " itself; to be an entry relay again it needs a new home folder, and loses its standing."
+)
+CAN_BE_CALLED = "The directories can call this relay now, so it serves in every position."
 
 
 @dataclass(slots=True)
@@ -41,15 +79,25 @@ class Contact:
     knock_link: Link | None = None
     probe_link: Link | None = None
     credential: bytes = b""  # its signature, once checked
-    ruling: Ruling | None = None
+    ruling: Ruling | None = None  # on our own address
+    outbound_ruling: Ruling | None = None  # on our application as outbound-only
+    sees_us_at: str | None = None  # older authorities do not say
     probed_at: float = -math.inf
     hinted_at: float = -math.inf
+    knocks: int = 0
     knock_at: float = -math.inf
     knock_pause: float = FIRST_KNOCK_PAUSE
     trains: list[tuple[int, float]] = field(default_factory=list)  # circuit id and time
 
+    def knock_afresh(self, now: float) -> None:
+        self.knocks = 0
+        self.knock_at = now
+        self.knock_pause = FIRST_KNOCK_PAUSE
+
 
 class RelayPublisher:
+    """Gets a relay listed, in the most useful way that its line allows, and keeps it so."""
+
     def __init__(
         self,
         host: Host,
@@ -57,23 +105,30 @@ class RelayPublisher:
         directory_client: DirectoryClient,
         identity: PrivateKey,
         address: Address,
-        side: Side,
+        side: Side | None,
         upload: float,
         family: str | None,
         now: float,
         address6: Address | None = None,
     ) -> None:
+        """Without a `side`, the relay keeps the one that it had, or takes that of its public subnet."""
         self._host, self._links, self._directory_client = host, links, directory_client
         self._periods = directory_client.periods
-        capacity = max(1, min(round(upload), MAX_CAPACITY))
         self._identity = identity
         self._family = family
+        if side:
+            host.remember(SIDE_MEMORY, side.value.encode())
+        if ip_address(address[0]).is_unspecified:
+            address = UNKNOWN_HOST, address[1]
         self.onion_keys = OnionKeys(host, directory_client, identity)
         self.onion_keys.on_change = lambda: self._present(self._relay)
-        self._present(Relay(identity.public, address, side, capacity, address6=address6))
+        capacity = max(1, min(round(upload), MAX_CAPACITY))
+        self._present(Relay(identity.public, address, self._side_at(address), capacity, address6=address6))
+        self._standing_links = StandingLinks(host, links, directory_client, identity)
         self._contacts: dict[AuthorityKey, Contact] = {}
         self._forgeries = Forgeries()
         self._withdrawn = self._ready = False
+        self._told_outbound_only = False
         self._listed_since = math.inf
         self._explain_at = now + LISTING_REPORT_DELAY
         self._cause: str | None = None
@@ -87,9 +142,10 @@ class RelayPublisher:
     def withdraw(self, now: float) -> None:
         """Asks to be left out of the next list."""
         self._withdrawn, self._ready = True, False
+        self._standing_links.stop(now)
         for contact in self._contacts.values():
             if contact.probe_link:
-                contact.probe_link.send_message(Heading.DESCRIPTION, self._name, now)
+                self._describe(contact.probe_link, now)
 
     def resume(self, now: float) -> None:
         self._withdrawn, self._listed_since, self._explain_at = False, math.inf, now + LISTING_REPORT_DELAY
@@ -99,7 +155,7 @@ class RelayPublisher:
     def move(self, address: Address, now: float) -> None:
         """Takes a new address, as when the provider has changed it."""
         if address != self._relay.address:
-            self._present(replace(self._relay, address=address))
+            self._present(replace(self._relay, address=address, side=self._side_at(address)))
             if not self._withdrawn:
                 self.resume(now)
 
@@ -107,17 +163,33 @@ class RelayPublisher:
         listed = self._listing()
         return {
             "listed": listed is not None,
+            "outbound_only": listed is not None and listed.outbound_only,
+            "anchors": self._standing_links.linked_anchors,
             "side": self._relay.side.value,
             "rated_capacity": listed.capacity if listed else None,
-            "directories": [self._standing(self._contact(member), now) for member in self._members()],
+            "directories": [self._standing(contact, now) for contact in self._all_contacts()],
             "waiting": None if self._ready or self._withdrawn else self._explain(now),
         }
+
+    def _side_at(self, address: Address) -> Side:
+        """The relay's side. A subnet has only one, so neighbours who leave the choice to us get the same."""
+        kept = next((side for side in Side if side.value.encode() == self._host.recall(SIDE_MEMORY)), None)
+        neighbourhood = subnet(address, self._directory_client.network.testing)
+        return kept or list(Side)[hashlib.sha256(neighbourhood).digest()[0] % 2]
+
+    def _remember_side(self, key: str) -> None:
+        if self._host.recall(key) != self._relay.side.value.encode():
+            self._host.remember(key, self._relay.side.value.encode())
 
     def _present(self, relay: Relay) -> None:
         relay = replace(relay, extensions=relay.extensions | {ONION_KEY: self.onion_keys.newest})
         self._relay = relay
         self._name = relay.key + encode_any_address(relay.address)
         self._description = describe(relay, self._family)
+        outbound = as_outbound_only(relay)
+        self._outbound_address = outbound.address
+        self._outbound_name = relay.key + encode_any_address(outbound.address)
+        self._outbound_description = describe(outbound, self._family)
 
     def _members(self) -> tuple[AuthorityInfo, ...]:
         return self._directory_client.network.authorities
@@ -127,19 +199,21 @@ class RelayPublisher:
             self._contacts[member.key] = Contact(call_secret(self._identity, member.key.link))
         return self._contacts[member.key]
 
+    def _all_contacts(self) -> list[Contact]:
+        return [self._contact(member) for member in self._members()]
+
     def _is_call(self, datagram: bytes) -> bool:
         return any(is_call(contact.call_secret, datagram) for contact in self._contacts.values())
 
     def _listing(self) -> Relay | None:
-        listed = self._directory_client.current and self._directory_client.current.get(self._relay.id)
-        if not listed or listed.address != self._relay.address:
+        listed = self._directory_client.current and self._directory_client.current.find(self._relay.id)
+        if not listed or listed.address not in (self._relay.address, self._outbound_address):
             return None
         # After losing its saved state, a relay is of no use until the list has its new onion key.
         return listed if any(key.public == listed.onion_key for key in self.onion_keys) else None
 
     def _interval(self) -> float:
-        relays = len(self._directory_client.current.relays) if self._directory_client.current else 0
-        return self._periods.probe * self._periods.stretch(relays)
+        return self._periods.probe * self._periods.stretch(len(self._directory_client.consensus.records))
 
     def _watched(self, contact: Contact, now: float) -> bool:
         return now - contact.probed_at < NEGLECTED_AFTER * self._interval()
@@ -147,44 +221,95 @@ class RelayPublisher:
     def _tend(self, now: float) -> None:
         if self._withdrawn:
             return
-        listed = self._listing() is not None
+        listed = self._listing()
         self._timer.set(now + (self._periods.probe if listed and self._ready else FIRST_KNOCK_PAUSE))
+        self._choose_role(listed, now)
         for member in self._members():
-            contact = self._contact(member)
-            # While we are not listed, a knock is also how we hear why.
-            if now >= contact.knock_at and not (listed and self._watched(contact, now)):
-                contact.knock_link = self._links.connect(member.address, member.key.link, now, gently=True)
-                contact.knock_link.send_message(Heading.KNOCK, self._name, now)
-                contact.knock_at = now + contact.knock_pause
-                contact.knock_pause = min(2 * contact.knock_pause, MAX_KNOCK_PAUSE * self._interval())
+            self._knock(member, listed, now)
         self._report(listed, now)
 
-    def _report(self, listed: bool, now: float) -> None:
+    def _choose_role(self, listed: Relay | None, now: float) -> None:
+        self._host.is_reachable = listed is not None and not listed.outbound_only
+        if self._host.is_reachable:
+            self._standing_links.stop(now)
+        elif not self._standing_links.active and (listed or self._address_is_refused()):
+            self._standing_links.start(now)
+            for contact in self._all_contacts():
+                contact.knock_afresh(now)
+
+    def _address_is_refused(self) -> bool:
+        """Whether a majority will not list us at our own address, through no mistake of the owner's."""
+        reasons = {Ruling.UNREACHABLE, *MISPLACED}
+        if self._host.recall(SERVED_MEMORY) == self._relay.side.value.encode():
+            reasons.add(Ruling.OTHER_SIDE)  # our side was once accepted, so we have moved
+        refusals = sum(
+            contact.ruling in reasons and contact.knocks >= KNOCKS_BEFORE_BELIEVING
+            for contact in self._all_contacts()
+            if contact.sees_us_at
+        )
+        return refusals >= self._directory_client.network.majority
+
+    def _knock(self, member: AuthorityInfo, listed: Relay | None, now: float) -> None:
+        """Knocks if it is time to. While we are not listed, a knock is also how we hear why."""
+        contact = self._contact(member)
+        vouched_for = listed is not None and self._watched(contact, now)
+        if now < contact.knock_at or (vouched_for and not self._standing_links.active):
+            return
+        contact.knock_link = self._links.connect(member.address, member.key.link, now, gently=True)
+        contact.knock_link.send_message(Heading.KNOCK, self._name, now)
+        if not vouched_for and self._standing_links.is_linked(member.address, member.key.link):
+            contact.knock_link.send_message(Heading.KNOCK, self._outbound_name, now)
+        contact.knocks += 1
+        contact.knock_at = now + contact.knock_pause
+        contact.knock_pause = min(2 * contact.knock_pause, MAX_KNOCK_PAUSE * self._interval())
+
+    def _report(self, listed: Relay | None, now: float) -> None:
         # A list from disk says nothing about what a new client would get.
-        watchers = sum(self._watched(self._contact(member), now) for member in self._members())
+        watchers = sum(self._watched(contact, now) for contact in self._all_contacts())
         if (
             listed
             and self._directory_client.caught_up
             and (self._ready or watchers >= self._directory_client.network.majority)
         ):
             self._listed_since = min(self._listed_since, now)
-            if not self._ready and now >= self._listed_since + SETTLING:
-                self._ready, self._cause = True, None
-                self._host.report("ready")
+            if now >= self._listed_since + SETTLING:
+                self._report_role(listed)
+                if not self._ready:
+                    self._ready, self._cause = True, None
+                    self._remember_side(SERVED_MEMORY)
+                    self._host.report("ready")
             return
         if self._ready:
             self._ready, self._explain_at = False, now + LISTING_REPORT_DELAY
+            self._timer.set(now)
             for contact in self._contacts.values():
-                contact.knock_at, contact.knock_pause = now, FIRST_KNOCK_PAUSE
+                contact.knock_afresh(now)
         self._listed_since = math.inf
         if now >= self._explain_at and (cause := self._explain(now)) != self._cause:
             self._cause = cause
             self._host.report("waiting", stage="listing", cause=cause, retry_s=self._periods.consensus)
 
+    def _report_role(self, listed: Relay) -> None:
+        """Tells the owner when the relay becomes outbound-only, and when it ceases to be."""
+        if listed.outbound_only == self._told_outbound_only:
+            return
+        self._told_outbound_only = listed.outbound_only
+        if not listed.outbound_only:
+            message = CAN_BE_CALLED
+        elif any(contact.ruling is Ruling.OTHER_SIDE for contact in self._all_contacts()):
+            message = MOVED_TO_OTHER_SIDE
+        else:
+            message = CANNOT_BE_CALLED.format(port=self._relay.address[1])
+        self._host.report("reach", outbound_only=listed.outbound_only, message=message)
+
+    def _ruling_of(self, contact: Contact) -> Ruling | None:
+        """The authority's ruling on the application that we now rest our hopes on."""
+        return (self._standing_links.active and contact.outbound_ruling) or contact.ruling
+
     def _explain(self, now: float) -> str:
         if demand := self._directory_client.advice.demand:
             return demand
-        rulings = [ruling for member in self._members() if (ruling := self._contact(member).ruling)]
+        rulings = [ruling for contact in self._all_contacts() if (ruling := self._ruling_of(contact))]
         if not rulings:
             return NO_ANSWER
         if refusals := [ruling for ruling in rulings if ruling is not Ruling.CHECKING]:
@@ -192,26 +317,45 @@ class RelayPublisher:
         if len(rulings) < self._directory_client.network.majority:
             return "too few directories answer to sign a new list"
         longest = self._periods.probation + self._periods.consensus + 2 * self._periods.step
-        return f"{Ruling.CHECKING.value}, which takes up to {math.ceil(longest / 60)} min"
+        checking = CHECKING_OUTBOUND if self._standing_links.active else Ruling.CHECKING.value
+        return f"{checking}, which takes up to {math.ceil(longest / 60)} min"
 
     def _standing(self, contact: Contact, now: float) -> str:
-        if contact.ruling and contact.ruling is not Ruling.CHECKING and not self._listing():
-            return contact.ruling.name.lower().replace("_", " ")
-        return "reaches us" if self._watched(contact, now) else "answers" if contact.ruling else "no answer"
+        ruling = self._ruling_of(contact)
+        if ruling and ruling is not Ruling.CHECKING and not self._listing():
+            return ruling.name.lower().replace("_", " ")
+        return "reaches us" if self._watched(contact, now) else "answers" if ruling else "no answer"
 
     def _on_ruling(self, link: Link, reader: Reader, now: float) -> None:
+        contact = next((contact for contact in self._contacts.values() if contact.knock_link is link), None)
+        if contact is None:
+            return
         ruling = RULINGS[min(reader.uint(1), len(RULINGS) - 1)]
-        for contact in self._contacts.values():
-            if contact.knock_link is link:
-                contact.ruling = ruling
+        if not reader.remaining:  # an older authority says no more
+            contact.ruling = ruling
+            return
+        subject = read_any_address(reader)
+        contact.sees_us_at = read_any_address(reader)[0]
+        if subject == self._outbound_address:
+            contact.outbound_ruling = ruling
+        elif subject == self._relay.address:
+            contact.ruling = ruling
+            self._follow_the_majority(now)
+
+    def _follow_the_majority(self, now: float) -> None:
+        """Moves to the address at which a majority see us. The port stays: NAT may have changed theirs."""
+        seen = Counter(contact.sees_us_at for contact in self._all_contacts() if contact.ruling in MISPLACED)
+        for host, count in seen.items():
+            if host and count >= self._directory_client.network.majority:
+                self.move((host, self._relay.address[1]), now)
 
     def _on_probe(self, link: Link, reader: Reader, now: float) -> None:
         member, contact = self._authenticate(link, reader, now)
         serial = reader.uint(8)
-        leaving = self._withdrawn or self._directory_client.advice.demand
-        link.send_message(Heading.DESCRIPTION, self._name + (b"" if leaving else self._description), now)
+        self._describe(link, now)
         if member and contact:
             contact.probe_link, contact.probed_at = link, now
+            self._remember_side(SIDE_MEMORY)  # the authority will hold us to it from now on
             # This is rate-limited, or one authority could keep us asking it and never the others.
             if (
                 serial > self._directory_client.consensus.serial
@@ -219,6 +363,17 @@ class RelayPublisher:
             ):
                 contact.hinted_at = now
                 self._directory_client.hurry(now, member.address)
+
+    def _describe(self, link: Link, now: float) -> None:
+        """Answers a probe. One that comes over a link of our own is about the outbound-only application."""
+        leaving = self._withdrawn or self._directory_client.advice.demand
+        if link.outgoing:
+            answer = self._outbound_name + (
+                self._outbound_description if link.standing and not leaving else b""
+            )
+        else:
+            answer = self._name + (b"" if leaving else self._description)
+        link.send_message(Heading.DESCRIPTION, answer, now)
 
     def _on_gauge(self, link: Link, reader: Reader, now: float) -> None:
         _, contact = self._authenticate(link, reader, now)

@@ -1,0 +1,46 @@
+"""How a downloader chooses outbound-only relays as middles.
+
+These relays can take only one place in a path, where every other relay has several to fill its uplink. So
+they get as many of the circuits in that place as their capacity can carry, and reachable relays get the rest.
+"""
+
+from collections.abc import Callable, Iterable
+from random import Random
+
+from lanternfish.directory.addresses import subnet
+from lanternfish.directory.anchors import Anchors
+from lanternfish.directory.client.weights import MIDDLE_DUTY, Pool
+from lanternfish.directory.relays import SUBNET, Relay, RelayList
+
+# Reachable relays always keep some circuits, so a flood of outbound-only relays cannot take them all.
+MAX_SHARE = 0.9
+
+
+class OutboundMiddles:
+    """The outbound-only relays of one list, as candidates for the middle of a rendezvous circuit."""
+
+    def __init__(self, listed: RelayList) -> None:
+        reachable = sum(relay.capacity for relay in listed.relays)
+        outbound = sum(relay.capacity for relay in listed.outbound)
+        self.share = min(MAX_SHARE, outbound / max(1, reachable + outbound) / MIDDLE_DUTY)
+        self._anchors = Anchors(listed)
+        self._pools: dict[bytes, Pool] = {}  # by the guard's id
+
+    def draw(
+        self, guard: Relay, last: Relay, random: Random, appeal: Callable[[Relay], float]
+    ) -> Relay | None:
+        """Draws the middle between these hops, or returns None if a reachable relay is to be drawn instead.
+
+        `appeal` is between 0 and 1. Whatever a relay loses by it goes to the reachable relays.
+        """
+        if not self.share or random.random() >= self.share:
+            return None
+        if guard.id not in self._pools:
+            self._pools[guard.id] = Pool(self._anchors.anchored_at(guard), lambda relay: relay.capacity)
+        middle = self._pools[guard.id].draw(random, lambda relay: not _shares_subnet(relay, (guard, last)))
+        return middle if middle and random.random() < appeal(middle) else None
+
+
+def _shares_subnet(outbound: Relay, others: Iterable[Relay]) -> bool:
+    seen_at = outbound.extensions.get(SUBNET)
+    return any(subnet(address, testing=False) == seen_at for other in others for address in other.addresses)

@@ -1,0 +1,122 @@
+"""The links that an outbound-only relay opens and keeps open: to its anchors, and to the authorities.
+
+A router lets in whatever answers its own side's traffic. So these neighbours send their circuits and probes
+down the relay's own links, and any kind of NAT will do. When the relay's address changes, each link follows
+with its next keepalive, as a user's link does.
+"""
+
+import math
+from dataclasses import dataclass
+
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory.anchors import Anchors
+from lanternfish.directory.client.client import DirectoryClient, Whereabouts
+from lanternfish.directory.identities import identity_message
+from lanternfish.directory.messages import Heading, listen
+from lanternfish.directory.relays import relay_id
+from lanternfish.host import Host
+from lanternfish.link import Link, Links
+from lanternfish.wire import Address, Reader
+
+FIRST_PAUSE = 2.0  # between attempts to get a link confirmed. It doubles with each attempt
+MAX_PAUSE = 40.0
+# Links that open together send their keepalives together ever after, which would stall a thin uplink.
+ATTEMPTS_AT_ONCE = 6
+COPIES = 2  # of the first IDENTITY on a link, which a last hop does not confirm
+
+
+@dataclass(slots=True)
+class Neighbour:
+    """An anchor or an authority, and the state of our link to it."""
+
+    is_authority: bool
+    link: Link | None = None
+    confirmed: bool = False  # the neighbour has answered our IDENTITY on this link
+    retry_at: float = -math.inf
+    pause: float = FIRST_PAUSE
+
+    @property
+    def is_linked(self) -> bool:
+        return self.confirmed and self.link is not None and self.link.is_open
+
+
+class StandingLinks:
+    """Keeps the standing links from `start` until `stop`."""
+
+    def __init__(
+        self, host: Host, links: Links, directory_client: DirectoryClient, identity: PrivateKey
+    ) -> None:
+        self.active = False
+        self._links = links
+        self._directory_client = directory_client
+        self._identity = identity
+        self._neighbours: dict[Whereabouts, Neighbour] = {}
+        self._timer = host.timer(self._tend)
+        directory_client.listeners.append(self._choose_neighbours)
+        links.on_opened = self._on_opened
+        listen(host, links, Heading.STANDING, self._on_confirmed)
+
+    @property
+    def linked_anchors(self) -> int:
+        return sum(each.is_linked and not each.is_authority for each in self._neighbours.values())
+
+    def is_linked(self, address: Address, key: bytes) -> bool:
+        neighbour = self._neighbours.get((address, key))
+        return neighbour is not None and neighbour.is_linked
+
+    def start(self, now: float) -> None:
+        if not self.active:
+            self.active = self._links.behind_nat = True
+            self._choose_neighbours(now)
+
+    def stop(self, now: float) -> None:
+        """Lets the links end once they are idle. The circuits on them carry on meanwhile."""
+        if self.active:
+            self.active = self._links.behind_nat = False
+            self._choose_neighbours(now)
+
+    def _choose_neighbours(self, now: float) -> None:
+        wanted: dict[Whereabouts, Neighbour] = {}
+        if self.active:
+            for member in self._directory_client.network.authorities:
+                wanted[member.address, member.key.link] = Neighbour(is_authority=True)
+            if listed := self._directory_client.current:
+                for guard in Anchors(listed).of(relay_id(self._identity.public)):
+                    wanted[guard.address, guard.key] = Neighbour(is_authority=False)
+            self._timer.set(now)
+        for whereabouts, neighbour in self._neighbours.items():
+            if whereabouts in wanted:
+                wanted[whereabouts] = neighbour
+            elif neighbour.link:
+                neighbour.link.standing = False
+        self._neighbours = wanted
+
+    def _tend(self, now: float) -> None:
+        due = [item for item in self._neighbours.items() if not item[1].is_linked and now >= item[1].retry_at]
+        due.sort(key=lambda item: item[1].retry_at)
+        for (address, key), neighbour in due[:ATTEMPTS_AT_ONCE]:
+            neighbour.link = self._links.connect(address, key, now, gently=neighbour.is_authority)
+            neighbour.link.standing = True
+            neighbour.confirmed = False
+            neighbour.retry_at = now + neighbour.pause
+            neighbour.pause = min(2 * neighbour.pause, MAX_PAUSE)
+            if neighbour.link.is_open:
+                self._identify(neighbour.link, key, now)
+        if self.active:
+            self._timer.set(now + FIRST_PAUSE)
+
+    def _on_opened(self, link: Link, key: bytes, now: float) -> None:
+        """Identifies us on every new link, so that last hops treat our circuits as a relay's too."""
+        if neighbour := self._neighbours.get((link.address, key)):
+            neighbour.confirmed = False
+        for _ in range(COPIES if self.active else 0):
+            self._identify(link, key, now)
+
+    def _identify(self, link: Link, key: bytes, now: float) -> None:
+        link.send_message(Heading.IDENTITY, identity_message(self._identity, key, link.standing), now)
+
+    def _on_confirmed(self, link: Link, reader: Reader, now: float) -> None:
+        for neighbour in self._neighbours.values():
+            if neighbour.link is link and not neighbour.confirmed:
+                neighbour.confirmed = True
+                neighbour.pause = FIRST_PAUSE

@@ -1,0 +1,238 @@
+"""Relays that nobody can call, and relays whose address changes."""
+
+from dataclasses import replace
+
+import pytest
+
+from lab import MBIT, Weather
+from lab.rigs.directory import Federation, directory_client, key_of, listing, made_up
+from lab.weather import ROUGH
+from lab.world import Original, World
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import RelayList, Side, relay_id
+from lanternfish.directory.anchors import ANCHORS, Anchors
+from lanternfish.directory.client import client
+from lanternfish.directory.enrolment import as_outbound_only
+from lanternfish.directory.identities import identity_message
+from lanternfish.directory.messages import Heading
+from lanternfish.directory.periods import MINUTE, REAL
+from lanternfish.directory.relays import SUBNET
+from lanternfish.directory.versions import Protocols
+from lanternfish.node.relay import RelayNode
+from lanternfish.relay.admission import RELAY
+from lanternfish.relay.forwarding import Transit
+from lanternfish.rendezvous.messages import Request
+
+TALK = Original.make("talk", [2_000_000])
+
+
+def outbound_listing(relay, seen_by):
+    listed = directory_client(seen_by).current
+    found = listed and listed.find(relay_id(key_of(relay)))
+    return found if found and found.outbound_only else None
+
+
+def hops(relay):
+    return list(relay.node.circuit_table._admission.hops)
+
+
+def admitted(relay):
+    return relay.node.circuit_table.status()["circuits_admitted"]
+
+
+def world_with_outbound_relays(nat="symmetric"):
+    world = World(1, ROUGH, relays=10)
+    hidden = [world.relay(nat=nat) for _ in range(3)]
+    world.seeder(TALK, up=2 * MBIT)
+    world.settle()
+    return world, hidden
+
+
+def behind_a_router(federation, side=None, listen=("192.168.1.5", 7000)):
+    """A relay that knows only its private address. Its router forwards the port unless it is hidden."""
+    machine = federation.relay()
+
+    def make(host, now):
+        key = PrivateKey(machine.memory["identity"])
+        return RelayNode(host, federation.network, key, listen, 2 * MBIT, side, now)
+
+    machine.start(make)
+    return machine
+
+
+@pytest.mark.parametrize("nat", ["firewall", "symmetric"])
+def test_a_relay_that_nobody_can_call_says_so_and_serves_only_as_a_downloaders_middle(nat):
+    world, hidden = world_with_outbound_relays(nat)
+    for relay in hidden:
+        [told] = relay.reported("reach")
+        assert told["outbound_only"] and "forward UDP port 7000" in told["message"]
+    assert not any(map(admitted, hidden))  # although the seeder has announced itself
+
+    reader, paths = world.downloader(TALK), []
+    circuits = reader.machine.node.circuits(Side.DOWNLOAD)
+    build = circuits.build
+    circuits.build = lambda path, request, *rest, **more: (
+        paths.append((path, request[0])) or build(path, request, *rest, **more)
+    )
+    users = {user.address for user in world.users}
+    senders = set()
+    world.sim.taps.append(lambda sender, to, *_: senders.add(sender) if to in users else None)
+    world.sim.run_until(lambda: reader.saved_at, 120)
+    assert sum(relay.up.bytes for relay in hidden) > 1_000_000
+    assert senders.isdisjoint(hidden)
+    through = [(path, request) for path, request in paths if any(relay.outbound_only for relay in path)]
+    assert {(path[0].outbound_only, path[2].outbound_only, request) for path, request in through} == {
+        (False, False, Request.WAIT)
+    }
+
+
+def test_a_seeder_does_not_know_an_outbound_relay_as_a_rendezvous_point_and_its_guards_are_no_anchors():
+    world, hidden = world_with_outbound_relays()
+    world.sim.run(10)  # for the seeder to get the newest list
+    [seeder] = world.users
+    paths = seeder.node.circuits(Side.SEED).paths
+    assert all(outbound_listing(relay, seeder) for relay in hidden)
+    assert not any(paths.listed(relay_id(key_of(relay))) for relay in hidden)
+    anchors = {relay.address for relay in world.relays if relay.node.links.standing}
+    assert anchors and anchors.isdisjoint(guard.address for guard in paths.guards(world.sim.now))
+
+
+def test_a_last_hop_gives_an_outbound_relay_the_ration_of_a_relay():
+    world, _ = world_with_outbound_relays()
+    reader = world.downloader(TALK)
+    world.sim.run_until(lambda: reader.verified, 60)
+    rations = [
+        source.ration
+        for relay in world.relays
+        for hop, source in relay.node.circuit_table._admission.hops.items()
+        if hop._link.neighbour_key and not isinstance(hop, Transit)
+    ]
+    assert rations and set(rations) == {RELAY}
+
+
+def test_a_user_of_the_first_protocol_does_not_see_outbound_relays_and_finds_the_same_ring(monkeypatch):
+    world, hidden = world_with_outbound_relays()
+    monkeypatch.setattr(client, "PROTOCOLS", Protocols(1, 1))
+    reader = world.downloader(TALK)
+    world.sim.run_until(lambda: reader.saved_at, 120)
+    assert not directory_client(reader.machine).current.outbound and not any(map(admitted, hidden))
+
+
+def test_after_an_address_change_an_outbound_relay_carries_cells_within_a_minute():
+    world, hidden = world_with_outbound_relays()
+    world.sim.run(40)
+    for relay in hidden:
+        relay.change_address()
+    world.sim.run(45)
+    reader = world.downloader(TALK)
+    world.sim.run(15)
+    assert reader.verified and any(hops(relay) for relay in hidden)
+    assert all(relay.node.status(world.sim.now)["registration"]["anchors"] == 5 for relay in hidden)
+
+
+def test_an_anchor_that_restarts_has_its_standing_links_again_within_a_minute():
+    federation = Federation()
+    hidden = federation.relay(nat="symmetric")
+    federation.settled().sim.run(100)
+    anchor = federation.relays[0]
+    assert key_of(hidden) in anchor.node.links.standing
+    anchor.restart()
+    federation.sim.run_until(lambda: key_of(hidden) in anchor.node.links.standing, 60)
+
+
+def test_nobody_else_can_take_the_place_of_an_outbound_relay():
+    federation = Federation(weather=Weather(rtt=0.1))
+    hidden = federation.relay(nat="firewall")
+    federation.settled()
+    anchor, other_anchor, sim = federation.relays[0], federation.relays[2], federation.sim
+    genuine = anchor.node.links.standing[key_of(hidden)]
+    seen_by_other = identity_message(PrivateKey(hidden.memory["identity"]), key_of(other_anchor), True)
+    link = other_anchor.node.links.connect(anchor.address, key_of(anchor), sim.now)
+    link.send_message(Heading.IDENTITY, seen_by_other, sim.now)
+    sim.run(2)
+    assert anchor.node.links.standing[key_of(hidden)] is genuine
+    assert anchor.host.drops["malformed identity"] == 1
+
+
+def test_a_relay_follows_its_port_as_that_is_opened_and_closed():
+    federation = Federation()
+    relay = federation.relay(nat="firewall")
+    federation.settled()
+    relay.hide("")
+    federation.sim.run_until(lambda: listing(relay, federation.a), 40)
+    federation.periods(4)
+    assert relay.node.status(federation.sim.now)["registration"]["anchors"] == 0
+    relay.hide("firewall")
+    federation.sim.run_until(lambda: outbound_listing(relay, federation.a), 90)
+    federation.periods(4)
+    assert [event["outbound_only"] for event in relay.reported("reach")] == [True, False, True]
+
+
+def test_an_outbound_relay_withdraws_and_then_spends_nothing_on_its_links():
+    federation = Federation()
+    relay = federation.relay(nat="symmetric")
+    federation.settled()
+    relay.node.leave(federation.sim.now)
+    federation.sim.run_until(lambda: not outbound_listing(relay, federation.a), 9)
+    federation.sim.run(10)
+    contacted = set()
+    federation.sim.taps.append(lambda sender, to, *_: contacted.add(to) if sender is relay else None)
+    federation.sim.run(60)
+    assert contacted.isdisjoint(other.address for other in federation.relays)
+
+
+@pytest.mark.parametrize("listen", [("192.168.1.5", 7000), ("0.0.0.0", 7000)])
+def test_a_relay_behind_a_router_learns_its_public_address(listen):
+    federation = Federation()
+    relay = behind_a_router(federation, listen=listen)
+    federation.settled()
+    assert listing(relay, federation.a).address == relay.address and not relay.reported("reach")
+
+
+def test_one_authority_cannot_move_a_relay_or_make_it_outbound_only():
+    federation = Federation(relays=0)
+    relay = federation.relay()
+
+    def lie(link, body, now):
+        link.send_message(Heading.RULING, b"\2" + body[32:] + b"\0\x63\0\0\1\0\1", now)
+
+    federation.a.node.links.headings[Heading.KNOCK] = lie
+    federation.settled().periods(10)
+    assert listing(relay, federation.b).address == relay.address and not relay.reported("reach")
+
+
+def test_a_real_network_relists_relays_that_move_and_limits_those_that_share_an_address():
+    federation = Federation(relays=2, testing=False)
+    sim, a = federation.sim, federation.a
+    moves, defects = federation.relays
+    seed_side = federation.relay(side=Side.SEED, address=("50.0.0.1", 7000))
+    download_side = federation.relay(side=Side.DOWNLOAD, address=("51.0.0.1", 7000))
+    crowd = [federation.relay(nat="firewall", address=("50.0.9.9", 7000 + port)) for port in range(3)]
+    sim.run(30 * MINUTE)
+    listed = [relay for relay in crowd if outbound_listing(relay, a)]
+    assert [outbound_listing(relay, a).extensions[SUBNET] for relay in listed] == [bytes([50, 0])] * 2
+    assert listing(seed_side, a) and listing(download_side, a)
+
+    before = listing(moves, a)
+    moves.change_address()
+    defects._move(("51.0.7.7", 7000))  # from the seed side into a subnet of the download side
+    sim.run(2 * REAL.consensus)
+    assert before.stable and listing(moves, a) == replace(before, address=moves.address)
+    assert outbound_listing(defects, a) and "other side" in defects.reported("reach")[-1]["message"]
+
+
+def test_anchors_are_few_and_a_relay_holds_all_that_an_older_list_names():
+    reachable = [made_up(number, capacity=(5 + number % 40) * MBIT) for number in range(3000)]
+    outbound = [as_outbound_only(made_up(number)) for number in range(3000, 3050)]
+    older, newer = (Anchors(RelayList(0, relays + outbound)) for relays in (reachable[150:], reachable))
+    held = {relay.id: newer.of(relay.id) for relay in outbound}
+    assert ANCHORS < sum(map(len, held.values())) / len(held) < 1.2 * ANCHORS
+    assert {guard.side for guards in held.values() for guard in guards} == {Side.DOWNLOAD}
+    assert all(guard in held[relay.id] for guard in reachable[150:] for relay in older.anchored_at(guard))
+
+
+def test_a_guard_of_the_first_protocol_is_nobodys_anchor():
+    old = made_up(0, Side.DOWNLOAD, protocols=Protocols(1, 1))
+    outbound = as_outbound_only(made_up(1))
+    anchors = Anchors(RelayList(0, [old, made_up(2, Side.DOWNLOAD), outbound]))
+    assert not anchors.anchored_at(old) and old not in anchors.of(outbound.id)
