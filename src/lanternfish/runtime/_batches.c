@@ -154,7 +154,8 @@ static int send_some(int descriptor, PyObject **pairs, int count, int cell_size,
     return 0;
 }
 
-/* send(descriptor, outbox, cell_size): returns what it could not send, for the caller to try, and to explain. */
+/* send(descriptor, outbox, cell_size): returns what it could not send, for the caller to try, and to explain.
+ * With a `cell_size` of 0, nothing is segmented. */
 static PyObject *send_all(PyObject *Py_UNUSED(module), PyObject *args) {
     int descriptor, cell_size;
     PyObject *outbox;

@@ -181,6 +181,7 @@ class Driver:
                     listener(event, now)
             self.pauses.finished(REPORTING)
         if host.outbox:
+            self.udp.may_segment = host.is_reachable
             self.udp.send(host.outbox, host.drops)
             host.outbox.clear()
             self.pauses.finished(SENDING)

@@ -97,8 +97,9 @@ class Udp:
         """Sends the datagrams. One that the system refuses counts as lost, since networks come and go."""
         if _batches and self._v4:
             self.sent += len(outbox)
-            outbox = _batches.send(self._v4.fileno(), outbox, sizes.CELL)
+            outbox = _batches.send(self._v4.fileno(), outbox, sizes.CELL if self.may_segment else 0)
             self.sent -= len(outbox)
+        refused = False
         runs: dict[Address, list[bytes]] = {}
         for datagram, address in outbox:
             if address in runs:
@@ -163,7 +164,7 @@ class Udp:
     def _send_segmented(self, sock: socket.socket, datagrams: list[bytes], address: Address) -> int:
         """Hands the system many cells in one call, where it can take them. Returns how many it took."""
         done = 0
-        if _SEGMENTING and set(map(len, datagrams)) == {sizes.CELL}:
+        if _SEGMENTING and self.may_segment and set(map(len, datagrams)) == {sizes.CELL}:
             with contextlib.suppress(OSError):  # an old kernel, or a device that cannot: one by one will do
                 while run := datagrams[done : done + MAX_SEGMENTS]:
                     sock.sendmsg(run, _SEGMENTING, 0, address)
