@@ -168,6 +168,10 @@ class Links:
                 delay = min(delay, other.meter.inward_s)
         return max(0.0, delay - LAGS_IN_A_DELAY * self.host.lag)
 
+    def heard_since(self, then: float) -> bool:
+        """Whether a cell has come after that time, on any link that we opened and still have."""
+        return any(link.is_open and link.heard_at > then for link in self._outgoing.values())
+
     def messages_waiting(self, address: Address) -> int:
         """How many messages wait in the uplink for all the incoming links from that address's netblock."""
         return sum(

@@ -3,6 +3,7 @@
 It looks for a newer one in rounds. The first round asks every source at once, so that no one source can keep
 a returning node on an old list. Later rounds ask one, and the next only if that one is slow. A user's sources
 are its own guards; it turns to the authorities only with no list, a very old one, or no relay that answers.
+Whenever it does, after a silence, it tries their IPv6 addresses too, and keeps to the family that answers.
 Nothing here needs the local clock to be right to within hours.
 """
 
@@ -10,6 +11,7 @@ import math
 from collections.abc import Callable
 from typing import Any
 
+from lanternfish.directory.addresses import is_ipv6
 from lanternfish.directory.client.request import DirectoryRequest
 from lanternfish.directory.consensus import Consensus, decode_records
 from lanternfish.directory.messages import Heading, Part, listen
@@ -33,6 +35,13 @@ SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
 FELLOWS_ASKED = 3  # other relays that a relay asks, when an authority is too busy
 STALE = 3 * HOUR  # a first list this old is used only once the other authorities have been asked
 LONG_ABSENCE = DAY
+CUT_OFF_AFTER = 10.0  # of asking, without a cell from anybody
+
+IF_CUT_OFF = (
+    "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
+    " lift a block, so try another network; `lanternfish doctor` also checks the network file and the line"
+)
+NO_RELAY_ANSWERS = f"no circuit can be built, as no relay answers: {IF_CUT_OFF}"
 
 Whereabouts = tuple[Address, bytes]  # of a source: its address, and its key for links
 
@@ -63,11 +72,15 @@ class DirectoryClient:
         self._relays: dict[bytes, Relay] = {}  # parsed relays, by their encoded record
         self._saved_at = -math.inf
         self._ever_answered = False
+        self._silent_since = math.inf  # we have been asking since then, and no source has answered
+        self._silent_for = 0.0
 
         self._requests: list[DirectoryRequest] = []
         self._large: list[DirectoryRequest] = []  # for large documents, in order of answering
         self._standby: list[Whereabouts] = []
         self._at_authorities: list[DirectoryRequest] = []  # a user's requests to them, in this round
+        self._answered_by: list[Address] = []  # in this round
+        self._tries_both_families = False  # likewise
         self._preferred: Address | None = None
         self._in_round = self._thorough = self._fellows_asked = False
         self._began = self._ended = self._next_source_at = -math.inf
@@ -92,12 +105,22 @@ class DirectoryClient:
         return self.consensus.header.advice
 
     @property
+    def silent_for(self) -> float:
+        """The seconds for which we have been asking for a list, without a cell from anybody."""
+        return 0 if self._busy_rounds or self._hears_anybody() else self._silent_for
+
+    @property
+    def cut_off(self) -> bool:
+        """Whether nobody at all has answered for a while, as on a network that blocks UDP."""
+        return self.silent_for >= CUT_OFF_AFTER
+
+    @property
     def waiting(self) -> str | None:
-        """Why there is no list to use, for people."""
+        """Why there is no list to use, or no way to use it, for people."""
         if self.current:
-            return self.advice.demand
-        if not self._ever_answered and not self._busy_rounds:
-            return "no directory has answered: check the network file, and that UDP can leave this machine"
+            return NO_RELAY_ANSWERS if self.cut_off else self.advice.demand
+        if self.cut_off or not (self._ever_answered or self._busy_rounds):
+            return f"no directory has answered: {IF_CUT_OFF}"
         if self._busy_rounds:
             return "the network is busy: its directories are serving other newcomers first"
         return "the directories have not signed a list yet: a majority of them must be running"
@@ -191,7 +214,13 @@ class DirectoryClient:
     def _age(self, now: float) -> float:
         return self._host.unix_time(now) - self.consensus.serial
 
+    def _hears_anybody(self) -> bool:
+        return self._links.heard_since(self._silent_since)
+
     def _advance(self, now: float) -> None:
+        if self._silent_since > now or self._hears_anybody():
+            self._silent_since = now
+        self._silent_for = now - self._silent_since
         if not self._in_round:
             self._begin_round(now)
         for request in [request for request in self._requests if request.silent and request.due <= now]:
@@ -217,26 +246,39 @@ class DirectoryClient:
                 self._timer.set_by(request.due)
 
     def _begin_round(self, now: float) -> None:
+        self._answered_by, self._tries_both_families = [], False
         self._standby = self._sources(now)
         self._host.random.shuffle(self._standby)
         self._standby.sort(key=lambda source: source[0] == self._preferred)
         if self._turned_away and not self.current:
             del self._standby[1:]  # the handshakes of a waiting crowd can swamp an authority by themselves
         self._in_round, self._began, self._preferred = True, now, None
-        self._thorough = not (self.caught_up and self.current)
+        self._thorough = self._tries_both_families or not (self.caught_up and self.current)
         self._fellows_asked, self._queue_length = False, math.inf
         self._answers, self._source_count = 0, len(self._standby)
 
     def _sources(self, now: float) -> list[Whereabouts]:
-        if self._caches is None or self.current is None:
+        if self._caches is None:
             return self._authorities()
+        if self.current is None:
+            return self._authorities_for_user()
         caches = [(relay.address, relay.key) for relay in self._caches(now)]
         # The guards get the first chance even with a very old list: they may well be alive.
         stranded = self._silent_rounds >= SILENT_ROUNDS_BEFORE_AUTHORITIES
         out_of_date = self.caught_up and self._age(now) > LONG_ABSENCE
         if not caches or ((stranded or out_of_date) and now >= self._authorities_at):
-            return caches + self._authorities()
+            return caches + self._authorities_for_user()
         return caches
+
+    def _authorities_for_user(self) -> list[Whereabouts]:
+        """The authorities, in both address families if ours has just been silent."""
+        usual = self._authorities()
+        if not self._silent_rounds or self._turned_away:
+            return usual
+        everywhere = [(at, member.key.link) for member in self.network.authorities for at in member.addresses]
+        others = [whereabouts for whereabouts in everywhere if whereabouts not in usual]
+        self._tries_both_families = bool(others)
+        return usual + others
 
     def listed_authorities(self) -> list[Whereabouts]:
         members, choice = self.network.authorities, 0 if self._host.has_ipv4 else -1
@@ -248,6 +290,8 @@ class DirectoryClient:
         if request is None or not self.consensus.header.digest.startswith(part.echo):
             return  # an answer to a request that has ended
         self._ever_answered = True
+        if request.address not in self._answered_by:
+            self._answered_by.append(request.address)
         for listener in self.on_answer:
             listener(request.address, now)
         self._timer.set(now)
@@ -305,6 +349,10 @@ class DirectoryClient:
             self._publish(now)
 
     def _end_round(self, now: float) -> None:
+        if self._answered_by or self._turned_away:
+            self._silent_since, self._silent_for = math.inf, 0
+        if self._answered_by and self._tries_both_families:
+            self._host.has_ipv4 = not all(map(is_ipv6, self._answered_by))
         if self._at_authorities and not self._answers:
             self._authorities_at = now + min(2.0 ** min(self._silent_rounds, 16), self.periods.follow)
         for request in self._at_authorities:

@@ -45,12 +45,7 @@ class PathSelector:
     def __init__(self, host: Host, directory_client: DirectoryClient, side: Side) -> None:
         self.side = side
         self._host, self._random, self._directory_client = host, host.random, directory_client
-        # Only some relays can be reached without IPv4, so such a network has guards of its own.
-        self._ipv6_only = not host.has_ipv4
-        name = side.value + "-ipv6" * self._ipv6_only
-        self._guard_sample = GuardSample(host, f"entries-{name}", directory_client.periods)
-        self._lanes = Lanes(host, f"lanes-{name}", directory_client.periods) if side is Side.SEED else None
-        self._lane_middles: dict[bytes, Relay] = {}  # by guard id, for the lanes that have both their relays
+        self._load_guards()
         self._guards = Guards()
         self._doubts = Doubts()
         self._path_bias = PathBias()
@@ -220,7 +215,21 @@ class PathSelector:
     def status(self, now: float) -> dict[str, Any]:
         return {"side": self.side.value, "entries": len(self._guards.in_use(now))}
 
+    def _load_guards(self) -> None:
+        """Loads the guards for our address family. Only some relays have IPv6, so it has its own guards."""
+        self._ipv6_only = not self._host.has_ipv4
+        name = self.side.value + "-ipv6" * self._ipv6_only
+        periods = self._directory_client.periods
+        self._guard_sample = GuardSample(self._host, f"entries-{name}", periods)
+        self._lanes = Lanes(self._host, f"lanes-{name}", periods) if self.side is Side.SEED else None
+        self._lane_middles: dict[bytes, Relay] = {}  # by guard id, for the lanes that have both their relays
+
     def _review(self, now: float) -> None:
+        if self._ipv6_only == self._host.has_ipv4:  # the other family has turned out to be the one that works
+            self._load_guards()
+            self._guards.update([])
+            self._shunned.clear()
+            self._review_at = now
         listed = self._directory_client.current
         if listed is None or (listed is self._listed and now < self._review_at):
             return

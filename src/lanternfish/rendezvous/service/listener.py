@@ -6,6 +6,7 @@ from functools import partial
 from lanternfish.crypto import KEY_SIZE, derive
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import DirectoryClient
+from lanternfish.directory.client.client import NO_RELAY_ANSWERS
 from lanternfish.host import Host, trim
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuits
@@ -26,6 +27,9 @@ INTRODUCTIONS_REMEMBERED = 32_768  # against replays; the oldest are forgotten
 MAX_JOINS = 1024  # circuits still on their way to a rendezvous point; further introductions are ignored
 
 Admit = Callable[[bytes, float], bytes | None]
+
+# Our circuits have failed already, so a shorter silence than usual shows that we are cut off.
+SILENCE_EXPLAINS_AFTER = 3.0
 
 
 def _secret_for(secret: bytes, public: bool) -> bytes:
@@ -211,6 +215,8 @@ class Offer:
         if directory_client.current is None or directory_client.waiting:
             return directory_client.waiting
         if not self._intro_circuits.is_open:
+            if directory_client.silent_for >= SILENCE_EXPLAINS_AFTER:
+                return NO_RELAY_ANSWERS
             return f"no circuit can be built through the {len(directory_client.current.relays)} listed relays"
         return None if self._published.is_stored else "too few relays have taken the announcement"
 

@@ -114,6 +114,8 @@ class ConnectionPool:
 
     def waiting(self, now: float) -> Wait:
         """For when nothing arrives."""
+        if self._directory_client.cut_off and (cause := self._directory_client.waiting):
+            return Wait("blocked", cause)
         if self._directory_client.current is None:
             cause = self._directory_client.waiting or "asking the directories"
             return Wait("relay list", cause, self._directory_client.retry_in(now))

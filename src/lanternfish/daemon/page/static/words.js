@@ -26,7 +26,8 @@ const WAITS = {
   catalogue: "The catalogue has not arrived yet.",
 };
 
-export const isStalled = ({ state, waiting }) => state === "downloading" && waiting !== null && waiting.stage in WAITS;
+export const isStalled = ({ state, waiting }) =>
+  state === "downloading" && waiting !== null && (waiting.stage in WAITS || waiting.stage === "blocked");
 export function stateOf(transfer) {
   if (isStalled(transfer)) return "Stalled";
   if (transfer.part && transfer.state === "saved") return "Partly saved";

@@ -1,0 +1,120 @@
+"""Readers on networks that drop UDP, over IPv4 or altogether."""
+
+import pytest
+
+from lab import MBIT
+from lab.rigs.directory import Federation, directory_client, listing
+from lab.weather import ROUGH
+from lab.world import Original, World
+from lanternfish.directory import Network, Side
+from lanternfish.directory.addresses import is_ipv6
+
+TALK = Original.make("talk", [3_000_000])
+
+
+def blocked_waits(machine):
+    return [wait for wait in machine.reported("waiting") if wait["stage"] == "blocked"]
+
+
+class DualStack(Federation):
+    """Every machine has an IPv6 address too. `blocked` says in which family users' UDP is dropped."""
+
+    def __init__(self):
+        super().__init__(relays=0)
+        self.blocked = "IPv4"
+        self.sim.taps.append(self._route)
+        at = {machine.address: machine for machine in self.sim.machines.values()}
+        members = [f"{each},[{self._second(at[each.address])[0]}]:7000" for each in self.network.authorities]
+        self.network = Network.create(members, testing=True)
+        for name in "abc":
+            self.machines[name].wipe()
+            self.start(name, self.network)
+        relays = [self.relay(address6=(f"2600:{number + 5}::1", 7000)) for number in range(4)]
+        self.settled().sim.run_until(lambda: all(listing(relay, self.a).address6 for relay in relays))
+
+    def builds_a_circuit(self, user):
+        circuits, outcome = user.node.circuits(Side.DOWNLOAD), []
+        path = circuits.paths.choose(self.sim.now)
+        circuits.build(
+            path,
+            b"\xff",
+            self.sim.now,
+            on_open=print,
+            on_cell=print,
+            on_close=lambda why, _: outcome.append(why),
+        )
+        self.sim.run_until(lambda: outcome)
+        return outcome[0].name == "REFUSED"  # by the third hop, which knows no such service
+
+    def _second(self, machine):
+        return f"2600:{list(self.sim.machines).index(machine.name) + 1}::1", 7000
+
+    def _route(self, sender, to, datagram, now):
+        if sender.name.startswith("user") and self.blocked == ("IPv6" if is_ipv6(to) else "IPv4"):
+            return False
+        for machine in self.sim.machines.values():
+            if to == self._second(machine):
+                self.sim.inject(datagram, self._second(sender), machine)
+        return not is_ipv6(to)
+
+
+def test_a_reader_turns_to_ipv6_when_ipv4_stays_silent_and_back_to_its_old_guards():
+    network = DualStack()
+    user, sim = network.user(), network.sim
+    sim.run_until(lambda: directory_client(user).current, 15)
+    sim.run(6)
+    assert network.builds_a_circuit(user)
+
+    user.restart()  # it has a list and guards now, and still tries IPv4 first
+    sim.run(25)
+    assert network.builds_a_circuit(user)
+
+    ipv4_guards = user.memory["entries-download"]
+    network.blocked = "IPv6"
+    sim.run(40)
+    assert network.builds_a_circuit(user) and user.memory["entries-download"] == ipv4_guards
+
+
+def test_a_reader_whose_ipv4_works_never_uses_ipv6():
+    network = DualStack()
+    network.blocked = None
+    user, contacted = network.user(), []
+    network.sim.taps.append(lambda sender, to, *_: contacted.append(to) if sender is user else None)
+    network.sim.run(30)
+    assert network.builds_a_circuit(user) and not any(map(is_ipv6, contacted))
+
+
+@pytest.mark.parametrize("when", ["first start", "later start", "during a download"])
+def test_a_reader_whose_udp_is_blocked_is_told_within_twenty_seconds_and_goes_on_if_it_returns(when):
+    world = World(1, ROUGH)
+    world.seeder(TALK, up=2 * MBIT)
+    world.settle()
+    reader = world.downloader(TALK)
+    if when != "first start":
+        world.sim.run_until(lambda: reader.verified)
+    if when == "later start":
+        reader.machine.restart()
+    assert not blocked_waits(reader.machine)
+    reader.machine.cut()
+    world.sim.run(20)
+    [wait] = blocked_waits(reader.machine)
+    assert "blocks UDP" in wait["cause"] and wait["retry_s"] is None
+
+    world.sim.run(100)
+    assert reader.machine.reported("waiting")[-1] == wait
+    reader.machine.heal()
+    world.sim.run_until(lambda: reader.saved_at, 200)
+
+
+def test_a_reader_whose_guards_have_died_is_not_told_that_udp_is_blocked():
+    world = World(1, ROUGH, relays=16)
+    world.seeder(TALK, up=2 * MBIT)
+    world.settle()
+    reader = world.downloader(TALK)
+    world.sim.run_until(lambda: reader.verified)
+    guards = reader.machine.node.circuits(Side.DOWNLOAD).paths.guards(world.sim.now)
+    for relay in world.relays:
+        if any(guard.address == relay.address for guard in guards):
+            relay.kill()
+    world.sim.run_until(lambda: reader.saved_at, 120)
+    assert not blocked_waits(reader.machine)
