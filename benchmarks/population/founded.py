@@ -1,6 +1,8 @@
 """A network without `--testing` whose relays are listed from the start, which saves hours of founding."""
 
 from collections.abc import Callable
+from dataclasses import replace
+from random import Random
 
 from lab import MBIT, Machine
 from lab.population import RELAY_KINDS
@@ -10,9 +12,11 @@ from lab.shards import Shard
 from lab.simulator import SOCKET_BUFFER
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network, Relay, Side, show_address
+from lanternfish.directory.addresses import subnet
 from lanternfish.directory.client.client import MEMORY
+from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.relay import onion_keys
-from lanternfish.directory.relays import ONION_KEY
+from lanternfish.directory.relays import ONION_KEY, SUBNET
 from lanternfish.host import Host, Node
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
@@ -32,8 +36,12 @@ class Founded:
         authority_cores: float = 1,
         authority_rate: float = 100 * MBIT,
         list_age: float = 0,
+        hidden: float = 0,
     ) -> None:
-        """`scale` multiplies the relays' links, processors and socket buffers."""
+        """`scale` multiplies the relays' links, processors and socket buffers.
+
+        `hidden` is the capacity of further relays behind symmetric NAT, as a share of the others'.
+        """
         self.sim, self._list_age = sim, list_age
         self.authorities = [self._computer(name, authority_rate, authority_rate, 0.1) for name in "abc"]
         self.network = Network.create(
@@ -41,25 +49,28 @@ class Founded:
             for machine in self.authorities
         )
         self.relays: dict[Machine, Relay] = {}
-        keys = {}
+        self._keys: dict[Machine, PrivateKey] = {}
         for number in range(relays):
-            _, up, down, buffer_ms = sim.random.choices(RELAY_KINDS, [kind[0] for kind in RELAY_KINDS])[0]
-            up, down = (sim.random.uniform(*mbit) * MBIT * scale for mbit in (up, down))
-            machine = self._computer(f"relay{number}", up, down, buffer_ms / 1000)
-            machine.cores, machine.socket_buffer = relay_cores * scale, round(SOCKET_BUFFER * scale)
-            keys[machine], side = PrivateKey.generate(sim.random), sim.random.choice(list(Side))
-            onion_key = PrivateKey.generate(sim.random)
-            machine.memory[onion_keys.MEMORY] = bytes(16) + onion_key.secret
-            extensions = NO_EXTENSIONS | {ONION_KEY: onion_key.public}
-            self.relays[machine] = Relay(
-                keys[machine].public, machine.address, side, round(up), extensions=extensions
-            )
-        self.document = consensus_of(self.relays.values(), network=self.network).document()
+            self._add_relay(f"relay{number}", sim.random, scale, relay_cores)
+        records = list(self.relays.values())
+        self.hidden: list[Machine] = []
+        random = Random(f"{sim.seed} hidden")  # so that the rest of the run is drawn as it is without them
+        missing = hidden * sum(relay.capacity for relay in records)
+        while missing > 0:
+            machine = self._add_relay(f"hidden{len(self.hidden)}", random, scale, relay_cores)
+            machine.hide("symmetric")
+            self.hidden.append(machine)
+            relay = self.relays[machine]
+            seen_at = {SUBNET: subnet(machine.address, testing=False)}
+            records.append(replace(as_outbound_only(relay), extensions=relay.extensions | seen_at))
+            missing -= relay.capacity
+        self.document = consensus_of(records, network=self.network).document()
         for machine in self.authorities:
             machine.cores = authority_cores
             self.start(machine, 0, self._authority(secret(machine.name), authority_rate))
         for machine, relay in self.relays.items():
-            self.start(machine, sim.random.uniform(0, STARTING), self._relay(keys[machine], relay))
+            starts = (random if machine.nat else sim.random).uniform(0, STARTING)
+            self.start(machine, starts, self._relay(self._keys[machine], relay))
 
     def start(
         self, machine: Machine, after: float, make: Callable[[Host, float], Node], *, cold: bool = False
@@ -75,6 +86,19 @@ class Founded:
             machine.memory[MEMORY] = self.document
         if self.sim.owns(machine):
             self.sim._schedule(self.sim.now + after, start, None)  # `after` would visit every machine
+
+    def _add_relay(self, name: str, random: Random, scale: float, cores: float) -> Machine:
+        _, up, down, buffer_ms = random.choices(RELAY_KINDS, [kind[0] for kind in RELAY_KINDS])[0]
+        up, down = (random.uniform(*mbit) * MBIT * scale for mbit in (up, down))
+        machine = self._computer(name, up, down, buffer_ms / 1000)
+        machine.cores, machine.socket_buffer = cores * scale, round(SOCKET_BUFFER * scale)
+        key = self._keys[machine] = PrivateKey.generate(random)
+        side = random.choice(list(Side))
+        onion_key = PrivateKey.generate(random)
+        machine.memory[onion_keys.MEMORY] = bytes(16) + onion_key.secret
+        extensions = NO_EXTENSIONS | {ONION_KEY: onion_key.public}
+        self.relays[machine] = Relay(key.public, machine.address, side, round(up), extensions=extensions)
+        return machine
 
     def _computer(self, name: str, up: float, down: float, buffer: float) -> Machine:
         return self.sim.machine(name, up=up, down=down, buffer=buffer, kind=Computer)

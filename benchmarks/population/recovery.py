@@ -48,9 +48,11 @@ SIZES = 2_000_000, 12_000_000
 
 
 class Peak:
-    def __init__(self, sim: Shard, options, shelf: list[SharedPath]) -> None:
+    def __init__(self, sim: Shard, options, shelf: list[SharedPath], hidden: float = 0) -> None:
         self.sim, self._shelf = sim, shelf
-        self.founded = Founded(sim, options.relays, scale=options.scale, relay_cores=options.cores)
+        self.founded = Founded(
+            sim, options.relays, scale=options.scale, relay_cores=options.cores, hidden=hidden
+        )
         self.relays = [machine for machine in self.founded.relays if sim.owns(machine)]
         self.counts: Counter[str] = Counter()
         self._downloads = {}
