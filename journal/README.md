@@ -25,6 +25,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [downlink](downlink.md) | How do a dozen channels leave room for the rest of the household? |
 | **Directories** | |
 | [relay-list](relay-list.md) | How do three directories agree on one list, and get it to everybody? |
+| [home-lines](home-lines.md) | What can a relay behind NAT do, and how does it find that out? |
 | [capacity](capacity.md) | How are relays measured, cheaply, when they may lie? |
 | [ring](ring.md) | How is the ring kept unforeseeable, without seeders and readers ever disagreeing? |
 | [path-weights](path-weights.md) | How are paths drawn so that all relays fill at one pace? |
