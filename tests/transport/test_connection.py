@@ -123,6 +123,15 @@ def test_the_rate_survives_a_dry_spell(pause):
     assert path.run(1) > 340
 
 
+def test_a_crawling_connection_soon_forgets_a_long_round_trip():
+    """Acknowledgements are six seconds apart, and a passing queue has made the round trip ten seconds."""
+    path = Path(rate=2)
+    path.run(120)
+    usual, path.sender.rtt = path.sender.rtt, 10.0
+    path.run(30)
+    assert path.sender.rtt < usual + 1.5
+
+
 def test_a_slow_uplink_neither_inflates_nor_collapses_the_rate():
     path = Path(rate=5000, uplink=300, loss=0.1)
     path.run(20)

@@ -63,6 +63,12 @@ FIRST_ACK_INTERVAL = 0.2
 SPRINT_CELLS = 16
 SPRINT_GAP = 0.02
 
+# Each new round trip counts for an eighth of the average, as in TCP. Where acknowledgements are seconds
+# apart, it counts for more, so that the average still forgets a passing queue in about RTT_MEMORY seconds.
+# The downloader asks ahead in proportion to this average.
+MIN_RTT_WEIGHT, MAX_RTT_WEIGHT = 1 / 8, 1 / 2
+RTT_MEMORY = 8.0
+
 # `delivery` is averaged over about this many cells, which gives it to within one percentage point.
 DELIVERY_CELLS = 1000
 TELLING_CELLS = 200
@@ -270,7 +276,8 @@ class Sender:
         if samples:
             last = samples[-1]
             rtt = max(0.001, now - last.sent - max(0.0, ack.time - last.arrived))
-            self.rtt = self.rtt + (rtt - self.rtt) / 8 if reported else rtt
+            weight = min(max(MIN_RTT_WEIGHT, (now - self._progress_at) / RTT_MEMORY), MAX_RTT_WEIGHT)
+            self.rtt = self.rtt + weight * (rtt - self.rtt) if reported else rtt
             self._progress_at = now
             self._controller.acknowledged(samples, rtt, now)
 
