@@ -33,6 +33,14 @@ def test_a_young_connection_gets_work_for_the_rate_that_it_is_about_to_reach(con
     assert young.outstanding > 1.5 * old.outstanding
 
 
+def test_a_queue_at_a_relay_does_not_prolong_a_connections_youth(connect):
+    queued, old = connect(2), connect(2)
+    queued.opened_at = NOW - 10
+    queued.receiver.rtt = old.receiver.rtt = 4.0
+    wanting(100)[1].assign([queued, old], NOW)
+    assert queued.outstanding == old.outstanding
+
+
 def test_a_newcomer_gets_a_chance_when_those_that_hold_all_the_work_have_sent_nothing(connect):
     _, scheduler = wanting(1, chunks=30)
     hoarders = [connect(4, new=True) for _ in range(3)]
@@ -51,6 +59,20 @@ def test_a_parcels_last_losses_are_reported_early(connect):
     table.receive(
         connection, max(connection.asked), bits.lowest(connection.asked[max(connection.asked)]), b""
     )
+    scheduler.assign([connection], NOW + 2)
+    connection.receiver.report_losses.assert_called()
+
+
+def test_losses_are_reported_early_once_a_parcel_has_had_its_first_pass(connect):
+    """A tenth of the parcel is then missing, and each round of repairs would wait for an acknowledgement."""
+    table, scheduler = wanting(100)
+    scheduler.assign([connection := connect(80)], NOW)
+    for index in range(200):
+        if index % 10:
+            table.receive(connection, 0, index, b"")
+    scheduler.assign([connection], NOW + 1)
+    latest = max(connection.asked)
+    table.receive(connection, latest, bits.lowest(connection.asked[latest]), b"")
     scheduler.assign([connection], NOW + 2)
     connection.receiver.report_losses.assert_called()
 

@@ -16,8 +16,10 @@ from lanternfish.swarm.download.request_table import RequestTable
 BITE_TIME = 2.0
 MIN_BITE = 4
 
-# A young connection's rate multiplies each round trip, faster than we can measure it.
-YOUTH_IN_ROUND_TRIPS = 6
+# A young connection's rate multiplies each round trip, faster than we can measure it. Its youth is counted in
+# round trips of our own circuit, which is about half of the path. The connection's own round trip includes
+# queues, and would prolong its youth on crowded relays, where its rate cannot grow.
+YOUTH_IN_ROUND_TRIPS = 12
 YOUTH_DEPTH = 2.0
 
 # In multiples of a connection's horizon: a backlog that is cut back, and a request that is given up.
@@ -25,8 +27,8 @@ OVERLOADED = 3.0
 OVERDUE = 3.0
 
 # A slow connection acknowledges only every several seconds, and repairs a loss no sooner. So it acknowledges
-# early when a parcel lacks only this many chunks.
-STRAGGLERS = 6
+# early when a parcel lacks only this many chunks, which is about what a first pass loses.
+STRAGGLERS = 24
 
 
 class Scheduler:
@@ -142,6 +144,6 @@ def _depth(connection: DownloadConnection, now: float, slack: float = 1) -> floa
     `slack` applies only to the part that grows with the rate. On a crowded network the rest is already ten
     seconds' work.
     """
-    young = now < connection.opened_at + YOUTH_IN_ROUND_TRIPS * connection.receiver.rtt
+    young = now < connection.opened_at + YOUTH_IN_ROUND_TRIPS * connection.circuit.rtt
     in_transit = connection.rate * connection.horizon - CHUNKS_PER_ACK
     return in_transit * slack * (YOUTH_DEPTH if young else 1) + CHUNKS_PER_ACK
