@@ -132,6 +132,12 @@ def test_a_crawling_connection_soon_forgets_a_long_round_trip():
     assert path.sender.rtt < usual + 1.5
 
 
+def test_a_slow_connection_keeps_few_samples():
+    path = Path(rate=30)
+    path.run(60)
+    assert len(path.sender._controller._history) < 50
+
+
 def test_a_slow_uplink_neither_inflates_nor_collapses_the_rate():
     path = Path(rate=5000, uplink=300, loss=0.1)
     path.run(20)

@@ -58,6 +58,10 @@ MAX_RTT = 4.0  # a receiver that answers later than this gets no wider a window 
 DRAIN_MARGIN = 0.08  # seconds added to a drain, for the error in the rate
 
 HISTORY = 256  # samples, and pauses, that are kept; the oldest are forgotten
+# No rate is measured over more than this, so older samples are forgotten too. A seeder has hundreds of slow
+# connections, and a full history weighs 50 KB.
+HISTORY_SPAN = MAX_RTT
+HISTORY_CELLS = 64
 SAMPLE_INTERVAL = 0.005  # closer samples are skipped, so that the history spans a second at any rate
 
 
@@ -121,7 +125,15 @@ class BacklogController:
         if self._baseline.wants_drain:
             self._baseline.wants_drain = False
             self._drain_until = now + (min(queue, OVERFULL) + DRAIN_MARGIN + 4 / self.rate) / (1 - SLOW)
+        self._forget_old_samples()
         self._plan()
+
+    def _forget_old_samples(self) -> None:
+        history = self._history
+        sent_before = history[-1].sent - HISTORY_SPAN
+        ordinal_before = history[-1].ordinal - HISTORY_CELLS
+        while len(history) > 1 and history[1].sent < sent_before and history[1].ordinal < ordinal_before:
+            history.popleft()
 
     def _observe(self, sample: Sample, queue: float) -> None:
         if self._history and sample.sent - self._history[-1].sent > 2 * self._rtt + SPARE_CELLS / self.rate:
