@@ -78,7 +78,6 @@ def test_a_crowd_in_trouble_stalls_nobody_else():
     assert sum(run["impaired_gap_p99_ms"] - run["loaded_gap_p99_ms"] for run in runs) <= 0
 
 
-@pytest.mark.xfail(reason="262 against 261 ms: a known miss, in docs/promises.md")
 def test_a_crowd_in_trouble_lengthens_no_bystanders_gaps():
     figures = crowding.measure(1)
     assert figures["impaired_gap_p99_ms"] <= figures["loaded_gap_p99_ms"]
