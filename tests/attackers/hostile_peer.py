@@ -1,33 +1,24 @@
 """A peer who has the link, and also runs one relay. How long does it take to find a hidden seeder's guard?
 
 The attacker names its own relay as the rendezvous point, and so sees the seeder's middles. It sees a guard
-only once its relay is itself one of those middles. That part is a matter of months, and is measured with the
-production choice of paths on a changing list. The rest is a matter of seconds, and runs in the simulator.
+only once its relay is itself one of those middles. That part is a matter of months, and `becoming_a_guard.py`
+measures it. The rest is a matter of seconds, and runs in the simulator.
 
     python -m tests.attackers.hostile_peer
 """
 
 import math
 import statistics
-from random import Random
-from types import SimpleNamespace
 
-from lab import MBIT
 from lab.rigs.lanes import lasting_middles
 from lab.rigs.recording import Auditor
 from lab.rigs.rendezvous import Downloader, Seeder
 from lab.simulator import Machine
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
-from lanternfish.directory import Relay, RelayList, Side
-from lanternfish.directory.client import PathSelector
-from lanternfish.directory.periods import HOUR, REAL
-from lanternfish.host import Host
+from lanternfish.directory import Relay
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import RendezvousCircuit
-
-CHURN = 0.05  # of relays, each hour
-SEEDERS = 300
 
 
 class Stalker(Downloader):
@@ -99,35 +90,6 @@ def seconds_once_a_middle(seed: int) -> float:
         return world.sim.now - started
 
 
-def days_to_become_a_middle(attacker_mbit: float, churn: float, days: int, seed: int = 1) -> list[float]:
-    """For each of many seeders among 3,000 relays. The attacker's relay never leaves."""
-    random = Random(seed)
-
-    def relay(mbit: float | None = None) -> Relay:
-        mbit = mbit or min(150, 5 * random.paretovariate(0.9))
-        address = (f"{random.randrange(1, 224)}.{random.randrange(256)}.0.1", 7000)
-        return Relay(random.randbytes(32), address, random.choice(list(Side)), int(mbit * MBIT))
-
-    attacker, honest = relay(attacker_mbit), [relay() for _ in range(2999)]
-    directory_client = SimpleNamespace(
-        current=None, periods=REAL, on_answer=[], network=SimpleNamespace(testing=False)
-    )
-    seeders = [PathSelector(Host(Random(n), 1.8e9), directory_client, Side.SEED) for n in range(SEEDERS)]
-    found, step = [], 6
-    for hour in range(0, 24 * days, step):
-        honest = [relay() if random.random() > (1 - churn) ** step else each for each in honest]
-        directory_client.current = RelayList(hour, [attacker, *honest])
-        for paths in list(seeders):
-            if attacker in lasting_middles(paths, hour * HOUR):
-                seeders.remove(paths)
-                found.append(hour / 24)
-    return found + [math.inf] * len(seeders)
-
-
 if __name__ == "__main__":
     times = sorted(seconds_once_a_middle(seed) for seed in range(10))
     print(f"once a middle: median {statistics.median(times):.1f} s, longest {times[-1]:.1f} s", flush=True)
-    for mbit, churn in (150, CHURN), (20, CHURN), (150, CHURN / 10):
-        days = days_to_become_a_middle(mbit, churn, 120)
-        shares = {limit: f"{sum(day <= limit for day in days) / SEEDERS:.0%}" for limit in (0, 1, 7, 30, 120)}
-        print(f"{mbit} Mbit/s, churn {churn:.1%}: median {statistics.median(days)} days; by day {shares}")

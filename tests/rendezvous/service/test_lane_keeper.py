@@ -66,6 +66,18 @@ def test_circuits_that_a_peer_makes_fail_bring_in_no_stand_in():
         assert circuits.paths.guards(sim.now) == guards
 
 
+def test_refusals_do_not_make_a_seeder_test_its_lanes_more_and_more():
+    world, seeder, _ = seeded(3)
+    paths, sim = seeder.circuits.paths, world.sim
+    tested_at = set()
+    for _ in range(100):
+        guard, lane = paths.lanes_in_use(sim.now)[0]
+        paths.failed_through(guard, sim.now)
+        sim.run(0.3)
+        tested_at.add(lane.tested_at)
+    assert 5 <= len(tested_at) <= 12
+
+
 def test_new_connections_avoid_a_lane_whose_middle_has_become_slow():
     world = World(1, ROUGH_WITHOUT_JITTER, relays=24)
     film = Original.make("film", [12_000_000])

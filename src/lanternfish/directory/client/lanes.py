@@ -46,6 +46,7 @@ class Lane:
     tenure: Tenure  # the middle's
     opened_at: float = -math.inf  # of its latest circuit
     suspect: bool = False  # a circuit has failed on it since
+    tested_at: float = -math.inf
     rate: float = 0  # what one of its circuits gets, in chunks a second
     reports: float = 0  # how many that is the mean of, with older ones counting less
     measured_at: float = -math.inf

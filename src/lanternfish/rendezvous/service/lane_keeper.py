@@ -13,6 +13,7 @@ from lanternfish.wire.reader import sized
 
 REVIEW_INTERVAL = 0.5
 TEST_IF_UNUSED_FOR = 90.0  # half of the time for which a lane stays warm
+MIN_TEST_GAP = 3.0  # on one lane, so that a busy network's refusals do not make us ask more
 TEST_REQUEST = bytes([Request.TALLY]) + sized(b"")  # of no topics, so it leaves nothing at the last hop
 
 
@@ -38,9 +39,11 @@ class LaneKeeper:
         paths = self._circuits.paths
         for guard, lane in paths.lanes_in_use(now):
             due = lane.suspect or now > lane.opened_at + TEST_IF_UNUSED_FOR
-            if not due or guard.id in self._tests or self._circuits.wait(now):
+            too_soon = guard.id in self._tests or now < lane.tested_at + MIN_TEST_GAP
+            if not due or too_soon or self._circuits.wait(now):
                 continue
             if path := paths.along(guard, now):
+                lane.tested_at = now
                 self._tests[guard.id] = self._circuits.build(
                     path,
                     TEST_REQUEST,
