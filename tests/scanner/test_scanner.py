@@ -1,5 +1,7 @@
 """Honest relays keep their weights, whatever else is wrong with a trial."""
 
+import pytest
+
 from lab import MBIT
 from lab.rigs.directory import Federation, key_of, listing, move_calendars, saturate
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, REAL
@@ -69,3 +71,14 @@ def test_a_trial_through_helpers_that_refuse_is_held_against_nobody(monkeypatch)
     federation.a.node.scanner._scans[key_of(relay)].due = 0
     federation.sim.run(10 * MINUTE)
     assert not federation.a.node.authority.reachability.history[key_of(relay)].sustained
+
+
+@pytest.mark.parametrize("carries", [True, False])
+def test_a_relay_behind_nat_is_tried_through_an_anchor(carries, monkeypatch):
+    monkeypatch.setattr(scanner, "ATTEMPTS", 1)
+    federation = founded(1, 1, 1, 1, 1, 1)
+    hidden = federation.relay(MBIT, nat="symmetric")
+    federation.settled(30 * MINUTE).sim.run(2 * MINUTE)
+    if not carries:
+        hidden.node.circuit_table.drain(federation.sim.now)
+    assert (scan(federation, hidden) >= MBIT) == carries

@@ -26,11 +26,13 @@ ATTACKS += ["loss_rates", "stray_cells", "choke"]
 @click.option("--downloader", is_flag=True, help="The victim is one, and not a hidden seeder.")
 @click.option("--without-fix", is_flag=True)
 @click.option("--cities", is_flag=True, help="Round trips follow geography.")
+@click.option("--outbound", default=0, help="Further relays, behind NAT.")
 @click.option("--jobs", default=1)
-def main(name, seeds, relays, seconds, downloader, without_fix, cities, jobs) -> None:
+def main(name, seeds, relays, seconds, downloader, without_fix, cities, outbound, jobs) -> None:
     side, weather = Side.DOWNLOAD if downloader else Side.SEED, Cities() if cities else ROUGH
     settings = [
-        Setting(seed, relays, seconds, side, not without_fix, weather) for seed in range(1, seeds + 1)
+        Setting(seed, relays, seconds, side, not without_fix, weather, outbound)
+        for seed in range(1, seeds + 1)
     ]
     hits, wins, chance, places = 0, 0, 0.0, []
     with ProcessPoolExecutor(jobs, max_tasks_per_child=1) as pool:

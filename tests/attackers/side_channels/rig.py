@@ -13,7 +13,7 @@ from unittest.mock import patch
 from lab import MBIT, Simulator, Weather
 from lab.internet import Route
 from lab.memory_disk import MemoryDisk
-from lab.rigs.directory import NETWORK
+from lab.rigs.directory import NETWORK, secret
 from lab.rigs.lanes import lasting_middles
 from lab.rigs.rendezvous import Actor, Downloader, Seeder
 from lab.simulator import UNIX_TIME_AT_START, Machine
@@ -23,6 +23,8 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.client.weights import Weights
+from lanternfish.directory.enrolment import as_outbound_only
+from lanternfish.directory.relay.standing_links import StandingLinks
 from lanternfish.host import ignore
 from lanternfish.link import Kind
 from lanternfish.node.relay import RelayNode
@@ -43,6 +45,7 @@ class Setting:
     side: Side = Side.SEED  # the victim's
     fixed: bool = True
     weather: Weather = ROUGH
+    outbound: int = 0  # further relays, behind symmetric NAT
 
 
 @dataclass(frozen=True)
@@ -89,14 +92,24 @@ class Net:
             key, side = PrivateKey(random.randbytes(32)), list(Side)[number % 2]
             relay = Relay(key.public, machine.address, side, int(up))
             self.machines[relay], self._keys[relay] = machine, key
-        self.listed = RelayList(UNIX_TIME_AT_START, self.machines)
+        self.hidden: dict[Relay, Machine] = {}
+        for number in range(setting.outbound):
+            machine = self.sim.machine(f"hidden{number}", up=15 * MBIT, down=60 * MBIT, buffer=0.25)
+            machine.hide("symmetric")
+            key = PrivateKey(secret(machine.name))
+            relay = as_outbound_only(Relay(key.public, machine.address, Side.SEED, 15 * MBIT))
+            self.hidden[relay], self._keys[relay] = machine, key
+        self.listed = RelayList(UNIX_TIME_AT_START, [*self.machines, *self.hidden])
         self.at = {relay.address: relay for relay in self.machines}
 
     def start(self, relay: Relay) -> None:
         key = self._keys[relay]
-        self.machines[relay].start(
+        machine = self.machines.get(relay) or self.hidden[relay]
+        node = machine.start(
             lambda host, now: RelayNode(host, NETWORK, key, relay.address, relay.capacity, relay.side, now)
         )
+        if relay.outbound_only:
+            StandingLinks(node.host, node.links, node.directory_client, key).start(self.sim.now)
 
     def candidates(self, side: Side) -> list[Relay]:
         return list(Weights(self.listed).guards[side].relays)
@@ -122,8 +135,10 @@ def running(setting: Setting) -> Iterator[Net]:
         patch.object(DirectoryClient, "_advance", ignore),
         patch("lanternfish.node.relay.RelayPublisher", _unpublished),
     ):
-        for relay in net.machines:
+        for relay in net.machines | net.hidden:
             net.start(relay)
+        if net.hidden:
+            net.sim.run(30)  # for their standing links to open
         yield net
 
 
