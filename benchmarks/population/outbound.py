@@ -6,6 +6,7 @@
 `goodput` plays the peak of `recovery.py`, scaled down in the same way, with no outage. Compare a run with
 `--hidden 0`. `upkeep` leaves an unscaled network without users for 25 minutes, and counts every byte that
 its hidden relays send and receive: keepalives, new keys, the authorities' probes and the relay list.
+Trains, which every relay sends twice a day and here within the run, are shown apart.
 """
 
 import gc
@@ -15,6 +16,7 @@ from collections.abc import Iterator
 from functools import partial
 from random import Random
 from statistics import mean
+from unittest.mock import patch
 
 from benchmarks.population.founded import Founded
 from benchmarks.population.recovery import SEEDERS_A_COLLECTION, Peak, fill_shelf
@@ -27,6 +29,10 @@ from lab.rigs.floods import modelled_work
 from lab.shards import Shard, in_shards
 from lab.weather import ROUGH
 from lab.workload import rounded
+from lanternfish.directory.relay import publisher
+from lanternfish.directory.trains import send_train
+from lanternfish.host import Host
+from lanternfish.link import WIRE_BYTES, Link
 from lanternfish.store import SharedPath
 
 PEAK_FROM, PEAK = 90, 40
@@ -62,15 +68,23 @@ def goodput(options) -> dict:
     }
 
 
-def play_idle(options, sim: Shard) -> Iterator[list[tuple[float, float, int]]]:
+def play_idle(options, sim: Shard) -> Iterator[list[tuple[float, float, float, int]]]:
     hidden = list(filter(sim.owns, Founded(sim, options.relays, hidden=options.hidden).hidden))
     sim.run(IDLE_FROM)
     for machine in hidden:
         machine.up.bytes = machine.down.bytes = 0
-    sim.run(IDLE)
+    trains: Counter[Host] = Counter()
+
+    def count_train(link: Link, circuit_id: int, cells: int, now: float) -> None:
+        trains[link._host] += cells * WIRE_BYTES
+        send_train(link, circuit_id, cells, now)
+
+    with patch.object(publisher, "send_train", count_train):
+        sim.run(IDLE)
     yield [
         (
-            machine.up.bytes / IDLE / KBIT,
+            (machine.up.bytes - trains[machine.host]) / IDLE / KBIT,
+            trains[machine.host] / IDLE / KBIT,
             machine.down.bytes / IDLE / KBIT,
             machine.node.status(sim.now)["registration"]["anchors"],
         )
@@ -80,9 +94,10 @@ def play_idle(options, sim: Shard) -> Iterator[list[tuple[float, float, int]]]:
 
 def upkeep(options) -> dict:
     [shares] = in_shards(options.shards, options.seed, ROUGH, partial(play_idle, options))
-    sent, received, anchors = zip(*(row for share in shares for row in share), strict=True)
+    sent, trains, received, anchors = zip(*(row for share in shares for row in share), strict=True)
     figures = {"hidden_relays": len(sent)}
-    for name, values in {"sent_kbit": sent, "received_kbit": received, "anchors": anchors}.items():
+    columns = {"sent_kbit": sent, "trains_kbit": trains, "received_kbit": received, "anchors": anchors}
+    for name, values in columns.items():
         figures |= {f"{name}_mean": float(mean(values)), f"{name}_max": max(values)}
     return figures
 

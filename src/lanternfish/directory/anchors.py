@@ -13,7 +13,7 @@ import hashlib
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.directory.versions import OUTBOUND_PROTOCOL
 
-ANCHORS = 48  # of one relay, on average. Each costs it a cell in every keepalive interval
+ANCHORS = 44  # of one relay, on average. Each costs it a cell in every keepalive interval
 
 # A relay keeps a few more links than downloaders count on, since their lists may be older than its own.
 MARGIN = 1.1
