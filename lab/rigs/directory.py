@@ -11,6 +11,7 @@ from lanternfish.directory import AuthoritySecret, Network, Relay, RelayList, Si
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.consensus import NO_COMMITMENT, Consensus, Header, Signed
 from lanternfish.directory.records import digest_records, encode_relay
+from lanternfish.directory.relay import DirectoryCache
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.node.authority import AuthorityNode
@@ -124,6 +125,27 @@ class Federation:
 
     def periods(self, count: float) -> None:
         self.sim.run(count * directory_client(self.a if self.a.running else self.b).periods.consensus)
+
+
+class Kiosk:
+    """The part of an authority that serves its list, without the probes of relays that are made up."""
+
+    def __init__(self, name, network, bandwidth, host, now):
+        key = PrivateKey(AuthoritySecret(secret(name)).link_secret)
+        self.host, self.links = host, Links(host, identity=key, ceiling=bandwidth)
+        self.receive = self.links.receive
+        directory_client = DirectoryClient(host, self.links, network, now, caches=None, authorities=list)
+        DirectoryCache(host, self.links, directory_client, rationed=True)
+
+
+class Newcomer:
+    """A user that only fetches a first list, and then reports `listed`."""
+
+    def __init__(self, network, host, now):
+        self.host, links = host, Links(host)
+        self.receive = links.receive
+        self.directory_client = DirectoryClient(host, links, network, now, caches=lambda now: [])
+        self.directory_client.listeners.append(lambda now: host.report("listed"))
 
 
 def directory_client(machine: Machine) -> DirectoryClient:

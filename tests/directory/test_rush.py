@@ -6,36 +6,23 @@ from functools import partial
 import pytest
 
 from lab import MBIT
-from lab.rigs.directory import Federation, consensus_of, directory_client, listing, made_up, secret
-from lanternfish.crypto import PrivateKey
-from lanternfish.directory import AuthoritySecret, periods
-from lanternfish.directory.client import DirectoryClient
+from lab.rigs.directory import (
+    Federation,
+    Kiosk,
+    Newcomer,
+    consensus_of,
+    directory_client,
+    listing,
+    made_up,
+    secret,
+)
+from lanternfish.directory import periods
 from lanternfish.directory.client.client import MEMORY
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import MAX_PARTS_ASKED, NO_NAME, Ask, Heading
-from lanternfish.directory.relay import DirectoryCache
 from lanternfish.directory.relays import ONION_KEY
 from lanternfish.link import WIRE_BYTES, Links
 from lanternfish.wire import NO_EXTENSIONS
-
-
-class Kiosk:
-    """The part of an authority that serves its list, without the probes of relays that are made up."""
-
-    def __init__(self, name, network, bandwidth, host, now):
-        key = PrivateKey(AuthoritySecret(secret(name)).link_secret)
-        self.host, self.links = host, Links(host, identity=key, ceiling=bandwidth)
-        self.receive = self.links.receive
-        directory_client = DirectoryClient(host, self.links, network, now, caches=None, authorities=list)
-        DirectoryCache(host, self.links, directory_client, rationed=True)
-
-
-class Newcomer:
-    def __init__(self, network, host, now):
-        self.host, links = host, Links(host)
-        self.receive = links.receive
-        self.directory_client = DirectoryClient(host, links, network, now, caches=lambda now: [])
-        self.directory_client.listeners.append(lambda now: host.report("listed"))
 
 
 class Glutton:
