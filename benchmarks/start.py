@@ -17,6 +17,7 @@ from lab.workload import percentile
 from lab.world import Original, World
 from lanternfish.directory.client.client import MEMORY
 from lanternfish.directory.relays import ONION_KEY
+from lanternfish.link import uplink
 from lanternfish.wire.extensions import Extensions
 
 WEATHER = Weather(rtt=0.19, loss=0.03, jitter=0.005)
@@ -37,7 +38,7 @@ def download(sizes: list[int], whole: bool, public: bool, new_seeder: bool, seed
     seeder = world.seeder(original, public=public, up=SEEDER_UPLINK).machine
     if not new_seeder:
         seeder.kill()
-        seeder.memory["uplink rate"] = round(SEEDER_UPLINK).to_bytes(8)
+        seeder.memory[uplink.MEMORY] = round(SEEDER_UPLINK).to_bytes(8)
         seeder.restart()
     world.settle()
     world.sim.run(world.sim.random.uniform(0, 3))

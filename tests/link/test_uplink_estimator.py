@@ -242,3 +242,35 @@ def test_delay_that_the_hosts_lag_explains_is_not_taken_for_a_queue():
     relay.up.rate = 1 * MBIT
     rig.run(3)
     assert relay.node.links.uplink.estimator.cuts
+
+
+def restarted_after_filling(rig, mbit):
+    user = rig.user(up=mbit * MBIT)
+    for other in neighbours(rig, user, 3):
+        rig.bulk(user, other)
+    rig.run(10)
+    user.kill()
+    user.restart()
+    return user
+
+
+def test_a_restarted_user_begins_at_the_rate_that_its_line_had():
+    rig = Rig()
+    user = restarted_after_filling(rig, 20)
+    for other in neighbours(rig, user, 3):
+        rig.bulk(user, other)
+    assert rig.mbit_sent(user, 0.5) > 0.75 * 20
+
+
+def test_a_remembered_rate_is_soon_corrected_on_a_much_slower_line():
+    rig = Rig()
+    user = restarted_after_filling(rig, 20)
+    user.up = rig.user(up=1 * MBIT).up
+    for other in neighbours(rig, user, 3):
+        rig.bulk(user, other)
+    rig.run(10)
+    dropped = user.up.dropped
+    assert rig.mbit_sent(user, 10) > 0.9
+    assert user.up.dropped == dropped
+    user.kill()
+    assert user.restart().links.uplink.rate < 1.5 * MBIT

@@ -41,6 +41,10 @@ MIN_ACTIVE = 0.2  # a flow queue that has lately sent fewer cells than this is n
 PACE_CENSUSES = 8
 CROWDED_FAIR_RATE = 10_000 / 8 / WIRE_BYTES
 
+# A node without a ceiling remembers its line's rate, and saves it again when it has changed by this factor.
+MEMORY = "uplink rate"
+WORTH_SAVING = 1.25
+
 _DATA = Kind.DATA << KIND_SHIFT
 
 Held = tuple[Kind, bytes, int]  # what `FlowQueue.push` was given
@@ -159,6 +163,9 @@ class Uplink:
         self._backlog_marks: deque[float] = deque(maxlen=PACE_CENSUSES + 1)
         self._backlog_pace = math.inf
         self._census = host.timer(self._take_census)
+        self._saved_rate = int.from_bytes(host.recall(MEMORY) or b"")
+        if self._saved_rate and estimator.ceiling is None:
+            estimator.resume_from(self._saved_rate)
 
     @property
     def rate(self) -> float:
@@ -324,3 +331,12 @@ class Uplink:
             )
         if self._active:
             self._census.set(now + CENSUS_INTERVAL)
+        self._save_rate()
+
+    def _save_rate(self) -> None:
+        rate = self.estimator.proven_rate
+        if rate is None or self.ceiling is not None:
+            return
+        if not self._saved_rate / WORTH_SAVING < rate < self._saved_rate * WORTH_SAVING:
+            self._saved_rate = round(rate)
+            self._host.remember(MEMORY, self._saved_rate.to_bytes(8))

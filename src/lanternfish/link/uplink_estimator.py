@@ -19,7 +19,7 @@ from lanternfish.host import TokenBucket
 from lanternfish.link.cell import WIRE_BYTES
 
 CEILING_FRACTION = 0.98
-FIRST_RATE = 500_000.0  # without a ceiling
+FIRST_RATE = 500_000.0  # without a ceiling or a remembered rate
 MIN_RATE = 32_000.0
 
 # Delay on every link may also be a new route, or a starved machine. So the rate is never cut by more than
@@ -88,12 +88,26 @@ class UplinkEstimator:
         self._capacity: float | None = None  # None while we are searching for it
         self._best = ceiling or FIRST_RATE  # the rate may climb back to this even while we send little
         self._calm_s = 0.0  # spent climbing since the last cut
+        self._first_rate = self._best
         self._set(self._best)
 
     def set_ceiling(self, ceiling: float | None) -> None:
         self.ceiling = ceiling
         self._best = ceiling or self._best
         self._set(self.rate)
+
+    @property
+    def proven_rate(self) -> float | None:
+        """What the line is known to carry: its measured capacity, or the rate before the latest doubling."""
+        return self._capacity or (self.rate / 2 if self.rate > 2 * self._first_rate else None)
+
+    def resume_from(self, rate: float) -> None:
+        """Begins the search at a rate from an earlier run.
+
+        The best known rate stays low, so the first cut can be deep if the machine has moved to a slower line.
+        """
+        self._first_rate = rate
+        self._set(rate)
 
     def wants_stamp(self, now: float) -> bool:
         if now < self._stamp_at:
