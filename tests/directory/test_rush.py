@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from lab import MBIT
+from lab import MBIT, Weather
 from lab.rigs.directory import (
     Federation,
     Kiosk,
@@ -106,6 +106,19 @@ def test_more_relays_than_the_authorities_can_answer_are_listed_in_turn():
     for _ in range(300):
         federation.relay()
     federation.sim.run_until(lambda: len(directory_client(federation.a).consensus.records) == 300, 90, step=1)
+
+
+@pytest.mark.parametrize(("mbit", "seconds"), [(20, 1.6), (1, 5)])
+def test_a_long_first_list_comes_in_growing_windows_that_a_thin_modem_can_bear(mbit, seconds):
+    federation = Federation(1, Weather(rtt=0.19, loss=0.03), relays=0)
+    sim, network = federation.sim, federation.network
+    relays = [made_up(n, extensions=NO_EXTENSIONS | {ONION_KEY: secret(-n)}) for n in range(3000)]
+    for name in "abc":
+        federation.machines[name].memory = {MEMORY: consensus_of(relays, network=network).document()}
+        federation.machines[name].start(partial(Kiosk, name, network, 100 * MBIT))
+    user = sim.machine("user", up=5 * MBIT, down=mbit * MBIT, buffer=0.25)
+    user.start(partial(Newcomer, network))
+    sim.run_until(lambda: user.reported("listed"), seconds)
 
 
 def test_many_relays_get_fewer_lists_but_newcomers_need_not_wait_for_one(monkeypatch):

@@ -1,4 +1,10 @@
-"""Fetches one document from one cache, in parts, asking again for those that were lost."""
+"""Fetches one document from one cache, in parts, and asks again for those that were lost.
+
+The parts in flight are limited by a window that doubles every round trip, like TCP's slow start. Arriving
+parts clock the ASKs, so a cache never has more than one or two to answer at once.
+"""
+
+from itertools import islice
 
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import FIRST_PARTS, MAX_PARTS_ASKED, NO_NAME, Ask, Heading, Part
@@ -8,8 +14,17 @@ from lanternfish.wire import Address
 ANSWER_TIME = 0.5  # beyond the link's round trip
 MAX_SILENT_ASKS = 5
 
+# The window grows by one for each part that arrives, and shrinks by `LOSS_PENALTY` for each that is lost. So
+# a link's usual loss hardly slows it, while a modem that overflows keeps it at the minimum.
+MIN_WINDOW, MAX_WINDOW = MAX_PARTS_ASKED, 5 * MAX_PARTS_ASKED
+LOSS_PENALTY = 4
+# A window holds at least two ASKs, so that the parts of one reveal the loss of the other without a timeout.
+PARTS_IN_ASK = MIN_WINDOW // 2
+
 
 class DirectoryRequest:
+    """One transfer. Its owner calls `ask` whenever `due` has passed."""
+
     def __init__(self, links: Links, address: Address, key: bytes, held: Consensus, gently: bool) -> None:
         self._links, self.address, self._key, self._gently = links, address, key, gently
         self.link: Link | None = None
@@ -20,7 +35,9 @@ class DirectoryRequest:
         self._name = NO_NAME
         self._count = FIRST_PARTS
         self._parts: dict[int, bytes] = {}
-        self._last_asked = -1
+        self._in_flight: list[int] = []  # the parts that were asked for, in that order
+        self._window = MIN_WINDOW
+        self._lost_at = 0.0  # if nothing arrives until then, every part in flight is lost
         self._silent_asks = 0
         self.serial = 0  # of the list on offer, by the cache's own account
         self.due = 0.0  # when to ask again
@@ -43,7 +60,13 @@ class DirectoryRequest:
         return self._gently and self.link is not None and self.link.kept_waiting
 
     def ask(self, now: float, copies: int = 1) -> None:
-        missing = [number for number in range(self._count) if number not in self._parts][:MAX_PARTS_ASKED]
+        if now >= self._lost_at:
+            self._in_flight.clear()
+            self._window = MIN_WINDOW
+            self._silent_asks += 1
+        missing = self._next_parts()
+        if self.large and len(missing) <= FIRST_PARTS:
+            copies = 2  # These are the last repairs. No later part would show their loss, only a timeout.
         ask = Ask(self._held.serial, self._held.header.digest, self._name, tuple(missing)).encode()
         previous, self.link = (
             self.link,
@@ -54,23 +77,41 @@ class DirectoryRequest:
         ):  # otherwise the last copies are still waiting for the link to open
             for _ in range(copies):
                 self.link.send_message(Heading.ASK, ask, now)
-        self._last_asked = missing[-1]
-        self._silent_asks += 1
-        self.due = now + self._timeout()
+        self._in_flight += missing
+        self._plan(now)
 
     def receive(self, part: Part, now: float) -> bytes | None:
         """Returns the document once it is whole."""
         if (part.name, part.count) != (self._name, self._count):
             self._name, self._count, self.serial = part.name, part.count, part.serial
             self._parts.clear()
+            self._in_flight = [number for number in self._in_flight if number < part.count]
         if part.number not in self._parts:
             self._parts[part.number] = part.data
             self._silent_asks = 0
-            # Parts leave in order, so after the last one, whatever has not come is lost.
-            self.due = now if part.number == min(self._last_asked, self._count - 1) else now + self._timeout()
+            self._settle(part.number)
+            self._plan(now)
         if len(self._parts) < self._count:
             return None
         return b"".join(self._parts[number] for number in range(self._count))
+
+    def _plan(self, now: float) -> None:
+        self._lost_at = now + self._timeout()
+        has_room = 0 < len(self._next_parts()) <= self._window - len(self._in_flight)
+        self.due = now if has_room else self._lost_at
+
+    def _next_parts(self) -> list[int]:
+        """What the next ASK would name: the first parts that have neither arrived nor are on their way."""
+        coming = set(self._in_flight)
+        missing = (number for number in range(self._count) if number not in self._parts)
+        return list(islice((number for number in missing if number not in coming), PARTS_IN_ASK))
+
+    def _settle(self, number: int) -> None:
+        """Notes an arrival. Parts leave in order, so those that were asked for before it are lost."""
+        if number in self._in_flight:
+            lost = self._in_flight.index(number)
+            del self._in_flight[: lost + 1]
+            self._window = min(max(self._window + 1 - LOSS_PENALTY * lost, MIN_WINDOW), MAX_WINDOW)
 
     def _timeout(self) -> float:
         return ANSWER_TIME + (self.link.rtt if self.link and self.link.is_open else ANSWER_TIME)
