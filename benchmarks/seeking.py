@@ -13,7 +13,6 @@ from lab.options import new_parser
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.daemon.page.playback import READ_AHEAD
-from lanternfish.swarm.download import endgame
 
 POSITION = 300  # a piece
 
@@ -34,12 +33,8 @@ def main() -> None:
     parser = new_parser(__doc__, seeded=False)
     parser.add_argument("--trials", type=int, default=10)
     trials, tape = parser.parse_args().trials, Original.make("tape", [100_000_000])
-    for copies in 1, endgame.RUSH_COPIES:
-        endgame.RUSH_COPIES = copies
-        waits = [trial(tape, seed) for seed in range(trials)]
-        print(
-            f"{copies} copies: median {statistics.median(waits):.1f} s, worst {max(waits):.1f} s", flush=True
-        )
+    waits = [trial(tape, seed) for seed in range(trials)]
+    print(f"median {statistics.median(waits):.1f} s, worst {max(waits):.1f} s")
 
 
 if __name__ == "__main__":

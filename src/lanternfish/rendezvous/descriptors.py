@@ -9,7 +9,7 @@ from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, PrivateKey, SigningKey,
 from lanternfish.directory import ID_SIZE
 from lanternfish.directory.versions import PROTOCOLS, Protocols
 from lanternfish.manifest import ShareUri
-from lanternfish.wire import Malformed, Reader
+from lanternfish.wire import Malformed, Reader, parity
 
 INTRO_CIRCUITS = 3
 INTRO_CIRCUIT_ID_SIZE = 12
@@ -22,7 +22,7 @@ DESCRIPTOR_SIZE = (
     2 * KEY_SIZE + VERSION_SIZE + 1 + _INTRO_CIRCUITS_SIZE + len(PROTOCOLS) + RESERVED_SIZE + SIGNATURE_SIZE
 )
 
-_PUBLIC, _COMPLETE = 1, 2
+_PUBLIC, _COMPLETE, _PARITY = 1, 2, 4
 _CONTEXT = b"lanternfish peer"
 _NO_RELAY = bytes(ID_SIZE)
 
@@ -62,6 +62,7 @@ class SeederDescriptor:
     intro_circuits: tuple[IntroCircuitAddress, ...]
     _encoded: bytes = field(repr=False)
     protocols: Protocols = PROTOCOLS
+    has_parity: bool = False  # it serves parity chunks, and a hello's first request
 
     def encode(self) -> bytes:
         """Always `DESCRIPTOR_SIZE` bytes."""
@@ -87,7 +88,17 @@ class SeederDescriptor:
         )
         public, complete = bool(flags & _PUBLIC), bool(flags & _COMPLETE)
         encoded = encoded[:DESCRIPTOR_SIZE]
-        return cls(key, connection_key, version, public, complete, intro_circuits, encoded, protocols)
+        return cls(
+            key,
+            connection_key,
+            version,
+            public,
+            complete,
+            intro_circuits,
+            encoded,
+            protocols,
+            has_parity=bool(flags & _PARITY),
+        )
 
 
 class SeederKeys:
@@ -112,9 +123,7 @@ class SeederKeys:
             self.key
             + self.connection_key.public
             + self._version.to_bytes(VERSION_SIZE)
-            + bytes([public * _PUBLIC | complete * _COMPLETE])
+            + bytes([public * _PUBLIC | complete * _COMPLETE | parity.AVAILABLE * _PARITY])
         )
         body = body + places.ljust(_INTRO_CIRCUITS_SIZE, b"\0") + PROTOCOLS.encode() + bytes(RESERVED_SIZE)
-        encoded = body + self._signer.sign(_CONTEXT + body)
-        keys = (self.key, self.connection_key.public)
-        return SeederDescriptor(*keys, self._version, public, complete, tuple(intro_circuits), encoded)
+        return SeederDescriptor.decode(body + self._signer.sign(_CONTEXT + body))

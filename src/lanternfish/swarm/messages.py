@@ -1,7 +1,8 @@
 """What a downloader and a seeder say over a connection (docs/protocol.md, section 8).
 
 Everything that can be fetched is a numbered parcel: first the parts of the manifest, then the pieces.
-So a manifest travels like any content, over many connections at once.
+So a manifest travels like any content, over many connections at once. A parcel's parity chunks travel as a
+parcel of their own, whose number is `PARITY` higher.
 """
 
 from collections.abc import Iterable, Iterator
@@ -11,9 +12,13 @@ from enum import IntEnum
 from lanternfish.manifest import ShareUri
 from lanternfish.swarm import bits
 from lanternfish.wire import Malformed, Reader
+from lanternfish.wire.parity import PARITY_CHUNKS
 from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
 CHUNKS_IN_PARCEL = MAX_PARCEL // CHUNK
+PARITY = 1 << 23
+# In a downloader's sets of chunks, the parcel's parity chunks follow its own. These are all of them.
+PARITY_SET = bits.first(PARITY_CHUNKS) << CHUNKS_IN_PARCEL
 SPANS_IN_MESSAGE = 150
 WORDS_IN_MESSAGE = 110
 WORDS_IN_GREETING = 50
@@ -55,11 +60,18 @@ def chunk_messages(number: int, parcel: bytes, chunks: int) -> list[bytes]:
     return [prefix + i.to_bytes() + parcel[i * CHUNK : (i + 1) * CHUNK] for i in bits.members(chunks)]
 
 
+def split_parity(number: int, chunks: int) -> list[tuple[int, int]]:
+    """Turns a set that may include parity chunks into the parcels and chunks that name it on the wire."""
+    halves = (number, chunks & ~PARITY_SET), (number + PARITY, chunks >> CHUNKS_IN_PARCEL)
+    return [half for half in halves if half[1]]
+
+
 def span_messages(kind: Up, chunks: Iterable[tuple[int, int]]) -> Iterator[bytes]:
     """WANT or CANCEL, for pairs of a parcel's number and a set of its chunks."""
     spans = [
         number.to_bytes(3) + bytes([start, count - 1])
-        for number, members in chunks
+        for each in chunks
+        for number, members in split_parity(*each)
         for start, count in bits.runs(members)
     ]
     for at in range(0, len(spans), SPANS_IN_MESSAGE):

@@ -12,8 +12,10 @@ from lanternfish.swarm.messages import Hello
 
 @pytest.fixture
 def peer():
-    def make(*, public: bool = False, complete: bool = True, full: bool = False) -> PeerState:
-        descriptor = Mock(public=public, complete=complete)
+    def make(
+        *, public: bool = False, complete: bool = True, full: bool = False, parity: bool = False
+    ) -> PeerState:
+        descriptor = Mock(public=public, complete=complete, has_parity=parity)
         return PeerState(descriptor, has=bits.first(1000), full_until=1e9 * full)
 
     return make

@@ -3,12 +3,15 @@
 from itertools import takewhile
 from random import Random
 
+import pytest
+
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import FIRST_FLIGHT
 from lanternfish.swarm.download.picker import Picker
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.download.scheduler import Scheduler
 from lanternfish.swarm.download.throttle import Throttle
+from lanternfish.swarm.messages import CHUNKS_IN_PARCEL
 from lanternfish.wire.sizes import CHUNK
 
 NOW = 100.0
@@ -135,3 +138,39 @@ def test_the_last_chunks_of_an_awaited_parcel_are_asked_of_several_connections(c
     scheduler.awaited = [0]
     scheduler.assign([first, second := connect(50)], NOW)
     assert first.asked[0] == second.asked.get(0)
+
+
+def test_any_two_of_three_connections_can_finish_a_download_with_parity(connect, peer):
+    connections = [connect(100, peer(parity=True)) for _ in range(5)]
+    wanting(1, chunks=4)[1].assign(connections, NOW)
+    assert [connection.outstanding for connection in connections] == [4, 3, 3, 0, 0]
+    assert not connections[1].asked[0] & connections[2].asked[0]
+
+
+@pytest.mark.parametrize("relays_have_room", [True, False])
+def test_the_last_round_trip_is_insured_against_loss_if_relays_have_room(connect, peer, relays_have_room):
+    connections = [connect(100, peer(parity=True)) for _ in range(4)]
+    for connection in connections:
+        connection.receiver.loss = 0.2
+    _, scheduler = wanting(2)
+    scheduler.endgame_allowed = relays_have_room
+    for tick in range(3):
+        scheduler.assign(connections, NOW + tick / 10)
+    asked = sum(connection.outstanding for connection in connections)
+    assert 500 < asked < 560 if relays_have_room else asked == 400
+
+
+def test_a_parcel_that_parity_completes_is_cancelled_everywhere(connect, peer):
+    table, scheduler = wanting(1, chunks=4)
+    scheduler.assign(connections := [connect(100, peer(parity=True)) for _ in range(3)], NOW)
+    assert table.receive(connections[0], 0, 0, b"") is None
+    arrivals = [table.receive(connections[1], 0, n, b"") for n in bits.members(connections[1].asked[0])]
+    assert [bool(whole) for whole in arrivals] == [False, False, True]
+    assert not any(connection.asked for connection in connections)
+
+
+def test_parity_that_was_not_asked_for_is_ignored(connect):
+    table, scheduler = wanting(100)
+    scheduler.assign([connection := connect(50)], NOW)
+    table.receive(connection, 0, CHUNKS_IN_PARCEL, b"")
+    assert not table.open[0].parity

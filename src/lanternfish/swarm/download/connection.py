@@ -12,6 +12,7 @@ from lanternfish.swarm import messages
 from lanternfish.swarm.download.connection_state import TRANSITIONS, Signal, State
 from lanternfish.swarm.messages import Down, Up
 from lanternfish.transport import Downlink, Receiver
+from lanternfish.wire import parity
 from lanternfish.wire.sizes import CHUNK
 
 # The rate is averaged over this long, or over this many chunks if that takes longer.
@@ -204,6 +205,8 @@ class DownloadConnection:
         hello = messages.Hello.decode(established.hello)
         self.watching = hello.watch
         self.hurried = False
+        self.urgent = False  # the next requests leave at once, in two copies
+        self.has_parity = peer.descriptor.has_parity and parity.AVAILABLE
         self.asked: dict[int, int] = {}  # chunks by parcel, oldest request first
         self.asked_at: dict[int, float] = {}
         self.due_at: dict[int, float] = {}  # when its turn should come
@@ -365,7 +368,8 @@ class DownloadConnection:
         for message in messages.span_messages(Up.CANCEL, cancels.items()):
             self.receiver.send(message, now)
         for message in messages.span_messages(Up.WANT, wants):
-            self.receiver.send(message, now, urgent=self._expected_since >= now)
+            self.receiver.send(message, now, urgent=self.urgent or self._expected_since >= now)
+        self.urgent = False
 
     def watch(self, now: float) -> None:
         """Asks for the peer's holdings, and for news of them. One connection to each peer carries those."""

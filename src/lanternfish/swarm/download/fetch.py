@@ -18,7 +18,7 @@ from lanternfish.swarm.download.picker import Picker
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.download.scheduler import Scheduler
 from lanternfish.swarm.download.throttle import Throttle
-from lanternfish.swarm.messages import EVERYTHING, chunk_count, manifest_parts
+from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, EVERYTHING, PARITY, chunk_count, manifest_parts
 from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
 ASSIGN_INTERVAL = 0.1
@@ -100,6 +100,8 @@ class Fetch:
     def on_chunk(
         self, connection: DownloadConnection, number: int, index: int, chunk: bytes, now: float
     ) -> None:
+        if number >= PARITY:
+            number, index = number - PARITY, index + CHUNKS_IN_PARCEL
         if whole := self.table.receive(connection, number, index, chunk):
             self._on_whole(whole)
 
@@ -182,7 +184,7 @@ class Fetch:
             return
         # A manifest has one hash, so a wrong one identifies the liar only if it had just one sender.
         self._host.drops["wrong manifest"] += 1
-        senders = list(dict.fromkeys(sender for part in parts for sender in part.senders if sender))
+        senders = list(dict.fromkeys(sender for part in parts for sender in part.contributors))
         if len(senders) == 1:
             self.pool.ban(senders[0], now)
         self._turns = self._turns or ManifestTurns()

@@ -10,6 +10,7 @@ from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import Picker
 from lanternfish.swarm.download.throttle import Throttle
+from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, EVERYTHING
 from lanternfish.wire.sizes import CHUNK
 
 # Parcels in memory at once, from their first request until they are on disk. At the limit nothing new is
@@ -57,7 +58,7 @@ class RequestTable:
     def receive(
         self, connection: DownloadConnection, number: int, index: int, chunk: bytes
     ) -> PartialPiece | None:
-        """Takes a chunk, and returns its parcel if that is now whole.
+        """Takes a chunk, and returns its parcel if that is now whole, or can be restored from its parity.
 
         Once the parcel has been verified, the caller must `finish` or `reopen` it.
         """
@@ -66,7 +67,7 @@ class RequestTable:
             connection.served_up_to = asked_at
         asked = connection.settle(number, bit)
         partial_piece = self.open.get(number)
-        if partial_piece is None or not partial_piece.missing & bit:
+        if partial_piece is None or not (asked or partial_piece.missing & bit):
             self.wasted_chunks += 1
             return None
         # A chunk that was cancelled too late is still used, except while we are looking for a liar.
@@ -74,16 +75,22 @@ class RequestTable:
             return None
         connection.delivered += 1
         self.received_chunks += 1
-        partial_piece.chunks[index] = chunk
-        partial_piece.senders[index] = connection.peer
-        partial_piece.missing ^= bit
+        if index < CHUNKS_IN_PARCEL:
+            partial_piece.chunks[index] = chunk
+            partial_piece.senders[index] = connection.peer
+            partial_piece.missing ^= bit
+        else:
+            partial_piece.parity[index - CHUNKS_IN_PARCEL] = connection.peer, chunk
+        partial_piece.lacking -= 1
         if partial_piece.free:
             partial_piece.free &= ~bit
         for other in partial_piece.connections:
             if other is not connection:
                 other.cancel(number, bit)
-        if partial_piece.missing:
+        if partial_piece.lacking:
             return None
+        for other in partial_piece.connections:
+            other.cancel(number, EVERYTHING)
         del self.open[number]
         self.with_free.pop(number, None)
         partial_piece.connections = []
@@ -121,11 +128,12 @@ class RequestTable:
         """Forgets everything that is under way, and fetches these instead."""
         for partial_piece in self.open.values():
             for connection in partial_piece.connections:
-                connection.cancel(partial_piece.number, partial_piece.missing)
+                connection.cancel(partial_piece.number, EVERYTHING)
         self.open, self.with_free, self._in_memory = {}, {}, 0
         self.picker.unstarted = parcels
 
     def _set_free(self, partial_piece: PartialPiece, chunks: int, by: DownloadConnection) -> None:
+        chunks &= partial_piece.missing  # parity chunks are spares, which nobody else need be asked for
         for other in partial_piece.connections:
             if other is not by:
                 chunks &= ~other.asked.get(partial_piece.number, 0)

@@ -130,10 +130,7 @@ class Scheduler:
 
     def _chase_stragglers(self, connection: DownloadConnection, now: float) -> None:
         for number, asked_at in connection.asked_at.items():
-            if (
-                asked_at < connection.served_up_to
-                and self._table.open[number].missing.bit_count() <= STRAGGLERS
-            ):
+            if asked_at < connection.served_up_to and self._table.open[number].lacking <= STRAGGLERS:
                 connection.receiver.report_losses(now)
                 return
 

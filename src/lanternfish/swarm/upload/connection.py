@@ -9,14 +9,14 @@ from typing import Any
 from lanternfish.host import Host
 from lanternfish.rendezvous import Connection
 from lanternfish.swarm import bits, messages
-from lanternfish.swarm.messages import Down, Hello, Up
+from lanternfish.swarm.messages import PARITY, Down, Hello, Up
 from lanternfish.swarm.upload.piece_reader import PieceReader
 from lanternfish.transport import Sender
-from lanternfish.wire import Malformed, Reader
+from lanternfish.wire import Malformed, Reader, parity
 from lanternfish.wire.sizes import CHUNK
 
 # An honest downloader has requests open for far fewer parcels; one that goes beyond loses the connection.
-MAX_WANTED_PARCELS = 1024
+MAX_WANTED_PARCELS = 1024  # a parcel's parity counts as another
 
 # Chunks are cut this far ahead of the pace, so that the sender never waits for the disk.
 READ_AHEAD = 0.15
@@ -176,8 +176,9 @@ class UploadConnection:
 
     def _want(self, spans: list[tuple[int, int]]) -> None:
         for number, chunks in spans:
+            parcel = number % PARITY if parity.AVAILABLE else number
             if (
-                number >= self._piece_reader.everything.bit_length()
+                parcel >= self._piece_reader.everything.bit_length()
                 or len(self._wanted) >= MAX_WANTED_PARCELS
             ):
                 raise Malformed("request beyond the collection or the limit")
@@ -213,9 +214,9 @@ class UploadConnection:
         self._low = max(MIN_READ_AHEAD, int(self._sender.rate * READ_AHEAD))
         while self._wanted and not self._loading and len(self._ready) < self._low:
             number = next(iter(self._wanted))
-            if not self._piece_reader.held >> number & 1:
+            if not self._piece_reader.held >> number % PARITY & 1:
                 del self._wanted[number]
-                self._told |= 1 << number  # the downloader believes that we have it, so send LACK
+                self._told |= 1 << number % PARITY  # the downloader believes that we have it, so send LACK
                 self._news_due = True
             elif (parcel := self._piece_reader.at_hand(number)) is not None:
                 self._cut(number, parcel)
@@ -238,8 +239,8 @@ class UploadConnection:
         chunks = bits.head(self._wanted.get(number, 0) & real, 4 * self._low)
         self._strike(number, chunks | ~real)
         if self._seeds:  # marked when cut, since a new connection cancels most of its first requests
-            self._piece_reader.taken |= 1 << number
-            self._knows_taken |= 1 << number
+            self._piece_reader.taken |= 1 << number % PARITY
+            self._knows_taken |= 1 << number % PARITY
         self._ready.extend(messages.chunk_messages(number, parcel, chunks))
 
     def _poll(self, now: float) -> bytes | None:

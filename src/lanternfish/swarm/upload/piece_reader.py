@@ -7,7 +7,8 @@ from functools import partial
 from lanternfish.host import Host
 from lanternfish.store import Damaged, Source
 from lanternfish.swarm import bits
-from lanternfish.swarm.messages import manifest_parts
+from lanternfish.swarm.messages import PARITY, manifest_parts
+from lanternfish.wire import parity
 from lanternfish.wire.sizes import MAX_PARCEL
 
 # Parcels are cached, because slow connections take a parcel a few chunks at a time, and a swarm asks for the
@@ -72,7 +73,7 @@ class PieceReader:
 
     def at_hand(self, number: int) -> bytes | None:
         if number < self.parts:
-            return self._source.manifest.encoded[number * MAX_PARCEL : (number + 1) * MAX_PARCEL]
+            return self._read(number)
         parcel = self._cache.get((self._hash, number))
         if parcel is not None:
             self._cache.move_to_end((self._hash, number))
@@ -82,7 +83,7 @@ class PieceReader:
         """Reads a parcel that is not in the cache. `then` gets None if it cannot be served after all."""
         if number not in self._waiting:
             self._waiting[number] = []
-            read = partial(self._source.read, number - self.parts)
+            read = partial(self._read, number)
             self._host.run("read", read, partial(self._loaded, number), partial(self._failed, number))
         self._waiting[number].append(then)
 
@@ -91,6 +92,13 @@ class PieceReader:
         self._retry.cancel()
         self._recheck_timer.cancel()
 
+    def _read(self, number: int) -> bytes:
+        if number >= PARITY:
+            return parity.encode(self._read(number - PARITY))
+        if number >= self.parts:
+            return self._source.read(number - self.parts)
+        return self._source.manifest.encoded[number * MAX_PARCEL : (number + 1) * MAX_PARCEL]
+
     def _loaded(self, number: int, parcel: bytes, now: float) -> None:
         self._cache[self._hash, number] = parcel
         if len(self._cache) > MAX_CACHED_PARCELS:
@@ -98,7 +106,8 @@ class PieceReader:
         for then in self._waiting.pop(number):
             then(parcel, now)
 
-    def _failed(self, number: int, error: Exception, now: float) -> None:
+    def _failed(self, asked: int, error: Exception, now: float) -> None:
+        number = asked % PARITY
         if not isinstance(error, Damaged | OSError):
             self._host.drops["unexpected read error"] += 1  # a bug of ours must not stop other collections
         if not self._closed and self.held >> number & 1:
@@ -111,7 +120,7 @@ class PieceReader:
             else:
                 self._unreadable |= 1 << number
                 self._retry.set_by(now + UNREADABLE_RETRY)
-        for then in self._waiting.pop(number):
+        for then in self._waiting.pop(asked):
             then(None, now)
 
     def _offer_unreadable(self, now: float) -> None:

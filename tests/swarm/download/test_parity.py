@@ -1,0 +1,59 @@
+"""The erasure code, and who is blamed when a parcel that was restored with it proves wrong."""
+
+import hashlib
+from random import Random
+
+import pytest
+
+from lanternfish.swarm.download.partial_piece import PartialPiece
+from lanternfish.wire import parity
+from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
+
+pytestmark = pytest.mark.skipif(not parity.AVAILABLE, reason="this Python has no wheel of the library")
+
+
+def chunk(content: bytes, index: int) -> bytes:
+    return content[index * CHUNK : (index + 1) * CHUNK].ljust(CHUNK, b"\0")
+
+
+def fill(piece: PartialPiece, parcel: bytes, indexes, sender) -> None:
+    for index in indexes:
+        piece.chunks[index], piece.senders[index] = chunk(parcel, index), sender
+        piece.missing &= ~(1 << index)
+
+
+def test_the_vector_of_the_protocol():
+    parcel = bytes(n % 251 for n in range(3000))
+    assert hashlib.sha256(parity.encode(parcel)).hexdigest()[:32] == "674aa2177bb317bed888f8565fd2d94a"
+
+
+@pytest.mark.parametrize("size", [1, CHUNK, CHUNK + 1, 200_000, MAX_PARCEL])
+@pytest.mark.parametrize("lost", [0.2, 1])
+def test_any_chunks_restore_a_parcel_if_there_are_enough(size, lost, peer):
+    random, piece = Random(size), PartialPiece(0, size)
+    parcel, count = random.randbytes(size), len(piece.chunks)
+    fill(piece, parcel, [index for index in range(count) if random.random() >= lost], peer())
+    spares = parity.encode(parcel)
+    for index in random.sample(range(parity.PARITY_CHUNKS), piece.missing.bit_count()):
+        piece.parity[index] = peer(), chunk(spares, index)
+    assert piece.parcel() == parcel
+
+
+def test_wrong_parity_is_blamed_on_its_sender_alone(peer):
+    honest, liar = peer(), peer()
+    parcel, piece = Random(1).randbytes(10 * CHUNK - 5), PartialPiece(0, 10 * CHUNK - 5)
+    fill(piece, parcel, range(8), honest)
+    piece.parity = {3: (honest, chunk(parity.encode(parcel), 3)), 4: (liar, bytes(CHUNK))}
+    assert piece.parcel() != parcel
+    assert piece.reject([range(len(parcel))]) == []
+    assert (piece.missing, piece.lacking) == (0b11 << 8, 2)
+    fill(piece, parcel, [8, 9], honest)
+    assert piece.parcel() == parcel
+    assert piece.liars() == [liar]
+
+
+def test_noise_after_the_last_chunk_does_not_spoil_what_is_restored(peer):
+    parcel, piece = b"x" * (CHUNK + 1), PartialPiece(0, CHUNK + 1)
+    fill(piece, parcel + b"noise", [1], peer())
+    piece.parity = {0: (peer(), chunk(parity.encode(parcel), 0))}
+    assert piece.parcel() == parcel
