@@ -5,6 +5,7 @@ Everything above a circuit is real. Circuits are stand-ins that do what the scri
 
 import math
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -23,7 +24,7 @@ from lanternfish.rendezvous.proof_of_work import Price
 from lanternfish.rendezvous.topic import Topic, day_of
 from lanternfish.store import Destination, SharedPath
 from lanternfish.swarm import messages
-from lanternfish.swarm.messages import Down, Hello, Up
+from lanternfish.swarm.messages import Down, Hello, Share, Up
 from lanternfish.transport import Receiver, Sender, frames
 from lanternfish.wire import Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
@@ -342,6 +343,8 @@ def seeder(script: Script, stage: Stage) -> None:
         hello = Hello(
             script.take(1) * 8, script.number(2, 200), script.byte() / 10, *(flags >> n & 1 for n in range(3))
         )
+        if flags & 8:
+            hello = replace(hello, share=Share(script.number(3), script.byte() % 8))
         invitation = Invitation(DAY, script.pick(RELAYS).id, bytes(16), hello.encode()).encode()
         key = offer._seeder_keys.connection_key.public
         latest.append(initiate(URI, offer.key, key, script.spoil(invitation, 500), stage.random))

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 
-from lanternfish.manifest import ShareUri
+from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.swarm import bits
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.parity import PARITY_CHUNKS
@@ -24,6 +24,9 @@ WORDS_IN_MESSAGE = 110
 WORDS_IN_GREETING = 50
 GREETING_SIZE = 2 + 10 * WORDS_IN_GREETING
 TOKEN = 8
+SHARES = 6  # of a first piece
+SPARE_PARITY = 2  # in each share, beyond its number of chunks. A tiny piece depends on these
+MAX_SHARE_CHUNKS = 2 * -(-CHUNKS_IN_PARCEL // SHARES) + SPARE_PARITY
 FAIR_RATE_STEPS = (2, 4, 8, 16, 32, 64, 128, 256, 512)
 
 
@@ -114,6 +117,26 @@ def coarse(fair_rate: float) -> int:
 
 
 @dataclass(frozen=True, slots=True)
+class Share:
+    """A request for one part of a piece, which can be made without knowing the manifest."""
+
+    piece: int  # modulo the number of pieces
+    part: int  # from 1 to SHARES
+
+    def resolve(self, manifest: Manifest) -> tuple[int, int]:
+        """The parcel's number, and the set of its chunks and parity chunks. The set may be empty."""
+        if not manifest.piece_count:
+            return 0, 0
+        piece = self.piece % manifest.piece_count
+        count = chunk_count(manifest.parcel_size(piece))
+        width = -(-count // SHARES)
+        chunks = bits.first(width) << width * (self.part - 1) & bits.first(count)
+        width += SPARE_PARITY
+        spares = bits.first(width) << CHUNKS_IN_PARCEL + width * (self.part - 1) & PARITY_SET
+        return manifest_parts(manifest.uri) + piece, chunks | spares
+
+
+@dataclass(frozen=True, slots=True)
 class Hello:
     """Sent in the introduction, so that the seeder can start without waiting a round trip."""
 
@@ -123,17 +146,24 @@ class Hello:
     watch: bool
     wants_manifest: bool
     seeds: bool  # it will pass on what it gets
+    share: Share | None = None  # the first request
 
     def encode(self) -> bytes:
         flags = self.watch | self.wants_manifest << 1 | self.seeds << 2
         hints = (min(value, 0xFFFF).to_bytes(2) for value in (self.fair_rate, round(self.rtt * 10)))
-        return self.token + b"".join(hints) + flags.to_bytes()
+        # Every hello has one length, since the introduction point sees that.
+        share = self.share or Share(0, 0)
+        return (
+            self.token + b"".join(hints) + flags.to_bytes() + share.piece.to_bytes(3) + share.part.to_bytes()
+        )
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Hello":
         reader = Reader(encoded)
         token, fair_rate, tenths, flags = reader.take(TOKEN), reader.uint(2), reader.uint(2), reader.uint(1)
-        return cls(token, fair_rate, tenths / 10, bool(flags & 1), bool(flags & 2), bool(flags & 4))
+        piece, part = (reader.uint(3), reader.uint(1)) if reader.remaining >= 4 else (0, 0)
+        share = Share(piece, part) if 1 <= part <= SHARES else None
+        return cls(token, fair_rate, tenths / 10, bool(flags & 1), bool(flags & 2), bool(flags & 4), share)
 
 
 EVERYTHING = -1  # the set of all numbers

@@ -47,7 +47,7 @@ def rig(monkeypatch) -> Rig:
     rig.circuits = Mock(**{"budget.strained.return_value": False})
     monkeypatch.setattr(connection_pool, "Finder", rig.finder)
     uri = Mock(manifest_size=100)
-    owner = Mock(**{"wants_manifest.return_value": False})
+    owner = Mock(**{"wants_manifest.return_value": False, "first_share.return_value": None})
     rig.pool = ConnectionPool(rig.host, rig.circuits, Mock(), uri, owner, 0, circuit_pool=rig.spares)
     return rig
 

@@ -204,6 +204,7 @@ class DownloadConnection:
         self.opened_at = now
         hello = messages.Hello.decode(established.hello)
         self.watching = hello.watch
+        self.share = hello.share
         self.hurried = False
         self.urgent = False  # the next requests leave at once, in two copies
         self.has_parity = peer.descriptor.has_parity and parity.AVAILABLE
@@ -340,6 +341,12 @@ class DownloadConnection:
         self.due_at[number] = now + min(self.outstanding / self.rate, 2 * self.horizon)
         self.outstanding += (chunks & ~before).bit_count()
         self._wants.append((number, chunks))
+
+    def asked_in_hello(self, number: int, unwanted: int) -> None:
+        """Notes that the seeder already has our request for this parcel, of which we no longer want some."""
+        self._wants = [want for want in self._wants if want[0] != number]
+        if unwanted:
+            self._cancels.append((number, unwanted))
 
     def settle(self, number: int, chunks: int) -> int:
         """No longer waits for these chunks. Returns those that it was waiting for."""

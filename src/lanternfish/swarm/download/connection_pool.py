@@ -23,7 +23,7 @@ from lanternfish.swarm.download.peer_ranking import rank
 from lanternfish.swarm.download.stall_recovery import TRIAL_TIME, StallRecovery
 from lanternfish.swarm.download.trace import Trace
 from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
-from lanternfish.swarm.messages import Down, Hello, Up
+from lanternfish.swarm.messages import Down, Hello, Share, Up
 from lanternfish.swarm.wait import Wait
 from lanternfish.transport import Downlink
 from lanternfish.wire import Malformed, Reader
@@ -47,8 +47,11 @@ class PoolOwner(Protocol):
 
     def wants_manifest(self) -> bool: ...
 
-    def on_enclosure(self, encoded: bytes, now: float) -> None:
-        """What may be the whole manifest came with a greeting."""
+    def first_share(self, peer: PeerState, now: float) -> Share | None:
+        """What to ask of that peer in the hello."""
+
+    def on_open(self, connection: DownloadConnection, enclosure: bytes, now: float) -> None:
+        """`enclosure` came with the greeting, and may be the whole manifest."""
 
     def on_chunk(
         self, connection: DownloadConnection, number: int, index: int, chunk: bytes, now: float
@@ -91,6 +94,7 @@ class ConnectionPool:
         self._secret = host.random.randbytes(32)
         self._invited: dict[RendezvousCircuit, PeerState] = {}
         self._recount_at = now
+        self._invite_soon = host.timer(self._invite)
         self._circuit_pool = CircuitPool(host, circuits) if circuit_pool is None else circuit_pool
         self._circuit_pool.on_ready = self._invite
         self._circuit_pool.on_failed = self._on_unanswered
@@ -156,6 +160,7 @@ class ConnectionPool:
                 self.drop(connection, now)
 
     def close(self, now: float) -> None:
+        self._invite_soon.cancel()
         self._finder.close(now)
         self._circuit_pool.close(now)
         self._stall_recovery.close(now)
@@ -166,7 +171,9 @@ class ConnectionPool:
         self.connections, self._invited = [], {}
 
     def _on_descriptor(self, descriptor: SeederDescriptor, now: float) -> None:
-        """A lookup's answer names several peers. The next review invites them, having seen them all."""
+        """A lookup's answer names several peers. They are invited once all of them have been seen."""
+        if not self.connections:
+            self._invite_soon.set(now)
         peer = self._peer_list.learn(descriptor)
         for rendezvous in [rendezvous for rendezvous, invited in self._invited.items() if invited is peer]:
             rendezvous.follow(descriptor, now)
@@ -307,6 +314,7 @@ class ConnectionPool:
             watch=not peer.connections and not peer.invitations,
             wants_manifest=self._owner.wants_manifest() and not self._is_enclosed(peer),
             seeds=self.seeds,
+            share=self._owner.first_share(peer, now),
         )
         # An invitation through an open connection saves a circuit to one of the peer's introduction points.
         carriers = [each for each in peer.connections if each.can_carry_invitation(now) and not peer.failures]
@@ -357,7 +365,7 @@ class ConnectionPool:
         peer.connected(connection, has, now)
         self.connections.append(connection)
         self._trace.opened(connection, now)
-        self._owner.on_enclosure(messages.read_enclosure(established.greeting, self._uri), now)
+        self._owner.on_open(connection, messages.read_enclosure(established.greeting, self._uri), now)
         self._owner.on_holdings(connection, now)
 
     def _on_message(self, connection: DownloadConnection, message: bytes, now: float) -> None:

@@ -131,6 +131,7 @@ class Download:
         elif self.fetch:
             if self._destination.replace:  # the manifest may be most of what an update fetches
                 self.fetch.be_thrifty()
+            self.fetch.wants_every_piece = self._files is None
             self.fetch.want_manifest()
 
     def _on_encoded_manifest(self, encoded: bytes, now: float) -> None:

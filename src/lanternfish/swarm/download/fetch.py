@@ -9,16 +9,26 @@ from functools import partial
 
 from lanternfish.host import Host
 from lanternfish.manifest import Manifest, ShareUri, verify_head, verify_piece
+from lanternfish.manifest.manifest import MAX_PIECES
 from lanternfish.swarm import bits
-from lanternfish.swarm.download.connection import DownloadConnection
+from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
+from lanternfish.swarm.download.first_piece import FirstPiece
 from lanternfish.swarm.download.manifest_turns import ManifestDeadline, ManifestTurns
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import Picker
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.download.scheduler import Scheduler
 from lanternfish.swarm.download.throttle import Throttle
-from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, EVERYTHING, PARITY, chunk_count, manifest_parts
+from lanternfish.swarm.messages import (
+    CHUNKS_IN_PARCEL,
+    EVERYTHING,
+    PARITY,
+    Share,
+    chunk_count,
+    manifest_parts,
+)
+from lanternfish.wire import parity
 from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
 ASSIGN_INTERVAL = 0.1
@@ -55,6 +65,8 @@ class Fetch:
         self._review_at = now
         self.table = RequestTable(Picker(host.random, seeding), throttle, self._size_of)
         self._scheduler = Scheduler(self.table)
+        self._first_piece = FirstPiece(self.table)
+        self.wants_every_piece = False  # if so, a piece may be asked for before the manifest is known
         self.pool = new_pool(self, now)
         self.pool.seeds = seeding
         self._timer = host.timer(self._tick, now)
@@ -91,15 +103,32 @@ class Fetch:
     def wants_manifest(self) -> bool:
         return self._manifest_parts is not None and self._uri.manifest_size <= SMALL_MANIFEST
 
-    def on_enclosure(self, encoded: bytes, now: float) -> None:
-        if self._manifest_parts is not None and hashlib.sha256(encoded).digest() == self._uri.info_hash:
+    def first_share(self, peer: PeerState, now: float) -> Share | None:
+        is_able = peer.descriptor.complete and peer.descriptor.has_parity and parity.AVAILABLE
+        is_sparing = self._scheduler.thrifty or self.table.throttle.rate or not self.pool.affords_copies(now)
+        if not is_able or is_sparing or self.pool.connections:
+            return None
+        if (number := self.table.picker.choose(EVERYTHING << self._parts)) is not None:
+            return self._first_piece.next_share(number - self._parts)
+        if self.wants_every_piece and self.wants_manifest():
+            # Downloaders who seed begin with different pieces, so that they have something for each other.
+            return self._first_piece.next_share(self._host.random.randrange(MAX_PIECES) * self.pool.seeds)
+        return None
+
+    def on_open(self, connection: DownloadConnection, enclosure: bytes, now: float) -> None:
+        if connection.share:
+            self._first_piece.waiting[connection] = []
+        if self._manifest_parts is not None and hashlib.sha256(enclosure).digest() == self._uri.info_hash:
             self._manifest_parts = self.table.only = None
             self.table.start_over(0)
-            self._on_manifest(encoded, now)
+            self._on_manifest(enclosure, now)
 
     def on_chunk(
         self, connection: DownloadConnection, number: int, index: int, chunk: bytes, now: float
     ) -> None:
+        if connection in self._first_piece.waiting and number % PARITY >= self._parts:
+            self._first_piece.hold(connection, (number, index, chunk))
+            return
         if number >= PARITY:
             number, index = number - PARITY, index + CHUNKS_IN_PARCEL
         if whole := self.table.receive(connection, number, index, chunk):
@@ -114,6 +143,7 @@ class Fetch:
         self._timer.set_by(now)
 
     def on_lost(self, connection: DownloadConnection, now: float) -> None:
+        self._first_piece.waiting.pop(connection, None)
         self.table.release(connection)
 
     def _size_of(self, number: int) -> int:
@@ -124,6 +154,10 @@ class Fetch:
 
     def _tick(self, now: float) -> None:
         self._timer.set(now + ASSIGN_INTERVAL)
+        if self._manifest:
+            for connection in list(self._first_piece.waiting):
+                for held in self._first_piece.enter(connection, self._manifest, now):
+                    self.on_chunk(connection, *held, now)
         if now >= self._review_at:
             self._review_at = now + REVIEW_INTERVAL
             peers, picker = self.pool.peers, self.table.picker

@@ -6,7 +6,7 @@ from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuits
-from lanternfish.swarm.download.connection import DownloadConnection
+from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool
 from lanternfish.swarm.wait import Wait
 
@@ -48,7 +48,10 @@ class Pinger:
     def wants_manifest(self) -> bool:
         return False
 
-    def on_enclosure(self, encoded: bytes, now: float) -> None:
+    def first_share(self, peer: PeerState, now: float) -> None:
+        pass
+
+    def on_open(self, connection: DownloadConnection, enclosure: bytes, now: float) -> None:
         pass
 
     def on_chunk(

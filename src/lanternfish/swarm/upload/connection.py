@@ -87,6 +87,8 @@ class UploadConnection:
         established.attach(self._sender.receive, self.close)
         if hello.wants_manifest:
             self._want([(0, bits.first(messages.CHUNKS_IN_PARCEL))])
+        if hello.share and parity.AVAILABLE:
+            self._want(messages.split_parity(*hello.share.resolve(piece_reader.manifest)))
         self._refill(now)
         self._sender.nudge(now)
 

@@ -35,6 +35,7 @@ class PieceReader:
         self._source = source
         self._cache = cache
         self._on_damage = on_damage
+        self.manifest = source.manifest
         self._hash = source.manifest.uri.info_hash
         self.parts = manifest_parts(source.manifest.uri)
         self.everything = bits.first(self.parts + source.manifest.piece_count)
