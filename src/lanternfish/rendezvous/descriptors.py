@@ -22,7 +22,7 @@ DESCRIPTOR_SIZE = (
     2 * KEY_SIZE + VERSION_SIZE + 1 + _INTRO_CIRCUITS_SIZE + len(PROTOCOLS) + RESERVED_SIZE + SIGNATURE_SIZE
 )
 
-_PUBLIC, _COMPLETE, _PARITY = 1, 2, 4
+_PUBLIC, _COMPLETE, _PARITY, _BUNDLES = 1, 2, 4, 8
 _CONTEXT = b"lanternfish peer"
 _NO_RELAY = bytes(ID_SIZE)
 
@@ -63,6 +63,7 @@ class SeederDescriptor:
     _encoded: bytes = field(repr=False)
     protocols: Protocols = PROTOCOLS
     has_parity: bool = False  # it serves parity chunks, and a hello's first request
+    takes_bundles: bool = False  # of introductions
 
     def encode(self) -> bytes:
         """Always `DESCRIPTOR_SIZE` bytes."""
@@ -98,6 +99,7 @@ class SeederDescriptor:
             encoded,
             protocols,
             has_parity=bool(flags & _PARITY),
+            takes_bundles=bool(flags & _BUNDLES),
         )
 
 
@@ -123,7 +125,7 @@ class SeederKeys:
             self.key
             + self.connection_key.public
             + self._version.to_bytes(VERSION_SIZE)
-            + bytes([public * _PUBLIC | complete * _COMPLETE | parity.AVAILABLE * _PARITY])
+            + bytes([public * _PUBLIC | complete * _COMPLETE | parity.AVAILABLE * _PARITY | _BUNDLES])
         )
         body = body + places.ljust(_INTRO_CIRCUITS_SIZE, b"\0") + PROTOCOLS.encode() + bytes(RESERVED_SIZE)
         return SeederDescriptor.decode(body + self._signer.sign(_CONTEXT + body))

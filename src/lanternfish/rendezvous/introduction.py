@@ -5,8 +5,11 @@
 The label picks one of the collections that share an introduction circuit. The label and the psk are derived
 from the share URI, so an introduction point can neither write an introduction nor tell which collection one
 is for.
+
+Several introductions for one seeder may travel as a bundle, which an introduction point takes for one.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from random import Random
 
@@ -15,6 +18,7 @@ from lanternfish.directory import ID_SIZE
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.messages import COOKIE_SIZE
 from lanternfish.wire import Reader
+from lanternfish.wire.reader import sized
 
 LABEL_SIZE = 8
 MAX_HELLO = 500
@@ -22,6 +26,7 @@ MAX_GREETING = 600
 MIN_INTRODUCTION = LABEL_SIZE + HANDSHAKE_OVERHEAD + 4 + ID_SIZE + COOKIE_SIZE
 MAX_INTRODUCTION = MIN_INTRODUCTION + MAX_HELLO
 
+_BUNDLE_LABEL = bytes(LABEL_SIZE)
 _PROLOGUE = b"lanternfish connection 1"
 
 
@@ -44,6 +49,24 @@ def respond(uri: ShareUri, peer_key: bytes, connection_key: PrivateKey, message:
 def _psk(uri: ShareUri) -> bytes:
     """The pre-shared key. A prologue would authenticate the share URI, but leave it out of the keys."""
     return derive(uri.info_hash, b"lanternfish connection psk")
+
+
+def bundle(introductions: Sequence[bytes]) -> bytes:
+    """Joins introductions. The result can be delivered only if it is no longer than `MAX_INTRODUCTION`."""
+    if len(introductions) == 1:
+        return introductions[0]
+    return _BUNDLE_LABEL + b"".join(map(sized, introductions))
+
+
+def unbundle(delivered: bytes) -> list[bytes]:
+    """The introductions in what an introduction point delivered. Raises `Malformed`."""
+    if not delivered.startswith(_BUNDLE_LABEL):
+        return [delivered]
+    reader = Reader(delivered[LABEL_SIZE:])
+    introductions = []
+    while reader.remaining:
+        introductions.append(reader.sized())
+    return introductions
 
 
 def weight(introduction: bytes) -> int:

@@ -102,6 +102,12 @@ class PathSelector:
         middle = middle or self._draw(None, [guard, end], now, busy)
         return (guard, middle, end) if middle else None
 
+    def redirect(self, path: Sequence[Relay], last: Relay, now: float) -> Path | None:
+        """A path with the same guard and middle, but another last hop. None if that is not allowed."""
+        guard, middle = path[:2]
+        allowed = guard in self.guards(now) and not self._related(last, [guard, middle])
+        return (guard, middle, last) if allowed else None
+
     def towards(
         self, rendezvous_point: Relay, now: float, busy: Mapping[bytes, int] = NOT_BUSY
     ) -> Path | None:

@@ -1,16 +1,18 @@
-"""Delivers one introduction to a seeder's introduction points.
+"""Delivers introductions to a seeder's introduction points.
 
-It travels in the CREATE of a new circuit, which is closed as soon as the reply comes.
+An introduction travels in the CREATE of a new circuit, which is closed as soon as the reply comes. A download
+begins with several invitations to one seeder, and those share their circuits as one bundle.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
+from lanternfish.directory import Relay
 from lanternfish.host import Host, ignore
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederDescriptor
-from lanternfish.rendezvous.introduction import weight
+from lanternfish.rendezvous.introduction import MAX_INTRODUCTION, bundle, weight
 from lanternfish.rendezvous.messages import Delivery, Request, last_hop_failed
 from lanternfish.rendezvous.proof_of_work import NO_SALT, Price, Proof, Search
 from lanternfish.wire import Malformed, Reader
@@ -25,19 +27,18 @@ MAX_BID = 2**13
 
 
 class Introducer:
-    def __init__(
-        self,
-        host: Host,
-        circuits: Circuits,
-        descriptor: SeederDescriptor,
-        introduction: bytes,
-        on_undeliverable: Callable[[float], None],
-    ) -> None:
+    """Delivers one introduction or one bundle, for as long as any of its invitations is waiting."""
+
+    def __init__(self, host: Host, circuits: Circuits, descriptor: SeederDescriptor) -> None:
         self.reached_a_point = False
         self._host = host
         self._circuits = circuits
-        self._introduction = introduction
-        self._on_undeliverable = on_undeliverable  # called when every introduction circuit is gone
+        self._takes_bundles = descriptor.takes_bundles
+        self._introduction = b""  # or the bundle. It never changes once it has been sent
+        # For each introduction, what to call when every introduction circuit is gone.
+        self._on_undeliverable: dict[bytes, Callable[[float], None]] = {}
+        self._warm_paths: list[Sequence[Relay]] = []
+        self._first_send = host.timer(self.send)
         self._intro_circuits = host.random.sample(
             list(dict.fromkeys(descriptor.intro_circuits)), len(set(descriptor.intro_circuits))
         )
@@ -45,8 +46,25 @@ class Introducer:
         self._accepted_at = -math.inf
         self._bid = 0
 
+    def has_room_for(self, introduction: bytes) -> bool:
+        size = len(bundle([*self._on_undeliverable, introduction]))
+        return self._first_send.armed and self._takes_bundles and size <= MAX_INTRODUCTION
+
+    def add(self, introduction: bytes, on_undeliverable: Callable[[float], None]) -> None:
+        self._on_undeliverable[introduction] = on_undeliverable
+        self._introduction = bundle(list(self._on_undeliverable))
+
+    def start(self, warm_paths: Sequence[Sequence[Relay]], now: float) -> None:
+        """Sends at the end of this turn, so that more introductions can still be added.
+
+        The first copies take the guards and middles of `warm_paths`, which saves a link handshake.
+        """
+        self._warm_paths = list(warm_paths)
+        self._first_send.set(now)
+
     def send(self, now: float, copies: int = COPIES) -> None:
         """Sends copies of the introduction, to each of the introduction circuits in turn."""
+        self._first_send.cancel()
         if self._circuits.budget.strained(now):
             copies = 0 if self._attempts else 1
         for intro_circuit in [
@@ -54,8 +72,10 @@ class Introducer:
         ]:
             if copies and self._post(intro_circuit, Proof(), now):
                 copies -= 1
+        self._warm_paths = []
         if not self._intro_circuits and self._accepted_at == -math.inf:
-            self._on_undeliverable(now)
+            for on_undeliverable in list(self._on_undeliverable.values()):
+                on_undeliverable(now)
 
     def follow(self, descriptor: SeederDescriptor, now: float) -> None:
         """Takes a newer descriptor, in which the seeder may have other introduction circuits."""
@@ -72,7 +92,12 @@ class Introducer:
         self._intro_circuits = added + kept
         self.send(now)
 
-    def close(self, now: float) -> None:
+    def withdraw(self, introduction: bytes, now: float) -> None:
+        """Notes that an invitation is no longer waiting, and stops if that was the last."""
+        self._on_undeliverable.pop(introduction, None)
+        if self._on_undeliverable:
+            return
+        self._first_send.cancel()
         for attempt in self._attempts.values():
             if isinstance(attempt, Search):
                 attempt.cancel()
@@ -81,10 +106,9 @@ class Introducer:
         self._attempts.clear()
 
     def _post(self, intro_circuit: IntroCircuitAddress, proof: Proof, now: float) -> bool:
-        paths = self._circuits.paths
         self._intro_circuits.remove(intro_circuit)
-        relay = paths.listed(intro_circuit.relay_id)
-        path = None if relay is None else paths.choose(now, last=relay, busy=self._circuits.busy)
+        relay = self._circuits.paths.listed(intro_circuit.relay_id)
+        path = None if relay is None else self._path_to(relay, now)
         if path is None:  # it has left the list, or is our only guard
             return False
         self._intro_circuits.append(intro_circuit)
@@ -98,6 +122,13 @@ class Introducer:
             padded=True,
         )
         return True
+
+    def _path_to(self, point: Relay, now: float) -> Sequence[Relay] | None:
+        paths = self._circuits.paths
+        while self._warm_paths:
+            if path := paths.redirect(self._warm_paths.pop(0), point, now):
+                return path
+        return paths.choose(now, last=point, busy=self._circuits.busy)
 
     def _answered(self, intro_circuit: IntroCircuitAddress, bid: int, reply: bytes, now: float) -> None:
         self._finish(intro_circuit, now)
@@ -146,3 +177,35 @@ class Introducer:
     def _give_up_on(self, intro_circuit: IntroCircuitAddress, now: float) -> None:
         self._intro_circuits.remove(intro_circuit)
         self.send(now, copies=1)
+
+
+class Introducers:
+    """Gives one download's invitations their introducers, so that those made together share one."""
+
+    def __init__(
+        self, host: Host, circuits: Circuits, warm_paths: Callable[[], Sequence[Sequence[Relay]]] = list
+    ) -> None:
+        """`warm_paths` must name only padded circuits of the same download.
+
+        The seeder may run the introduction point, which sees the middle. If that middle also carried an
+        unpadded connection, the seeder could time the guard. If it carried another download, the seeder
+        could link the two.
+        """
+        self._host = host
+        self._circuits = circuits
+        self._warm_paths = warm_paths
+        self._latest: dict[bytes, Introducer] = {}  # by the seeder's key
+
+    def send(
+        self,
+        descriptor: SeederDescriptor,
+        introduction: bytes,
+        on_undeliverable: Callable[[float], None],
+        now: float,
+    ) -> Introducer:
+        self._latest = {key: each for key, each in self._latest.items() if each.has_room_for(introduction)}
+        if descriptor.key not in self._latest:
+            self._latest[descriptor.key] = Introducer(self._host, self._circuits, descriptor)
+            self._latest[descriptor.key].start(self._warm_paths(), now)
+        self._latest[descriptor.key].add(introduction, on_undeliverable)
+        return self._latest[descriptor.key]

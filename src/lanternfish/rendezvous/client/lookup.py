@@ -113,6 +113,11 @@ class Lookup(Generic[R]):
             return "no relay that would know of seeders has answered yet"
         return "the seeders that were announced do not answer" if self._versions else "nobody is seeding this"
 
+    def paths(self) -> list[tuple[Relay, ...]]:
+        """The paths of the readers' circuits, those that are open first."""
+        circuits = [reader._circuit for reader in self._readers if reader._circuit is not None]
+        return [circuit.path for circuit in sorted(circuits, key=lambda circuit: not circuit.is_open)]
+
     def forget(self, key: bytes) -> None:
         """Forgets a signer's version, so that its next descriptor is reported even if its clock went back."""
         if self._versions.pop(key, None) is not None:

@@ -8,7 +8,7 @@ from lanternfish.directory import Relay, Side
 from lanternfish.host import Host, ignore
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, Circuits, Closed
-from lanternfish.rendezvous.client.introducer import Introducer
+from lanternfish.rendezvous.client.introducer import Introducer, Introducers
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.descriptors import SeederDescriptor
 from lanternfish.rendezvous.introduction import MAX_HELLO, Invitation, initiate, label
@@ -31,6 +31,7 @@ MAX_HOLD_UP = 90.0
 class _Invited:
     initiator: Initiator
     hello: bytes
+    introduction: bytes
     introducer: Introducer
     on_open: Callable[[Connection, float], object]
 
@@ -108,11 +109,12 @@ class RendezvousCircuit:
         now: float,
         *,
         via: Callable[[bytes, float], object] | None = None,
+        introducers: Introducers | None = None,
         on_open: Callable[[Connection, float], object],
     ) -> None:
         """Invites a peer, through its introduction circuits or `via` a connection to it.
 
-        It may be called before `on_ready`.
+        It may be called before `on_ready`. Invitations with the same `introducers` may share circuits.
         """
         assert self._invited is None and len(hello) <= MAX_HELLO
         self.circuit.spare = False
@@ -129,16 +131,19 @@ class RendezvousCircuit:
             self._deadline.set(now)
             return
         introduction = label(uri, descriptor.key) + initiator.message
-        introducer = Introducer(self._host, self._circuits, descriptor, introduction, self._undeliverable)
-        self._invited, self.invited_at = _Invited(initiator, hello, introducer, on_open), now
         self.cause = "the seeder does not answer"
         self._deadline.set(now + INTRODUCTION_TIMEOUT)
         if via is None:
             self._retry.set(now + RETRY_AFTER)
-            introducer.send(now)
+            introducers = introducers or Introducers(self._host, self._circuits)
+            introducer = introducers.send(descriptor, introduction, self._undeliverable, now)
         else:
+            introducer = Introducer(self._host, self._circuits, descriptor)
+            introducer.add(introduction, self._undeliverable)
             self._retry.set(now + 2 * RETRY_AFTER)  # a connection repairs its own losses, unless it is dead
             via(introduction, now)
+        self._invited = _Invited(initiator, hello, introduction, introducer, on_open)
+        self.invited_at = now
 
     def post(self, now: float) -> None:
         """Sends the invitation through the introduction circuits too, as its connection may be failing."""
@@ -198,4 +203,4 @@ class RendezvousCircuit:
         self._deadline.cancel()
         self._retry.cancel()
         if self._invited is not None:
-            self._invited.introducer.close(now)
+            self._invited.introducer.withdraw(self._invited.introduction, now)

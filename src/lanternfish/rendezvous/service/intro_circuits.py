@@ -7,6 +7,7 @@ from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.host import Host
 from lanternfish.onion import Circuit, Circuits, Closed
 from lanternfish.rendezvous.descriptors import INTRO_CIRCUITS, IntroCircuitAddress, intro_circuit_id
+from lanternfish.rendezvous.introduction import unbundle
 from lanternfish.rendezvous.messages import CLAIM_SIZE, DEFERRED, Command, Request, last_hop_failed
 from lanternfish.wire import Malformed, Reader
 
@@ -154,7 +155,8 @@ class _OwnIntroCircuit:
         reader = Reader(payload)
         try:
             while command == Command.INTRODUCTIONS and reader.remaining > 2 and (each := reader.sized()):
-                self._owner._on_introduction(each, now)
+                for introduction in unbundle(each):
+                    self._owner._on_introduction(introduction, now)
         except Malformed:
             self._owner._host.drops["malformed introductions"] += 1
 

@@ -13,7 +13,7 @@ from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, Circuits
 from lanternfish.rendezvous import Connection, SeederDescriptor
-from lanternfish.rendezvous.client import CircuitPool, Finder, RendezvousCircuit
+from lanternfish.rendezvous.client import CircuitPool, Finder, Introducers, RendezvousCircuit
 from lanternfish.swarm import messages
 from lanternfish.swarm.download.connection import MAX_REST_WHEN_STRANDED, DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_state import Signal, State
@@ -102,6 +102,10 @@ class ConnectionPool:
             host, circuits, now, invite=self._send_invitation, on_unanswered=self._on_unanswered
         )
         self._finder = Finder(host, circuits, directory_client, uri, now, self._on_descriptor)
+        # Later introductions take fresh middles, or colluding seeders could recognise the download.
+        self._introducers = Introducers(
+            host, circuits, lambda: [] if self.connections else self._finder.paths()
+        )
         self._peer_list = PeerList(self._finder.forget)
 
     @property
@@ -324,7 +328,15 @@ class ConnectionPool:
         self._stall_recovery.note_trial(peer, now)
         self._invited[rendezvous] = peer
         on_open = partial(self._on_open, rendezvous)
-        rendezvous.invite(peer.descriptor, self._uri, hello.encode(), now, via=via, on_open=on_open)
+        rendezvous.invite(
+            peer.descriptor,
+            self._uri,
+            hello.encode(),
+            now,
+            via=via,
+            introducers=self._introducers,
+            on_open=on_open,
+        )
         if via and any(connection.state is State.SUSPECT for connection in peer.connections):
             rendezvous.post(now)
 

@@ -1,0 +1,54 @@
+"""A download's first introductions: how many circuits they take, and through which relays."""
+
+import pytest
+
+from lab import Weather
+from lab.world import Original, World
+from lanternfish.onion import Circuits
+from lanternfish.rendezvous import descriptors
+from lanternfish.rendezvous.introduction import bundle, unbundle
+from lanternfish.rendezvous.messages import Request
+from lanternfish.wire import Malformed
+
+FILM = Original.make("film", [5_000_000])
+
+
+def circuits_of_a_start(monkeypatch) -> dict[int, list]:
+    """The paths that a downloader builds until it has six connections, by their request."""
+    world = World(1, Weather(rtt=0.1), relays=30)
+    world.seeder(FILM)
+    world.settle()
+    reader = world.downloader(FILM)
+    paths, build = {request: [] for request in Request}, Circuits.build
+
+    def noting(circuits, path, request, now, **options):
+        if circuits._host is reader.machine.host:
+            paths[request[0]].append(path)
+        return build(circuits, path, request, now, **options)
+
+    monkeypatch.setattr(Circuits, "build", noting)
+    world.sim.run_until(lambda: len(reader.download.fetch.pool.connections) == 6, 3)
+    return paths
+
+
+def test_six_invitations_to_one_seeder_take_four_circuits(monkeypatch):
+    assert len(circuits_of_a_start(monkeypatch)[Request.INTRODUCE]) == 4
+
+
+def test_a_seeder_of_an_earlier_release_gets_each_introduction_alone(monkeypatch):
+    monkeypatch.setattr(descriptors, "_BUNDLES", 0)
+    assert len(circuits_of_a_start(monkeypatch)[Request.INTRODUCE]) == 12
+
+
+def test_first_introductions_show_the_seeder_no_middle_but_those_of_the_lookups(monkeypatch):
+    paths = circuits_of_a_start(monkeypatch)
+    assert {path[:2] for path in paths[Request.INTRODUCE]} <= {path[:2] for path in paths[Request.LOOK_UP]}
+    assert all(len(set(path)) == 3 for path in paths[Request.INTRODUCE])
+
+
+def test_a_bundle_is_read_back_whole_or_not_at_all():
+    introductions = [b"a" * 100, b"b" * 110]
+    assert unbundle(bundle(introductions)) == introductions
+    assert unbundle(bundle(introductions[:1])) == introductions[:1]
+    with pytest.raises(Malformed):
+        unbundle(bundle(introductions)[:-1])
