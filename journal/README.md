@@ -41,6 +41,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [checking-promises](checking-promises.md) | Do the promises hold when everything fails, and can the checks fail? |
 | **Downloading** | |
 | [scheduling](scheduling.md) | Which channel is asked for which chunks, and when? |
+| [start](start.md) | How does a first piece arrive in four seconds instead of ten, and is an erasure code worth having? |
 | [fleet-size](fleet-size.md) | How many channels should a download take? |
 | [multipath](multipath.md) | Which one controller holds the peak, without any report of load? |
 | [ordering](ordering.md) | Short and old downloads go first when relays are full |
