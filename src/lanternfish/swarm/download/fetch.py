@@ -235,3 +235,5 @@ class Fetch:
         if holder and holder is not self.table.only:
             self.table.only = holder
             self.want_manifest()
+        if next_up := self._turns.next_up(peers):
+            next_up.connections[0].had_work_at = now  # or it could be closed as idle, and miss every turn

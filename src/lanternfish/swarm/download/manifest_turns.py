@@ -72,6 +72,10 @@ class ManifestTurns:
         trim(self._failures, MAX_PEERS)
         return self._holder
 
+    def next_up(self, connected: Sequence[PeerState]) -> PeerState | None:
+        """The peer whose turn comes after the present one."""
+        return next((peer for peer in self._failures if peer in connected and peer is not self._holder), None)
+
     def _is_over(self, holder: PeerState, now: float) -> bool:
         scale = 1 << self._failures.get(holder, 0)
         is_silent = now > self._heard_at + min(FIRST_SILENCE * scale, MAX_SILENCE)
