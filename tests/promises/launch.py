@@ -3,12 +3,14 @@
     python -m tests.promises.launch FOLDER ARGUMENT...
 
 FOLDER/part.json says who this is. It is cut off while FOLDER/cut exists. It notes in FOLDER/sent each new
-address and size that it sends to, and in FOLDER/writes each write and sync, for staging a power cut.
+address and size that it sends to, in FOLDER/ports each fresh port that it opens, and in FOLDER/writes each
+write and sync, for staging a power cut.
 """
 
 import json
 import os
 import sys
+from contextlib import contextmanager
 from pathlib import Path
 
 from lab.access import EmulatedUdp
@@ -30,16 +32,28 @@ def notebook(path: Path):
     return lambda *words: os.write(descriptor, json.dumps(words).encode() + b"\n")
 
 
+@contextmanager
 def watch_datagrams(folder: Path):
     note, seen = notebook(folder / "sent"), set()
+    note_port = notebook(folder / "ports")
 
-    def send(real, udp, outbox, drops):
+    def send(real, udp, outbox, *rest):
         for new in {(*address, len(datagram)) for datagram, address in outbox} - seen:
             seen.add(new)
             note(*new)
-        real(udp, outbox, drops)
+        real(udp, outbox, *rest)
 
-    return bugs.around(Udp, "send", send)
+    def open_ports(real, udp):
+        real(udp)
+        for sock in udp._fresh:
+            note_port(*sock.getsockname()[:2])
+
+    with (
+        bugs.around(Udp, "send", send),
+        bugs.around(Udp, "send_from_fresh_port", send),
+        bugs.around(Udp, "_replace_fresh_ports", open_ports),
+    ):
+        yield
 
 
 def watch_writes(folder: Path) -> None:

@@ -117,7 +117,7 @@ class Command:
             if event["event"] == "saved":
                 look(self._stage, name)
         for host, port, size in self._new_lines("sent"):
-            self._record.add(name, "sent", to=self._stage.names.get((host, port), "a stranger"), size=size)
+            self._record.add(name, "sent", to=self._stage.name_of((host, port)), size=size)
         stamps = [(path, path.stat().st_size, path.stat().st_mtime_ns) for path in self._files()]
         if stamps != self._stamps:
             self._stamps = stamps
@@ -190,6 +190,13 @@ class Processes:
                 node.weigh()
         for node in running:
             node.listen()
+
+    def name_of(self, address: tuple[str, int]) -> str:
+        """Who holds that address. An authority also holds the fresh ports from which it calls relays."""
+        if address not in self.names:
+            for node in self._of("directory"):
+                self.names |= dict.fromkeys(map(tuple, node._new_lines("ports")), node.part.name)
+        return self.names.get(address, "a stranger")
 
     def set_up(self) -> None:
         authorities = self._of("directory")
