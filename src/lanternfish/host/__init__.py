@@ -6,10 +6,11 @@ their `Host`. A driver carries it out: `runtime` on a real machine, `lab` in vir
 
 from lanternfish.host.bounds import TokenBucket, trim
 from lanternfish.host.coroutines import Semaphore, Signal, Task, TaskGroup
-from lanternfish.host.host import Event, Host, Job, Node, ignore
+from lanternfish.host.host import Closable, Event, Host, Job, Node, ignore
 from lanternfish.host.timers import Timer, Timers
 
 __all__ = [
+    "Closable",
     "Event",
     "Host",
     "Job",

@@ -15,7 +15,7 @@ Two rules make them simple to reason about:
 import contextlib
 import math
 import types
-from collections.abc import Callable, Coroutine, Generator, Iterator
+from collections.abc import Callable, Container, Coroutine, Generator, Iterator
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 if TYPE_CHECKING:
@@ -107,14 +107,22 @@ class Signal:
         for task in self._waiting:
             task.wake()
 
+    async def wait(self) -> None:
+        """Returns at the next notification, and perhaps sooner."""
+        await self._wait_until(math.inf)
+
     async def until(self, condition: Callable[[], T], timeout: float = math.inf) -> T:
         """Returns the condition's first true value, or its false one after the timeout."""
-        task, deadline = self._host.current_task(), self._host.now + timeout
+        deadline = self._host.now + timeout
+        while not (value := condition()) and self._host.now < deadline:
+            await self._wait_until(deadline)
+        return value
+
+    async def _wait_until(self, deadline: float) -> None:
+        task = self._host.current_task()
         self._waiting[task] = None
         try:
-            while not (value := condition()) and self._host.now < deadline:
-                await suspend(deadline)
-            return value
+            await suspend(deadline)
         finally:
             del self._waiting[task]
 
@@ -131,8 +139,7 @@ class TaskGroup:
         return self
 
     def __exit__(self, *_: object) -> None:
-        for key in list(self._tasks):
-            self.cancel(key)
+        self.keep_only(())
 
     def __contains__(self, key: object) -> bool:
         return key in self._tasks
@@ -148,6 +155,10 @@ class TaskGroup:
         self.cancel(key)
         self._tasks[key] = Task(self._host, coroutine, on_end)
 
+    def keep_only(self, keys: Container[object]) -> None:
+        for key in [key for key in self._tasks if key not in keys]:
+            self.cancel(key)
+
     def cancel(self, key: object) -> None:
         if task := self._tasks.pop(key, None):
             task.cancel(self._host.now)
@@ -160,6 +171,10 @@ class Semaphore:
         self._host = host
         self._free = places
         self._queue: dict[Task, None] = {}
+
+    @property
+    def full(self) -> bool:
+        return not self._free
 
     @property
     def contended(self) -> bool:

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from random import Random
-from typing import Any, Protocol, TypeVar
+from typing import Any, NoReturn, Protocol, TypeVar
 
 from lanternfish.host.coroutines import OnEnd, Task, suspend
 from lanternfish.host.timers import Timer, Timers
@@ -17,6 +17,12 @@ SECRET_SIZE = 32
 
 def ignore(*_: object) -> None:
     """A callback that does nothing. Replacing another callback with it also releases that one's owner."""
+
+
+class Closable(Protocol):
+    """Any of a node's objects that must be closed, such as a download or a lookup."""
+
+    def close(self, now: float) -> None: ...
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,6 +94,35 @@ class Host:
         deadline = self.now + seconds
         while self.now < deadline:
             await suspend(deadline)
+
+    async def checkpoint(self) -> None:
+        """Goes no further if the coroutine has just cancelled itself."""
+        if self.current_task().ended:
+            await suspend()
+
+    async def forever(self) -> NoReturn:
+        """Waits until the coroutine is cancelled."""
+        while True:
+            await suspend()
+
+    async def called_back(self, start: Callable[[Callable[[T, float], None]], Closable]) -> T:
+        """Waits for an operation that ends by calling back. It is closed if the coroutine is cancelled."""
+        task = self.current_task()
+        results: list[T] = []
+
+        def done(result: T, now: float) -> None:
+            results.append(result)
+            task.wake()
+
+        operation = start(done)
+        try:
+            while not results:
+                await suspend()
+        except BaseException:
+            if not results:
+                operation.close(self.now)
+            raise
+        return results[0]
 
     async def job(self, queue: str, work: Callable[[], T], undo: Callable[[T], object] = ignore) -> T:
         """Like `run`, for a coroutine: returns or raises what `work` does.
