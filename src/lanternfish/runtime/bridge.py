@@ -1,0 +1,68 @@
+"""Lets other threads run coroutines on a driver's loop."""
+
+import contextlib
+import threading
+from collections.abc import Coroutine
+from concurrent.futures import Future, InvalidStateError, wait
+from typing import Any, TypeVar
+
+from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.errors import Refused
+
+T = TypeVar("T")
+
+POLL_INTERVAL = 0.25  # a waiting thread wakes this often, so that Ctrl-C reaches it on every system
+
+
+class Bridge:
+    """Any thread but the loop's may use it. Once it is closed, every call raises Refused."""
+
+    def __init__(self, driver: Driver, farewell: str) -> None:
+        self.post = driver.post
+        self._host = driver.host
+        self._farewell = farewell
+        self._pending: set[Future[Any]] | None = set()
+        self._lock = threading.Lock()
+
+    def submit(self, coroutine: Coroutine[Any, Any, T]) -> Future[T]:
+        """Cancelling the future cancels the coroutine."""
+        future: Future[T] = Future()
+
+        def start(now: float) -> None:
+            task = self._host.spawn(coroutine, lambda result, error: self._settle(future, result, error))
+            future.add_done_callback(lambda _: future.cancelled() and self.post(task.cancel))
+
+        with self._lock:
+            if self._pending is None:
+                coroutine.close()
+                raise Refused(self._farewell)
+            self._pending.add(future)
+        future.add_done_callback(self._forget)
+        self.post(start)
+        return future
+
+    def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        future = self.submit(coroutine)
+        try:
+            while not wait([future], POLL_INTERVAL).done:
+                pass
+            return future.result()
+        finally:
+            future.cancel()
+
+    def close(self) -> None:
+        """Call it after the loop has ended."""
+        with self._lock:
+            pending, self._pending = self._pending or set(), None
+        for future in pending:
+            self._settle(future, None, Refused(self._farewell))
+
+    def _forget(self, future: Future[Any]) -> None:
+        with self._lock:
+            if self._pending:
+                self._pending.discard(future)
+
+    @staticmethod
+    def _settle(future: Future[Any], result: object, error: Exception | None) -> None:
+        with contextlib.suppress(InvalidStateError):  # it has been cancelled
+            future.set_exception(error) if error else future.set_result(result)
