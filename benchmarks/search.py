@@ -20,9 +20,10 @@ from urllib.parse import urlsplit
 
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.pointer import Pointer
+from lanternfish.library.database import Database
+from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home
-from lanternfish.session.storage import HomeStorage
 
 CATALOGUES = 5
 REPEATS = 20
@@ -52,12 +53,11 @@ def item(files):
 
 
 def subscribe(home, collections, files):
-    subscriptions = HomeStorage(Home(home)).subscriptions()
+    subscriptions = Subscriptions(Database(Home(home)))
     for _ in range(CATALOGUES):
         pointer = Pointer.sign(random.randbytes(32), 1_800_000_000, ShareUri(bytes(32), 100))
         items = tuple(item(files) for _ in range(collections // CATALOGUES))
-        subscriptions.see(pointer)
-        subscriptions.hold(pointer, Catalogue(text(3), "", items))
+        subscriptions.see(pointer, Catalogue(text(3), "", items))
 
 
 def measure(url, pause):

@@ -112,7 +112,7 @@ Again **the storms found nothing**: not in 7 real and 56 simulated ones while th
 
 | what happened | why | what we did |
 |---|---|---|
-| A publisher's home came back from a backup. `catalogue publish` said **published** of an edition that readers ignore | It signed with a key that had been replaced, or reused the backup's pointer because the holdings were the same | It reads the ring before it announces, which takes some five seconds, and stops if a newer pointer is there (`archive/publisher_startup.py`). If every copy of that has lapsed, it still cannot know |
+| A publisher's home came back from a backup. `catalogue publish` said **published** of an edition that readers ignore | It signed with a key that had been replaced, or reused the backup's pointer because the holdings were the same | It reads the ring before it announces, which takes some five seconds, and stops if a newer pointer is there (`client/tasks/publish.py`). If every copy of that has lapsed, it still cannot know |
 | The test of a briefly unreadable piece failed on all eight seeds, though every download finished | Its second fault needed a read 27 to 30 s after the first, and the downloader had come to ask at other times | Replaced, with the same seeds and limit: the fault is now sure to happen, and the seeder's retry is moved to follow it. Without the fix it guards, 3 of 8 seeds hang, against 2 when it was first written |
 
 Reading back was planted with two bugs by hand: new pieces are never doubted, and every checksum matches. Two tests in

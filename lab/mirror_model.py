@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lab import MBIT
-from lanternfish.archive.mirror import AT_ONCE
 from lanternfish.archive.mirror_policy import Estimate, Policy
+from lanternfish.client.tasks.mirror import AT_ONCE
 from lanternfish.directory.periods import DAY, REAL
 from lanternfish.rendezvous.messages import Tally
 from lanternfish.rendezvous.relay.demand import blurred

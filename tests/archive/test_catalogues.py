@@ -1,5 +1,6 @@
 """Publishers, readers and mirrors, on a simulated network with the target's loss and delay."""
 
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -9,16 +10,21 @@ from lab.memory_disk import MemoryDisk
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.archive import catalogue as documents
-from lanternfish.archive import subscriber as subscribers
+from lanternfish.archive import publisher as signing
 from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.mirror import AT_ONCE, CatalogueMirror
+from lanternfish.archive.copies import place_for
 from lanternfish.archive.pointer import LATEST_VERSION, TIME_BITS, CatalogueUri, Pointer
-from lanternfish.archive.publisher import CataloguePublisher, issue
 from lanternfish.archive.signer import Signer
-from lanternfish.archive.subscriber import Subscriber, place_for
-from lanternfish.archive.subscriptions import Subscriptions
+from lanternfish.client.events import to_json
+from lanternfish.client.tasks import subscriber as subscribers
+from lanternfish.client.tasks.announcing import PointerAnnouncer
+from lanternfish.client.tasks.mirror import AT_ONCE, CatalogueMirror
+from lanternfish.client.tasks.subscriber import Subscriber
+from lanternfish.library.database import Database
+from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
+from lanternfish.runtime import Home
 from lanternfish.store import SharedPath, StoreError
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK
@@ -35,15 +41,30 @@ def listing(*originals: Original) -> Catalogue:
     return Catalogue("Harbour", "The Trust", tuple(Item(o.name, str(o.uri), 1, 1) for o in originals))
 
 
+def new_subscriptions() -> Subscriptions:
+    """In a home of their own, which is on a real disk and is removed with them."""
+    folder = tempfile.TemporaryDirectory()
+    subscriptions = Subscriptions(Database(Home(Path(folder.name))))
+    subscriptions.folder = folder
+    return subscriptions
+
+
+def issue(signer, catalogue, subscriptions, unix_time) -> tuple[Pointer, SharedPath]:
+    known = subscriptions.get(signer.uri)
+    issued = signing.issue(signer, catalogue.encode(), known and known.newest, HOME, unix_time, MemoryDisk())
+    subscriptions.see(issued[0], catalogue)
+    return issued
+
+
 def signed(version: int, catalogue: Catalogue, secret: bytes = SECRET) -> tuple[Pointer, SharedPath]:
-    return issue(Signer.lasting(secret), catalogue, Subscriptions(HOME, MemoryDisk()), HOME, version)
+    return issue(Signer.lasting(secret), catalogue, new_subscriptions(), version)
 
 
 class Person:
     def __init__(self, world: World) -> None:
         self.world = world
         self.disk = MemoryDisk()
-        self.subscriptions = Subscriptions(HOME, self.disk)
+        self.subscriptions = new_subscriptions()
         self.machine = world.sim.machine(f"person{len(world.sim.machines)}", up=20 * MBIT, down=50 * MBIT)
 
     def start(self, begin):
@@ -63,7 +84,7 @@ class Person:
         def begin(user, now):
             for shared_path in shared:
                 user.share(shared_path, now)
-            return CataloguePublisher(user, pointer, now, findable.append)
+            return PointerAnnouncer(user, pointer, now, findable.append)
 
         findable = []
         self.start(begin)
@@ -71,7 +92,7 @@ class Person:
         return self
 
     def subscribe(self):
-        return self.start(lambda user, now: Subscriber(user, URI, self.subscriptions, HOME, now))
+        return self.start(lambda user, now: self._run(user, Subscriber))
 
     def read(self):
         self.subscribe()
@@ -79,9 +100,18 @@ class Person:
         return self.subscriptions.get(URI)
 
     def mirror(self, **options):
-        return self.start(
-            lambda user, now: CatalogueMirror(user, URI, self.subscriptions, HOME, now, **options)
-        )
+        return self.start(lambda user, now: self.begin_mirror(user, **options))
+
+    def begin_mirror(self, user, **options):
+        return self._run(user, CatalogueMirror, **options)
+
+    def _run(self, user, kind, **options):
+        def report(event):
+            user.host.events.append(to_json(event))
+
+        role = kind(user, URI, self.subscriptions, HOME, report, disk=self.disk, **options)
+        user.host.spawn(role.run())
+        return role
 
     def has(self, original: Original) -> bool:
         return self.disk.contents(place_for(original.uri, HOME) / original.name) == original.files
@@ -133,7 +163,7 @@ def test_an_edition_signed_by_another_key_is_ignored(world):
 def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
     stolen, new = (Signer.appoint(SECRET, bytes([n]) * 32, 0, 6000 * n) for n in (1, 2))
     latest = (1 << TIME_BITS) - 1
-    forged, shared_path = issue(stolen, listing(TALK), Subscriptions(HOME, MemoryDisk()), HOME, latest)
+    forged, shared_path = issue(stolen, listing(TALK), new_subscriptions(), latest)
     Person(world).announce(forged, shared_path)
     usurping = Pointer.sign(stolen.secret, new.first_version + latest, forged.edition)
     record = usurping.encode()[:108] + stolen.deed
@@ -141,9 +171,9 @@ def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
     reader = Person(world)
     assert reader.read().newest == forged
     with pytest.raises(StoreError, match="rekey"):
-        issue(stolen, listing(MAPS), reader.subscriptions, HOME, 100)
+        issue(stolen, listing(MAPS), reader.subscriptions, 100)
 
-    Person(world).announce(*issue(new, listing(MAPS), Subscriptions(HOME, MemoryDisk()), HOME, 100))
+    Person(world).announce(*issue(new, listing(MAPS), new_subscriptions(), 100))
     assert reader.read().catalogue == Person(world).read().catalogue == listing(MAPS)
 
 
@@ -185,7 +215,7 @@ def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
 
 
 def test_a_mirror_with_a_limit_keeps_one_edition_of_the_catalogue_and_counts_it(world):
-    publisher, mirror = Person(world), Person(world).mirror(disk=100_000)
+    publisher, mirror = Person(world), Person(world).mirror(limit=100_000)
     for number in 1, 2, 3:
         catalogue = Catalogue("Harbour", str(number) * 50_000, ())
         publisher.announce(*signed(100 * number, catalogue))
@@ -196,7 +226,7 @@ def test_a_mirror_with_a_limit_keeps_one_edition_of_the_catalogue_and_counts_it(
     assert "in 50% of the disk" in mirror.machine.reported("holdings")[-1]["message"]
 
     publisher.machine.kill()
-    mirror.mirror(disk=100_000)
+    mirror.mirror(limit=100_000)
     world.sim.run(120)
     assert Person(world).read().catalogue == catalogue
 
@@ -221,7 +251,7 @@ def test_a_mirror_fetches_and_stores_only_what_a_new_edition_has_changed(world):
 @pytest.mark.parametrize("thin", ["line", "limit"])
 def test_a_slow_mirror_waits_for_long_manifests(world, monkeypatch, thin):
     patience = 8
-    monkeypatch.setattr("lanternfish.archive.mirror.STALL_TIMEOUT", patience)
+    monkeypatch.setattr("lanternfish.client.tasks.mirror.STALL_TIMEOUT", patience)
     boxes = [Original.make(f"box {n}", [1] * 3000) for n in range(AT_ONCE + 1)]
     world.seeder(*boxes)
     Person(world).announce(*signed(100, listing(*boxes)))
@@ -249,20 +279,20 @@ def test_a_publisher_cannot_pass_off_junk_or_bulk_as_an_edition(world, monkeypat
 
 
 def test_a_new_edition_is_made_only_by_a_change_and_outranks_the_last_whatever_the_clock_says():
-    subscriptions = Subscriptions(HOME, MemoryDisk())
+    subscriptions = new_subscriptions()
     editions = [(listing(MAPS), 100), (listing(MAPS), 200), (listing(TALK), 50), (listing(MAPS), 300)]
     versions = [
-        issue(Signer.lasting(SECRET), each, subscriptions, HOME, time)[0].version for each, time in editions
+        issue(Signer.lasting(SECRET), each, subscriptions, time)[0].version for each, time in editions
     ]
     assert versions == [100, 100, 101, 300]
 
 
 def test_a_slower_command_cannot_undo_a_faster_one():
-    subscriptions = Subscriptions(HOME, MemoryDisk())
+    subscriptions = new_subscriptions()
     for version, catalogue in (200, listing(TALK)), (100, listing(MAPS)):
         pointer, _ = signed(version, catalogue)
         subscriptions.see(pointer)
-        subscriptions.hold(pointer, catalogue)
+        subscriptions.see(pointer, catalogue)
     assert subscriptions.get(URI).newest.version == 200
     assert subscriptions.get(URI).catalogue == listing(TALK)
 

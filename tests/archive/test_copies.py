@@ -8,9 +8,8 @@ import pytest
 
 from lab.memory_disk import MemoryDisk
 from lab.world import Original
-from lanternfish.archive.copies import Copies
+from lanternfish.archive.copies import Copies, place_for
 from lanternfish.archive.pointer import CatalogueUri
-from lanternfish.archive.subscriber import place_for
 from lanternfish.store import Destination, SharedPath, StoreError
 
 FOLDER = Path("/mirror")

@@ -7,15 +7,14 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.archive import mirror_policy
 from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.mirror import CatalogueMirror
-from lanternfish.archive.subscriber import place_for
+from lanternfish.archive.copies import place_for
 from lanternfish.directory.periods import TESTING
 from lanternfish.rendezvous.client import Survey
 from lanternfish.rendezvous.messages import MAX_TALLIES
 from lanternfish.rendezvous.topic import REPLICAS
 from lanternfish.swarm import messages
 from lanternfish.swarm.download import witness
-from tests.archive.test_catalogues import HOME, URI, Person, signed
+from tests.archive.test_catalogues import HOME, Person, signed
 
 SIZE = 300_000
 MAPS, TALK = Original.make("maps", [SIZE]), Original.make("talk", [SIZE])
@@ -36,10 +35,7 @@ def publish(world, *originals, size=SIZE):
 
 
 def start(person, disk=ROOM_FOR_ONE):
-    def begin(user, now):
-        return CatalogueMirror(user, URI, person.subscriptions, HOME, now, public=True, disk=disk)
-
-    return person.start(begin)
+    return person.mirror(public=True, limit=disk)
 
 
 def crowd_for(world, original, downloads=40):

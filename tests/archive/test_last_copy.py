@@ -5,12 +5,11 @@ import pytest
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import SHARED, Original, World
 from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.mirror import CatalogueMirror
-from lanternfish.archive.subscriber import place_for
+from lanternfish.archive.copies import place_for
 from lanternfish.manifest import PIECE
 from lanternfish.store import SharedPath
 from lanternfish.swarm.download import witness
-from tests.archive.test_catalogues import HOME, URI, Person, signed
+from tests.archive.test_catalogues import HOME, Person, signed
 
 VOICES = Original.make("voices", [40 * PIECE, 1000])
 TAPE, TRANSCRIPT = VOICES.files
@@ -26,7 +25,7 @@ def world(monkeypatch):
 def start_mirror(keeper, disk, also=lambda user, now: None):
     def begin(user, now):
         also(user, now)
-        return CatalogueMirror(user, URI, keeper.subscriptions, HOME, now, public=True, disk=disk)
+        return keeper.begin_mirror(user, public=True, limit=disk)
 
     keeper.start(begin)
 

@@ -7,9 +7,9 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import SHARED, Original, World
 from lanternfish.archive import mirror_policy
 from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.mirror import AT_ONCE, CatalogueMirror
+from lanternfish.client.tasks.mirror import AT_ONCE
 from lanternfish.store import SharedPath
-from tests.archive.test_catalogues import HOME, MAPS, URI, Person, listing, signed
+from tests.archive.test_catalogues import MAPS, Person, listing, signed
 
 
 @pytest.fixture
@@ -48,6 +48,6 @@ def test_the_room_for_files_and_folders_is_taken_from_the_manifest(world, files,
     item = Item(crumbs.name, str(crumbs.uri), stated, len(files))
     Person(world).announce(*signed(100, Catalogue("Harbour", "The Trust", (item,))))
     mirror = Person(world)
-    mirror.start(lambda user, now: CatalogueMirror(user, URI, mirror.subscriptions, HOME, now, disk=600_000))
+    mirror.mirror(limit=600_000)
     world.sim.run_until(lambda: mirror.machine.reported("failed") or mirror.has(crumbs), 120)
     assert not mirror.has(crumbs)  # 300 blocks of 4 KiB would be twice the limit

@@ -127,7 +127,7 @@ def test_the_shell_completes_commands_and_flags(newcomer):
 
 def test_a_download_and_a_relay_load_nothing_that_only_people_or_the_page_need(newcomer):
     modules = (
-        "lanternfish.cli, lanternfish.session.local, lanternfish.operator.volunteer, lanternfish.node.relay"
+        "lanternfish.cli, lanternfish.api.runner, lanternfish.operator.volunteer, lanternfish.node.relay"
     )
     program = f"import sys, {modules}; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", program], env=newcomer.environment, text=True)

@@ -1,13 +1,15 @@
 """The daemon and the commands that use it, as real processes on a real network."""
 
-import json
+import dataclasses
 import os
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfish.client.download_queue import MAX_AT_ONCE
-from lanternfish.client.transfers import LOOK_AGAIN
+from lanternfish.client.tasks.download import LOOK_AGAIN
+from lanternfish.library.database import Database
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Refused, ask
 from lanternfish.runtime.disks import remember_disk
@@ -24,6 +26,10 @@ def link(archivist):
 
 def call(person, method, **params):
     return ask(person.home / "run" / "daemon.sock", method, params)
+
+
+def stored_choices(person):
+    return dataclasses.replace(Database(Home(person.home), for_daemon=True).read(), resume_data={})
 
 
 def test_share_and_get_hand_over_to_daemons_and_both_carry_on_after_a_crash(reader, archivist):
@@ -164,10 +170,10 @@ def test_not_even_when_asked_does_it_begin_under_a_bare_mount_point(reader, link
     # This is how things stand once a disk that was mounted there has been unmounted.
     (point := reader.folder / "usb").rename(reader.folder / "away")
     point.mkdir()
-    [resume_data] = json.loads((reader.home / "library.json").read_text())
-    assert resume_data["mount"] == mount_point(point)
-    del resume_data["crc"]  # or the edit would be taken for damage
-    (reader.home / "library.json").write_text(json.dumps([resume_data | {"mount": str(point)}]))
+    with Database(Home(reader.home), for_daemon=True).transaction() as draft:
+        [(id, resume_data)] = draft.resume_data.items()
+        assert resume_data.mount == mount_point(point)
+        draft.resume_data[id] = replace(resume_data, mount=str(point))
     reader.daemon()
     reader.transfer(waiting=is_for_the_disk)
     reader.ask("resume", "talks")
@@ -195,7 +201,7 @@ def test_bad_requests_are_refused_and_change_nothing(reader, archivist, link):
     id = call(reader, "get", link=link, to=str(reader.folder), files=[])["id"]
     reader.transfer(state="choosing")
     (reader.folder / "file").touch()
-    before = json.loads((reader.home / "library.json").read_text())
+    before = stored_choices(reader)
     for method, params in [
         ("explode", {}),
         ("list", {"colour": "red"}),
@@ -207,7 +213,7 @@ def test_bad_requests_are_refused_and_change_nothing(reader, archivist, link):
         ("get", {"link": link, "to": str(reader.folder), "circuits": 65}),
         ("share", {"path": str(reader.folder / "missing")}),
         ("share", {"path": str(reader.folder)}),  # it holds the home
-        ("share", {"path": str(reader.home / "library.json")}),
+        ("share", {"path": str(reader.home / "library.db")}),
         ("choose", {"id": id, "files": [2]}),
         ("choose", {"id": id, "files": [-1]}),
         ("choose", {"id": id, "files": []}),
@@ -216,7 +222,7 @@ def test_bad_requests_are_refused_and_change_nothing(reader, archivist, link):
     ]:
         with pytest.raises(Refused):
             call(reader, method, **params)
-    assert json.loads((reader.home / "library.json").read_text()) == before
+    assert stored_choices(reader) == before
     assert "already running" in reader.refusal("daemon")
     assert "to the daemon" in reader.refusal("get", link, "--download-limit", "1Mbit")
     assert reader.transfer(id=id)["state"] == "choosing"

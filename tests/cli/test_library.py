@@ -13,10 +13,11 @@ import pytest
 from axe_playwright_python.sync_playwright import Axe
 from playwright.sync_api import expect
 
-from lanternfish.client.transfers import ResumeData
+from lanternfish.library.choices import ResumeData, Transfer
+from lanternfish.library.database import Database
+from lanternfish.library.requests import Get
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home
-from lanternfish.session.transfer_list import TransferList
 from tests.cli.test_page import page, recording  # noqa: F401
 from tests.store.rig import put
 
@@ -192,15 +193,10 @@ def test_a_reader_subscribes_searches_plays_saves_and_mirrors(page, archivist, r
 
 
 def test_two_thousand_collections_are_paged_and_filtered_and_the_damaged_stand_out(page, reader):
-    transfers = TransferList(home := Home(reader.home))
-    home.stamp()
-    transfers.note(
-        ResumeData(
-            "get", "/a", str(ShareUri(os.urandom(32), 100)), f"{n:06}", name=f"Tape {n}", saved=f"/a/{n}"
-        )
-        for n in range(2000)
-    )
-    transfers.save()
+    with Database(Home(reader.home), for_daemon=True).transaction() as draft:
+        for n in range(2000):
+            draft.transfers[f"{n:06}"] = Transfer(Get(str(ShareUri(os.urandom(32), 100)), "/a"))
+            draft.resume_data[f"{n:06}"] = ResumeData(round=1, name=f"Tape {n}", saved=f"/a/{n}")
     entry = {"event": "checked", "time": "2027-01-01T00:00:00+00:00", "path": "/a/7", "intact": False}
     (reader.home / "fixity.log").write_text(json.dumps(entry | {"damaged": ["side A.wav"], "missing": []}))
     visit(page, reader)

@@ -3,16 +3,16 @@
 import pytest
 
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.daemon.remote import Remote
+from lanternfish.library.keys import signer_of
 from lanternfish.runtime import Home
-from lanternfish.session.remote import Remote
-from lanternfish.session.storage import HomeStorage
 
 pytestmark = pytest.mark.slow
 
 
 def test_a_subscription_outlasts_a_crash_before_any_answer(archivist, reader):
     home, api = Home(archivist.home), Remote(Home(reader.home))
-    link, regretted = str(HomeStorage(home).signer().uri), str(CatalogueUri.of(bytes(32)))
+    link, regretted = str(signer_of(home).uri), str(CatalogueUri.of(bytes(32)))
     daemon = reader.daemon()
     api.call("subscribe", link=link)
     api.call("subscribe", link=regretted)

@@ -55,7 +55,7 @@ def test_logs_name_no_user_or_collection_and_homes_keep_their_secrets(tmp_path):
         reader.ask("get", link, "--to", reader.folder)
         assert reader.run("verify", "testimony").returncode == 0
         reader.run("catalogue", "unsubscribe", str(CatalogueUri(bytes(32))))
-        assert {"fixity.log", "catalogues.db"} <= {path.name for path in reader.home.iterdir()}
+        assert {"fixity.log", "library.db"} <= {path.name for path in reader.home.iterdir()}
 
         for person in people:
             said = (person.folder / "log").read_text() + str(person in volunteers and person.ask("status"))

@@ -1,19 +1,11 @@
-from types import SimpleNamespace
-
-from lanternfish.client.events import Saved, Sharing
-from lanternfish.daemon.followers import Followers
+from lab.rigs.daemon import SimulatedDaemon
+from lab.world import Original, World
 
 
-def test_a_stream_ends_with_the_outcome_though_a_seeding_has_spoken_since():
-    task = SimpleNamespace(id="a", outcome=Saved, settled=True, error=None)
-    client = SimpleNamespace(
-        listeners=[],
-        host=SimpleNamespace(events=[]),
-        task=lambda id: task,
-        recap=lambda task, now: [Saved("link", "/path"), Sharing("name", "link")],
-    )
-    driver = SimpleNamespace(call=lambda work: work(0), post=lambda work: work(0))
-    session = SimpleNamespace(client=client, driver=driver)
-    library = SimpleNamespace(session=session, watchers=[], tell=driver.call)
-    lines = Followers(library).stream(lambda now: task)
-    assert [line.get("event") for line in lines] == ["sharing", "saved", None]
+def test_a_stream_ends_with_the_outcome_though_a_seeding_has_spoken_since(tmp_path):
+    world, talk = World(1, relays=10), Original.make("talk", [1000])
+    world.seeder(talk)
+    daemon = SimulatedDaemon(world, tmp_path)
+    id = daemon.do("get", link=str(talk.uri), to=str(tmp_path), seed=True)["id"]
+    world.sim.run_until(lambda: daemon.events[-1]["event"] == "sharing")
+    assert [event["event"] for event in daemon.follow(id)][-2:] == ["sharing", "saved"]

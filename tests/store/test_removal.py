@@ -24,11 +24,12 @@ MAY_DELETE = {
     "runtime/": "the home's state, locks and sockets",
     "archive/bags.py": "a temporary folder that it made, and the copies in it",
     "archive/fixity.py": "baselines in the home",
-    "archive/sharing.py": "records of links in the home",
-    "store/selection.py": "records of exclusions in the home",
-    "client/errands.py": "a scratch folder in the home",
-    "session/catalogue_keys.py": "the home's copy of a key, once the other copy is verified and synced",
-    "session/storage.py": "locks in the home",
+    "client/tasks/subscriber.py": "a scratch folder in the home",
+    "library/database.py": "the home's database, once a copy has been set aside",
+    "library/editions.py": "the home's copies of its own catalogue",
+    "library/keys.py": "the home's copy of a key, once the other copy is verified and synced",
+    "library/migration.py": "an earlier release's records in the home, once the database holds them",
+    "library/roles.py": "locks in the home",
 }
 
 # These may also write to a path that exists, which destroys what was there just as well.

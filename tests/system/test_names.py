@@ -7,9 +7,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfish import system
-from lanternfish.archive import fixity, sharing
+from lanternfish.archive import fixity
 from lanternfish.store import SharedPath, saved_at
 from lanternfish.system.names import escape, unescape
+from tests.library import rig as sharing
 from tests.store.rig import contents, put
 from tests.store.test_on_a_real_disk import Fetch
 
@@ -49,8 +50,8 @@ def test_an_escaped_download_is_verified_seeded_and_shared_under_its_own_link(tm
     store = fetch.start()
     assert all(store.read(piece) == fetch.shared_path.read(piece) for piece in range(manifest.piece_count))
     fetch.destination.close()
-    assert sharing.offer(saved, tmp_path / "hashes", False).shared_path.manifest.uri == manifest.uri
-    assert sharing.resume(saved, tmp_path / "hashes", str(manifest.uri), False).notice is None
+    assert sharing.offer(saved, tmp_path / "home", False).shared_path.manifest.uri == manifest.uri
+    assert sharing.resume(saved, tmp_path / "home").notice is None
 
 
 @pytest.mark.parametrize("listed", ["Cafe\u0301", "CAFÉ"], ids=["decomposed", "in capitals"])

@@ -146,7 +146,7 @@ def test_an_old_home_is_stamped_when_it_is_first_used(old, owner, tmp_path):
 def test_a_newer_home_is_refused_untouched(old, owner, tmp_path):
     newer, person = tmp_path / "daemon", owner("daemon")
     (newer / STAMP_FILE).write_bytes(write_stamp(home.FORMAT + 1))
-    for name in "library.json", "user.db", "user-usage.db", "catalogues.db", "settings.toml":
+    for name in "library.json", "library.db", "user.db", "user-usage.db", "catalogues.db", "settings.toml":
         (newer / name).write_text("in a form that only the future knows")
     before = snapshot(newer)
     for command in (

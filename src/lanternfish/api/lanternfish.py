@@ -1,19 +1,26 @@
 """Sharing, getting and opening, as calls that block."""
 
+import contextlib
+import math
 import os
+import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Self
 
-from lanternfish.api.background import Background
 from lanternfish.api.remote_file import RemoteFile
+from lanternfish.api.runner import Runner
 from lanternfish.client.client import Limits
-from lanternfish.client.events import Progress, Waiting
-from lanternfish.client.transfers import ResumeData, Transfer
-from lanternfish.manifest import ShareUri
-from lanternfish.runtime import Home, Refused
-from lanternfish.session.local import vet
-from lanternfish.session.network_file import read_network
+from lanternfish.client.events import Event, Progress, Saved, Sharing, Waiting
+from lanternfish.client.task import TransferTask
+from lanternfish.library.library import Library
+from lanternfish.library.requests import Get, Remove, Share
+from lanternfish.library.validation import share_link
+from lanternfish.runtime import Driver, Home, Refused, Udp
+from lanternfish.runtime.bridge import Bridge
+from lanternfish.runtime.network_file import reaches_by_ipv4, read_network
+
+FAREWELL_TIME = 0.05  # for the cells that close circuits to leave
 
 StrPath = str | os.PathLike[str]
 
@@ -35,10 +42,24 @@ class Lanternfish:
         """
         home = home or os.environ.get("LANTERNFISH_HOME")
         network = network or os.environ.get("LANTERNFISH_NETWORK")
-        self._home = Home(Path(home) if home else None)
-        self._patience = patience
-        joined = read_network(self._home, Path(network) if network else None)
-        self._background = Background(self._home, joined, limits or Limits())
+        library = Library(Home(Path(home) if home else None))
+        joined = read_network(library.home, Path(network) if network else None)
+        library.home.stamp()
+        with contextlib.ExitStack() as undo:
+            udp = undo.enter_context(contextlib.closing(Udp(None, None)))
+            self._driver = driver = undo.enter_context(
+                contextlib.closing(Driver(udp, library.home.memory("user")))
+            )
+            driver.host.has_ipv4 = reaches_by_ipv4(joined)
+            self._bridge = undo.enter_context(
+                contextlib.closing(Bridge(driver, "This Lanternfish has been closed."))
+            )
+            runner = Runner(driver, library, joined, limits or Limits(), metered=False)
+            self._client = undo.enter_context(contextlib.closing(runner)).client
+            self._resources = undo.pop_all()
+        self._patience = math.inf if patience is None else patience
+        self._thread = threading.Thread(target=self._run, name="lanternfish", daemon=True)
+        self._thread.start()
 
     def __enter__(self) -> Self:
         return self
@@ -48,13 +69,19 @@ class Lanternfish:
 
     def close(self) -> None:
         """Stops seeding. Unfinished downloads resume when they are next asked for."""
-        self._background.close()
+
+        def stop(now: float) -> None:
+            self._client.stop(now)
+            self._driver.stop(now + FAREWELL_TIME)
+
+        self._driver.post(stop)
+        self._thread.join()
 
     def share(self, path: StrPath, *, public: bool = False) -> str:
         """Seeds a file or folder in place until `close`. Returns its link, once others can find it."""
-        link = self._perform(ResumeData("share", os.path.abspath(path), public=public), None).link
-        assert link
-        return link
+        sharing = self._perform(Share(os.path.abspath(path), public), None)
+        assert isinstance(sharing, Sharing)
+        return sharing.link
 
     def get(
         self,
@@ -69,51 +96,49 @@ class Lanternfish:
 
         `replace` names the download in that folder of which this is a new edition.
         """
-        asked = ResumeData("get", os.path.abspath(to), _checked(link), seed=seed, replace=replace)
-        saved = self._perform(asked, progress).saved
-        assert saved
-        return Path(saved)
+        saved = self._perform(Get(link, os.path.abspath(to), seed=seed, replace=replace), progress)
+        assert isinstance(saved, Saved)
+        return Path(saved.path)
 
     def open(self, link: str, path: str | None = None) -> RemoteFile:
         """One file, by its path in the collection. Only what is read is fetched, and a little beyond."""
-        return RemoteFile(self._background, _checked(link), path, self._patience)
+        return RemoteFile(self._bridge, self._client, share_link(link), path, self._patience)
 
-    def _perform(self, asked: ResumeData, progress: Callable[[Progress], object] | None) -> ResumeData:
-        vet(asked, self._home)
-        background, client = self._background, self._background.client
-        transfer = background.call(lambda now: client.add(asked, now))
-        told: Progress | None = None
+    def _run(self) -> None:
+        with self._resources:
+            self._driver.run(self._client, as_guest=True)
 
-        def news(now: float) -> Progress | ResumeData | None:
-            if transfer.error:
-                raise Refused(transfer.error)
-            if not (transfer.settled or client.task(transfer.id)):
-                raise Refused("Another thread, which had asked for the same, has given it up.")
-            latest = next((event for event in transfer.recap() if isinstance(event, Progress)), None)
-            return latest if latest != told else transfer.resume_data if transfer.settled else None
-
-        def cause(now: float) -> str | None:
-            return next((e.cause for e in client.recap(transfer, now) if isinstance(e, Waiting)), None)
-
+    def _perform(self, request: Get | Share, progress: Callable[[Progress], object] | None) -> Event:
+        """Returns the transfer's outcome."""
+        task = self._bridge.run(self._client.add(request))
+        seeds, told = isinstance(request, Share) or request.seed, None
+        # A call that fails must not end the seeding that an earlier call began.
+        keep = isinstance(request, Share) and task.transfer.round > 1
         try:
-            while isinstance(found := background.wait(news, self._patience, cause), Progress):
+            while isinstance(found := self._bridge.run(self._news(task, told)), Progress):
                 told = found
                 if progress:
                     progress(found)
-        except BaseException:
-            background.post(lambda now: self._forget(transfer, now))
-            raise
-        if not found.visibility:  # so that the same link can be got again, to somewhere else
-            background.call(lambda now: self._forget(transfer, now))
-        return found
+            keep = seeds  # a download is forgotten, so that the same link can be got again, to somewhere else
+            return found
+        finally:
+            if not keep:
+                with contextlib.suppress(Refused):  # another thread has removed it, or the node is closed
+                    self._bridge.run(self._client.change(Remove(task.id)))
 
-    def _forget(self, transfer: Transfer, now: float) -> None:
-        if self._background.client.task(transfer.id) is transfer:
-            self._background.client.remove(transfer, now, withdraw=False)
+    async def _news(self, task: TransferTask, told: Progress | None) -> Event:
+        """Waits for progress beyond what was `told`, or for the outcome."""
 
+        def news() -> Event | None:
+            if task.refusal:
+                raise Refused(task.refusal)
+            if not (task.settled or task.id in client.transfers):
+                raise Refused("Another thread, which had asked for the same, has given it up.")
+            latest = next((event for event in task.recap() if isinstance(event, Progress)), None)
+            return latest if latest and latest != told else task.outcome
 
-def _checked(link: str) -> str:
-    try:
-        return str(ShareUri.parse(link))
-    except ValueError as error:
-        raise Refused(str(error)) from None
+        client = self._client
+        if found := await client.news.until(news, self._patience):
+            return found
+        waits = (event.cause for event in client.recap(task, client.host.now) if isinstance(event, Waiting))
+        raise TimeoutError(next(waits, "nothing has arrived"))

@@ -3,9 +3,10 @@
 import io
 from typing import TYPE_CHECKING
 
-from lanternfish.api.background import Background
-from lanternfish.client.errands import Reading, ReadPieces
+from lanternfish.client.client import Client
+from lanternfish.client.tasks.errands import Viewer
 from lanternfish.manifest import PIECE, Manifest
+from lanternfish.runtime.bridge import Bridge
 from lanternfish.runtime.errors import Refused
 
 if TYPE_CHECKING:
@@ -18,18 +19,18 @@ MAX_READ_AHEAD = 64
 class RemoteFile(io.RawIOBase):
     """Every byte has been checked against the link before it is returned. Nothing is written to disk."""
 
-    def __init__(self, background: Background, link: str, path: str | None, patience: float | None) -> None:
-        self._background = background
+    def __init__(self, bridge: Bridge, client: Client, link: str, path: str | None, patience: float) -> None:
+        async def begin() -> Viewer:
+            return Viewer(client, link)
+
+        self._bridge = bridge
         self._patience = patience
         self._position = 0
         self._content, self._content_at = memoryview(b""), 0  # the piece that was read last
         self._read_ahead = 0
-        errand = background.call(lambda now: background.client.begin(ReadPieces(link), now))
-        assert isinstance(errand, Reading)
-        self._errand = errand
-        errand.on_news = background.ring
+        self._viewer = bridge.run(begin())
         try:
-            self._manifest = background.wait(errand.manifest, patience, errand.waiting)
+            self._manifest = bridge.run(self._viewer.manifest(patience))
             self._file = _find(self._manifest, path)
         except BaseException:
             self.close()
@@ -66,9 +67,9 @@ class RemoteFile(io.RawIOBase):
         return at - start
 
     def close(self) -> None:
-        if not self.closed and hasattr(self, "_errand"):
+        if not self.closed and hasattr(self, "_viewer"):
             # Not waited for, since the collector may close a file from any thread, the loop's included.
-            self._background.post(lambda now: self._background.client.remove(self._errand, now))
+            self._bridge.post(self._viewer.close)
         super().close()
 
     def _require_open(self) -> None:
@@ -78,10 +79,10 @@ class RemoteFile(io.RawIOBase):
     def _load(self, at: int, stop: int) -> None:
         goes_on = self._content and at == self._content_at + len(self._content)
         self._read_ahead = min(MAX_READ_AHEAD, 2 * self._read_ahead or 1) if goes_on else 0
-        first, errand = at // PIECE, self._errand
+        first = at // PIECE
         count = min(MAX_READ_AHEAD, max((stop - 1) // PIECE - first, self._read_ahead)) + 1
         pieces = self._manifest.pieces_of(self._file)[first : first + count]
-        parcel = self._background.wait(lambda now: errand.parcel(pieces, now), self._patience, errand.waiting)
+        parcel = self._bridge.run(self._viewer.parcel(pieces, self._patience))
         for span, content in self._manifest.unpack(pieces[0], parcel):
             if span.file == self._file:
                 self._content, self._content_at = content, span.offset

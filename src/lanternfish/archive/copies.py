@@ -18,7 +18,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lanternfish.archive.pointer import CatalogueUri
-from lanternfish.archive.subscriber import place_for
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.store import STAGING, Destination, Disk, Holding, Kind, StoreError, below, staging_name, walk
 from lanternfish.store.quota import Quota
@@ -32,6 +31,11 @@ _LEAVING = ".leaving"
 
 BLOCK = 4096  # what a file system may waste on each file or folder
 RECORDS = 64 << 10  # a download's folders and its empty ledger
+
+
+def place_for(uri: ShareUri, folder: Path) -> Path:
+    """Each collection has a folder of its own, since a revised collection keeps its name."""
+    return folder / staging_name(uri)[:12]
 
 
 def footprint(uri: ShareUri, files: int, size: int) -> int:

@@ -11,8 +11,8 @@ import hashlib
 from collections.abc import Collection
 from pathlib import Path
 
+from lanternfish.archive.copies import place_for
 from lanternfish.archive.pointer import CatalogueUri
-from lanternfish.archive.subscriber import place_for
 from lanternfish.manifest import ShareUri
 from lanternfish.store import Destination, Disk
 from lanternfish.store.removal import discard

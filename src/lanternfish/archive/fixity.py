@@ -20,6 +20,7 @@ from lanternfish.store import (
     STAGING,
     Holding,
     Kind,
+    Rules,
     SharedPath,
     StoreError,
     named,
@@ -42,13 +43,20 @@ class Findings:
 
 
 def expected_at(
-    path: Path, baselines: Path, cache: Path, *, accept: bool = False, shared: Manifest | None = None
+    path: Path,
+    baselines: Path,
+    cache: Path,
+    *,
+    accept: bool = False,
+    shared: Manifest | None = None,
+    rules: Rules | None = None,
 ) -> Holding:
     """A download is held to its manifest. Anything else is held to a baseline, made at its first check.
 
     The baseline is the manifest under which it was last `shared`, or failing that, what is there. A later
     link that adds files becomes the baseline, unless that would hide a change to an earlier file.
-    With `accept`, files that were edited, added or removed since then make a new baseline.
+    With `accept`, files that were edited, added or removed since then make a new baseline, which
+    follows the `rules` by which the path is shared.
     """
     record, path = _baseline(path, baselines), spelled(path)
     baseline, vetted = LOCAL.stat(record), record.with_suffix(".own")
@@ -63,7 +71,7 @@ def expected_at(
     noted = read_or_nothing(LOCAL, vetted, 0, HASH)
     link = staging_name(shared.uri).encode() if shared else b""
     if accept or not baseline:
-        manifest = shared if shared and not accept else SharedPath.open(path, cache).manifest
+        manifest = shared if shared and not accept else SharedPath.open(path, cache, rules=rules).manifest
         _save_baseline(record, manifest)
     else:
         manifest = _load_baseline(record)

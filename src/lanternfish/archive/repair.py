@@ -23,6 +23,7 @@ from lanternfish.store import (
     Holding,
     Kind,
     PieceStore,
+    Rules,
     SharedPath,
     Source,
     StoreError,
@@ -66,11 +67,15 @@ def deliberate_changes(holding: Holding, unsound: Sequence[int], cache: Path) ->
 class Repair:
     """One repair of some files: `prepare`, then a download into `claim`, then `finish`."""
 
-    def __init__(self, holding: Holding, files: Sequence[int], cache: Path) -> None:
+    def __init__(
+        self, holding: Holding, files: Sequence[int], cache: Path, rules: Rules | None = None
+    ) -> None:
+        """`rules` are those by which a person's own folder is shared."""
         self._holding = holding
         self._was_there = bool(LOCAL.stat(holding.path))
         self._last_saved = _uri_of(saved_at(holding.path))
-        self._files = files
+        self.files = files
+        self._rules = rules
         self._as_found = {file: LOCAL.stat(holding.path_of(file)) for file in files}
         self._cache = cache
         self._uri = holding.manifest.uri
@@ -81,7 +86,7 @@ class Repair:
         """Copies the good pieces of the damaged files to the side."""
         self._refuse_if_replaced()
         with contextlib.closing(Destination(self._uri, self.scratch)) as destination:
-            store = destination.open(self._holding.manifest, self._files)
+            store = destination.open(self._holding.manifest, self.files)
             with contextlib.ExitStack() as stack:
                 if source := self._source(stack):
                     _salvage(source, store)
@@ -121,9 +126,9 @@ class Repair:
 
     def _swap(self, label: str) -> Path:
         manifest, kept = self._holding.manifest, self._staging / REPLACED / label
-        mended = Holding(below(self.scratch, manifest.name), manifest, self._files)
-        replaced = Holding(below(kept, manifest.name), manifest, self._files)
-        files = [file for file in self._files if self._still_needs_repair(file)]
+        mended = Holding(below(self.scratch, manifest.name), manifest, self.files)
+        replaced = Holding(below(kept, manifest.name), manifest, self.files)
+        files = [file for file in self.files if self._still_needs_repair(file)]
         for file in files:
             make_folders(LOCAL, self._holding.path_of(file).parent, inside=self._staging.parent)
         for file in files:
@@ -156,7 +161,7 @@ class Repair:
                 destination = Destination(self._uri, holding.path.parent, repair=True)
                 stack.callback(destination.close)
                 return destination.open(holding.manifest, holding.files)
-            source = SharedPath.open(holding.path, self._cache)
+            source = SharedPath.open(holding.path, self._cache, rules=self._rules)
         return source if source and source.manifest.uri == self._uri else None
 
 

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Sequence
+from dataclasses import asdict
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -10,15 +11,15 @@ import click
 
 from lanternfish.cli.options import DURATION, SIZE, Common, Parsed, common, limits, link_text, rules
 from lanternfish.cli.output import Narrator, describe_size, emit, emit_event, printable, remark, result
-from lanternfish.cli.session import perform
+from lanternfish.cli.work import daemon_of, perform, perform_errand
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
     from lanternfish.archive.catalogue import Item
     from lanternfish.archive.pointer import CatalogueUri
-    from lanternfish.archive.subscriptions import Subscription, Subscriptions
     from lanternfish.client.client import Limits
+    from lanternfish.library.subscriptions import Subscription, Subscriptions
     from lanternfish.store import Rules
 
 
@@ -60,8 +61,8 @@ def publish(
     limits: "Limits",
 ) -> None:
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
-    from lanternfish.client.transfers import ResumeData
-    from lanternfish.session.local import rules_by_path
+    from lanternfish.library.library import Library
+    from lanternfish.library.requests import Publish, WithRules
 
     narrator = Narrator()
 
@@ -73,11 +74,16 @@ def publish(
         elif event["event"] != "sharing":
             narrator(event, now)
 
-    listed = [os.path.abspath(path) for path in paths]
-    wanted = ResumeData("publish", listed[0], public=public, paths=listed)
-    wanted.choices = rules_by_path(listed, rules, common.home, Path.cwd())
-    wanted.descriptions = {os.path.abspath(path): printable(text) for path, text in describe}
-    wanted.name, wanted.publisher = title and printable(title), publisher and printable(publisher)
+    each = Library(common.home).resolve([*map(os.path.abspath, paths)], rules, Path.cwd())
+    wanted = Publish(
+        paths=list(each),
+        title=title and printable(title),
+        publisher=publisher and printable(publisher),
+        descriptions={os.path.abspath(path): printable(text) for path, text in describe},
+        choices={path: WithRules(**asdict(its_rules)) for path, its_rules in each.items()},
+        public=public,
+        exclude_as_is=True,
+    )
     perform(common, "publish", [wanted], limits, emit_event if common.json else narrate)
 
 
@@ -90,7 +96,7 @@ def rekey(common: Common, lasting: Path) -> None:
     FILE holds the catalogue's lasting key, and belongs on a disk that you can lock away. The first time,
     that key is moved there from the home.
     """
-    from lanternfish.session.catalogue_keys import replace_key
+    from lanternfish.library.keys import replace_key
 
     with common.home.exclusive("catalogue"):
         link = replace_key(common.home, lasting, _subscriptions(common), datetime.now(UTC).timestamp())
@@ -160,10 +166,14 @@ def search(common: Common, words: tuple[str, ...]) -> None:
 @common
 def unsubscribe(common: Common, which: str) -> None:
     """Forget a catalogue, and which editions of it you have seen."""
+    from lanternfish.library.library import Library
+    from lanternfish.library.requests import Unsubscribe
+
     chosen = _chosen(common, which)
     if len(chosen) > 1:
         raise Refused(f"{len(chosen)} catalogues match {which!r}. Name one by its signer or its link.")
-    _subscriptions(common).drop(chosen[0].uri)
+    request = Unsubscribe(str(chosen[0].uri))
+    daemon.send(request) if (daemon := daemon_of(common)) else Library(common.home).follow(request)
 
 
 @catalogue.command()
@@ -185,7 +195,7 @@ def mirror(
     common: Common, link: "CatalogueUri", to: Path, disk: int | None, public: bool, limits: "Limits"
 ) -> None:
     """Download and seed what a catalogue lists, and follow its new editions, until stopped."""
-    from lanternfish.client.transfers import ResumeData
+    from lanternfish.library.requests import Mirror
 
     narrator = Narrator()
 
@@ -195,12 +205,12 @@ def mirror(
         elif event["event"] != "sharing":
             narrator(event, now)
 
-    wanted = ResumeData("mirror", os.path.abspath(to), str(link), public=public, disk=disk)
+    wanted = Mirror(str(link), os.path.abspath(to), public, disk)
     perform(common, "mirror", [wanted], limits, emit_event if common.json else narrate)
 
 
 def _refresh(common: Common, links: list["CatalogueUri"], patience: float | None, limits: "Limits") -> None:
-    from lanternfish.client.errands import UpdateCatalogues
+    from lanternfish.library.requests import UpdateCatalogues
 
     narrate = emit_event if common.json else Narrator()
     outdated: list[Event] = []
@@ -213,11 +223,12 @@ def _refresh(common: Common, links: list["CatalogueUri"], patience: float | None
             narrate(event, now)
 
     try:
-        done = perform(common, "catalogue", [UpdateCatalogues([*map(str, links)], patience)], limits, show)
+        done = perform_errand(
+            common, "catalogue", UpdateCatalogues([*map(str, links)], patience), limits, show
+        )
     finally:
-        if (common.home.path / "catalogues.db").exists():
-            for known in filter(None, map(_subscriptions(common).get, links)):
-                _show_heading(common, known)
+        for known in filter(None, map(_subscriptions(common).get, links)):
+            _show_heading(common, known)
         for event in outdated:
             narrate(event, 0)
     if not done:
@@ -225,15 +236,14 @@ def _refresh(common: Common, links: list["CatalogueUri"], patience: float | None
 
 
 def _subscriptions(common: Common) -> "Subscriptions":
-    from lanternfish.session.storage import HomeStorage
+    from lanternfish.library.database import Database
+    from lanternfish.library.subscriptions import Subscriptions
 
-    return HomeStorage(common.home).subscriptions()
+    return Subscriptions(Database(common.home))
 
 
 def _chosen(common: Common, which: str | None) -> list["Subscription"]:
-    subscriptions = _subscriptions(common)
-    known = [subscription for link in subscriptions.links() if (subscription := subscriptions.get(link))]
-    if not known:
+    if not (known := _subscriptions(common).all()):
         raise Refused("You follow no catalogue yet. Begin with `lanternfish catalogue subscribe LINK`.")
     if which is None:
         return known

@@ -1,7 +1,6 @@
 """`daemon`, and the commands that look after what it keeps."""
 
 import logging
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -10,16 +9,19 @@ import click
 from lanternfish.cli.options import Common, common, limits, setting
 from lanternfish.cli.output import describe_part, describe_wait, emit, emit_event, printable, remark, result
 from lanternfish.cli.process import Process
+from lanternfish.daemon.remote import Remote
 from lanternfish.host import Event, ignore
 from lanternfish.runtime import Home, Refused, ask
 from lanternfish.runtime.control_socket import daemon_socket
 from lanternfish.runtime.units import show_duration, show_size
-from lanternfish.session.remote import Remote
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
 
 log = logging.getLogger(__name__)
+
+# Somebody who has just fetched one thing often fetches another. An idle daemon keeps no circuits.
+STAND_BY = 60
 
 
 @click.command()
@@ -37,10 +39,11 @@ def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, l
     """
     import platformdirs
 
+    from lanternfish.api.runner import Runner
     from lanternfish.client.events import to_json
     from lanternfish.daemon.api import Api
-    from lanternfish.daemon.library import STAND_BY, Library
-    from lanternfish.session.local import LocalSession
+    from lanternfish.daemon.server import Server
+    from lanternfish.library.library import Library
 
     def stop(now: float) -> None:
         client.stop(now)
@@ -49,17 +52,20 @@ def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, l
     with Process(common, "daemon") as process:
         process.enter_context(common.home.exclusive("daemon"))
         driver, network = process.driver, process.network
-        session = LocalSession(driver, common.home, network, limits, metered=True, stand_by=STAND_BY)
-        process.callback(session.close)
-        client, library = session.client, Library(session)
-        process.callback(library.close)
+        library = Library(common.home, for_daemon=True)
+        runner = Runner(driver, library, network, limits, metered=True, stand_by=STAND_BY)
+        process.callback(runner.close)
+        client = runner.client
         folder = (downloads or platformdirs.user_downloads_path()).expanduser().absolute()
-        api = Api(library, network, folder, page_port)
-        process.enter_context(api.keeping_bookmark())
-        process.host.report("ready", **({"page": api.page_url()} if page else {}))
-        process.show, show = ignore, emit_event if common.json else _log
-        client.listeners.append(lambda event, _, now: show(to_json(event), now))
-        process.run(client, on_signal=stop, answer=partial(api.answer, streams=True))
+        server = Server(
+            Api(client, folder, driver.now(), runner.meter), driver, common.home, network, page_port
+        )
+        process.enter_context(server.keeping_bookmark())
+        process.host.report("ready", **({"page": server.page_url()} if page else {}))
+        process.show = ignore
+        show = emit_event if common.json else _log
+        client.listeners.append(lambda event, _: show(to_json(event), driver.now()))
+        process.run(client, on_signal=stop, answer=server.answer)
 
 
 def _log(event: Event, now: float) -> None:

@@ -11,9 +11,9 @@ import click
 from lanternfish import system
 from lanternfish.cli.options import LINK, Common, common
 from lanternfish.cli.output import emit, remark, result
+from lanternfish.daemon.remote import ABSENT, Remote
 from lanternfish.runtime import Home, Refused, ask
 from lanternfish.runtime.control_socket import daemon_socket
-from lanternfish.session.remote import ABSENT, Remote
 
 LOG = "daemon.log"  # of its latest start
 PATIENCE = 120  # for the daemon to start or stop; a virus scanner may first read every library

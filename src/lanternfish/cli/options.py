@@ -20,7 +20,7 @@ from lanternfish.cli.output import remark
 from lanternfish.directory import Network, parse_address
 from lanternfish.directory.versions import Release
 from lanternfish.runtime import Home, Refused, units
-from lanternfish.session.network_file import NETWORK_FILE, read_network
+from lanternfish.runtime.network_file import NETWORK_FILE, read_network
 
 if TYPE_CHECKING:
     from lanternfish.manifest import ShareUri

@@ -3,7 +3,7 @@
 import os
 import time
 from collections.abc import Sequence
-from dataclasses import asdict
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -12,16 +12,15 @@ from click.core import ParameterSource
 
 from lanternfish.cli.options import DURATION, Common, common, limits
 from lanternfish.cli.output import Narrator, describe_part, describe_size, emit, emit_event, remark, result
-from lanternfish.cli.session import daemon_of, perform
+from lanternfish.cli.work import daemon_of, perform_here
+from lanternfish.daemon.remote import Remote
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 from lanternfish.runtime.units import show_duration
-from lanternfish.session.remote import Remote
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
-    from lanternfish.client.errands import FetchCopies
-    from lanternfish.session.inspector import Terms
+    from lanternfish.library.requests import VerifyOptions
 
 NAMES_SHOWN = 10  # the log has them all
 MAX_SLEEP = 60  # a sleep does not count the time for which the machine is suspended
@@ -60,20 +59,29 @@ def verify(
 
     Each PATH is a download or something that you share. Every byte is read, and the result is logged.
     """
-    from lanternfish.session.inspector import Terms, open_log
+    from msgspec.structs import asdict
+
+    from lanternfish.client.tasks.verify import open_log
+    from lanternfish.library.requests import Verify, VerifyOptions
 
     if accept and every:
         raise click.UsageError("--accept is for one occasion, and cannot be used with --every")
     insist = click.get_current_context().get_parameter_source("repair") is ParameterSource.COMMANDLINE
-    terms = Terms(repair, insist, accept, patience, os.path.abspath(log) if log else None)
+    options = VerifyOptions(
+        repair=repair,
+        insist=insist,
+        accept=accept,
+        patience=patience,
+        log=os.path.abspath(log) if log else None,
+    )
     places = [os.path.abspath(path) for path in paths]
     if unschedule:
-        Remote(common.home).call("verify", paths=places, every=0)
+        Remote(common.home).send(Verify(paths=places, every=0))
         return
     common.home.stamp()
-    record, checker = open_log(common.home, terms), _Checker(common, terms, limits)
+    record, checker = open_log(common.home, options), _Checker(common, options, limits)
     if every and checker.daemon:
-        checker.daemon.call("verify", paths=places, every=every, **asdict(terms))
+        checker.daemon.send(Verify(paths=places, every=every, **asdict(options)))
         if common.json:
             emit({"event": "scheduled", "paths": places, "every_s": every})
         else:
@@ -87,16 +95,16 @@ def verify(
 class _Checker:
     """Has the daemon make each check if there is one, and shows how it goes."""
 
-    def __init__(self, common: Common, terms: "Terms", limits: "Limits") -> None:
+    def __init__(self, common: Common, options: "VerifyOptions", limits: "Limits") -> None:
         self.daemon = daemon_of(common)
         self._common = common
-        self._terms = terms
+        self._options = options
         self._limits = limits
         self._narrate = emit_event if common.json else Narrator()
         self._passed = False
 
     def watch(self, paths: Sequence[str], every: float, checked: dict[str, str]) -> None:
-        from lanternfish.session.inspector import due_at
+        from lanternfish.client.tasks.verify import due_at
 
         due = {path: due_at(checked.get(path), every, time.time()) for path in paths}
         while True:
@@ -111,28 +119,47 @@ class _Checker:
 
     def inspect(self, path: str) -> bool:
         """Whether it is sound in the end."""
+        from msgspec.structs import asdict
+
         from lanternfish.client.events import to_json
-        from lanternfish.session.inspector import Inspector
+        from lanternfish.library.requests import Inspect
 
         self._passed = False
         if self.daemon:
-            for event in map(to_json, self.daemon.inspect(path, asdict(self._terms))):
-                self._tell(event["entry"]) if event["event"] == "fixity" else self._show(event, 0)
+            for event in self.daemon.run(Inspect(path, **asdict(self._options))):
+                self._show(to_json(event), 0)
         else:
-            Inspector(self._common.home, self._terms, self._tell, self._fetch).inspect(Path(path))
+            self._inspect_here(Path(path))
         return self._passed
 
-    def _fetch(self, request: "FetchCopies") -> None:
-        if not perform(self._common, "verify", [request], self._limits, self._show):
-            raise click.Abort
+    def _inspect_here(self, path: Path) -> None:
+        """Starts a node only if there is something to repair, so a check needs no network."""
+        from lanternfish.client.tasks.verify import FAULTS, Inspection, repair
+        from lanternfish.library.library import Library
+
+        inspection = Inspection(Library(self._common.home), path, self._options)
+        try:
+            self._tell(inspection.check())
+            errand = partial(repair, inspection)
+            if inspection.to_repair and not perform_here(
+                self._common, "verify", self._limits, self._show, errand=errand
+            ):
+                raise click.Abort
+            entry = inspection.conclude()
+        except FAULTS as error:
+            entry = inspection.fail(error)
+        if entry:
+            self._tell(entry)
 
     def _show(self, event: Event, now: float) -> None:
+        if event["event"] == "fixity":
+            self._tell(event["entry"])
         # How the copy on the side ends is our own business.
-        if event["event"] == "waiting" or (self._common.json and event["event"] not in ("saved", "failed")):
+        elif event["event"] == "waiting" or (self._common.json and event["event"] not in ("saved", "failed")):
             self._narrate(event, now)
 
     def _tell(self, entry: dict[str, Any]) -> None:
-        from lanternfish.session.inspector import has_passed
+        from lanternfish.client.tasks.verify import has_passed
 
         self._passed = has_passed(entry)
         if self._common.json:

@@ -13,7 +13,7 @@ from lanternfish.cli.output import Narrator, emit_event
 from lanternfish.host import Event, Node, ignore
 from lanternfish.runtime import ControlServer, Driver, Refused, Udp
 from lanternfish.runtime.control_socket import Answerer
-from lanternfish.session.network_file import reaches_by_ipv4
+from lanternfish.runtime.network_file import reaches_by_ipv4
 from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)

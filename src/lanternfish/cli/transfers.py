@@ -3,6 +3,8 @@
 import contextlib
 import os
 from collections.abc import Iterator
+from dataclasses import asdict
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -10,12 +12,12 @@ import click
 
 from lanternfish.cli.options import LINK, SECONDS, Common, common, limits, rules
 from lanternfish.cli.output import Narrator, emit, emit_event, remark, result
-from lanternfish.cli.session import Show, daemon_of, perform, perform_here
+from lanternfish.cli.work import Show, daemon_of, perform, perform_errand, perform_here
+from lanternfish.daemon.remote import Remote
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.units import show_size
-from lanternfish.session.remote import Remote
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
@@ -61,17 +63,16 @@ def get(
 
     Give - as the LINK to read it from stdin, where other users of this machine cannot see it.
     """
-    from lanternfish.client.transfers import ResumeData
+    from lanternfish.library.requests import Get
 
-    resume_data = ResumeData("get", os.path.abspath(to), str(link), seed=seed, circuits=circuits)
-    resume_data.files, resume_data.only = [] if only else None, [*only]
-    resume_data.replace = Path(replace).name if replace else _only_download_in(Path(to)) if update else None
+    replace = Path(replace).name if replace else _only_download_in(Path(to)) if update else None
+    request = Get(str(link), os.path.abspath(to), only=[*only], seed=seed, circuits=circuits, replace=replace)
     if detach:
-        added = (daemon_of(common) or Remote(common.home)).add(resume_data)
+        added = (daemon_of(common) or Remote(common.home)).send(request)
         emit({"event": "added"} | added) if common.json else result(added["id"])
         return
     with _progress(common) as show:
-        if not perform(common, "get", [resume_data], limits, show):
+        if not perform(common, "get", [request], limits, show):
             raise Refused("Stopped before the end. Run the same command again to resume.")
 
 
@@ -86,11 +87,13 @@ def share(common: Common, paths: tuple[str, ...], public: bool, rules: "Rules", 
 
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
     """
-    from lanternfish.client.transfers import ResumeData
-    from lanternfish.session.local import rules_by_path
+    from lanternfish.library.library import Library
+    from lanternfish.library.requests import Share
 
-    each = rules_by_path([*map(os.path.abspath, paths)], rules, common.home, Path.cwd())
-    wanted = [ResumeData("share", path, public=public, rules=its_rules) for path, its_rules in each.items()]
+    each = Library(common.home).resolve([*map(os.path.abspath, paths)], rules, Path.cwd())
+    wanted = [
+        Share(path, public, exclude_as_is=True, **asdict(its_rules)) for path, its_rules in each.items()
+    ]
     perform(common, "share", wanted, limits, emit_event if common.json else Narrator())
 
 
@@ -100,7 +103,7 @@ def share(common: Common, paths: tuple[str, ...], public: bool, rules: "Rules", 
 @limits
 def files(common: Common, link: "ShareUri", limits: "Limits") -> None:
     """List a collection's files without fetching them."""
-    from lanternfish.client.errands import ListFiles
+    from lanternfish.library.requests import ListFiles
 
     narrate = emit_event if common.json else Narrator()
 
@@ -116,7 +119,7 @@ def files(common: Common, link: "ShareUri", limits: "Limits") -> None:
         if not common.json:
             remark(f"{show_size(sum(size for _, size in event['files'])):>9}  in all, in {event['name']}")
 
-    if not perform(common, "files", [ListFiles(str(link))], limits, show):
+    if not perform_errand(common, "files", ListFiles(str(link)), limits, show):
         raise Refused("Stopped before the list of files arrived.")
 
 
@@ -127,12 +130,11 @@ def files(common: Common, link: "ShareUri", limits: "Limits") -> None:
 def ping(common: Common, link: "ShareUri", interval: float) -> None:
     """Time single cells to a seeder and back."""
     from lanternfish.client.client import Limits
-    from lanternfish.client.errands import Ping
+    from lanternfish.client.tasks import errands
 
     # Never the daemon's client, where the probes would queue behind its transfers and time those instead.
-    perform_here(
-        common, "ping", [Ping(str(link), interval)], Limits(), emit_event if common.json else Narrator()
-    )
+    show = emit_event if common.json else Narrator()
+    perform_here(common, "ping", Limits(), show, errand=partial(errands.ping, link, interval))
 
 
 def _only_download_in(folder: Path) -> str | None:

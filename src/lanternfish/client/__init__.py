@@ -1,5 +1,5 @@
 """Everything that a user's node does, behind one `Client` that has no sockets, clocks or threads.
 
-A `task` is one piece of work. `transfers` and `catalogues` are the tasks that a daemon keeps across restarts,
-and `errands` are those that last only while somebody waits for them. All that they say is in `events`.
+`client` compares what is running with the choices that `library` has committed, and starts and stops `tasks`
+and `seeds` until the two match. All that they say is in `events`.
 """

@@ -1,48 +1,66 @@
-"""A user's tasks, which of them should be running, and who hears of them.
+"""Makes what is running match what has been committed, and passes on what it says.
+
+No request starts or stops anything itself. It is committed by the library, and `reconcile` then compares the
+choices with the tasks and seeds. A restart takes the same path, so it cannot behave differently.
 
 Whoever drives the node passes its reports to `hear`, and gets typed events through `listeners`.
 """
 
+import contextlib
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
+from functools import partial
+from typing import Any, TypeVar
 
 from lanternfish.client.download_queue import MAX_AT_ONCE, MAX_CHECKS_AT_ONCE, DownloadQueue
-from lanternfish.client.errands import Errand, Request
-from lanternfish.client.events import Event, Saved, Waiting, from_json
-from lanternfish.client.storage import MIXED_SHARES, Storage
-from lanternfish.client.task import Task, new_id
-from lanternfish.client.transfers import Get, ResumeData, Share, Transfer
+from lanternfish.client.events import Event, Failed, Waiting, from_json
+from lanternfish.client.seeds import Seeds
+from lanternfish.client.task import Errand, Task, TransferTask
+from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.directory import Network, Side
 from lanternfish.host import Event as Report
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, Semaphore, Signal, ignore
+from lanternfish.library import requests
+from lanternfish.library.choices import Choices, Transfer
+from lanternfish.library.library import NO_SUCH_TRANSFER, Library, new_id
+from lanternfish.library.roles import Role
+from lanternfish.library.validation import share_link
+from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
+from lanternfish.swarm.download import store_queue
+
+T = TypeVar("T")
 
 # A disk may be plugged in again, or a folder cleared, with nobody there to say `resume`.
 RETRY_AFTER = 120
 REVIEW_INTERVAL = 10
+POLL_INTERVAL = 1  # for exclusions that another command in the home has committed
 
-# `changed` looks at every transfer, so for each hundred of them, news is gathered for this long first.
+# `reconcile` looks at every transfer, so for each hundred of them, news is gathered for this long first.
 GATHERING_TIME = 0.005
 
-Listener = Callable[[Event, list[Task], float], object]  # the tasks are those whose news it is, if any
+Listener = Callable[[Event, Sequence[Task]], object]  # the tasks are those whose news it is, if any
 
 
 @dataclass(frozen=True, slots=True)
 class Limits:
+    """The most traffic that a node may cause. None is no limit."""
+
     upload: float | None = None  # bytes a second
     download: float | None = None
     monthly: int | None = None  # bytes, in both directions together
 
 
 class Client:
+    """A user's node, with its tasks. It belongs to the loop, and no other thread may call it."""
+
     def __init__(
         self,
         host: Host,
         network: Network,
-        storage: Storage,
+        library: Library,
         limits: Limits,
         now: float,
         *,
@@ -50,234 +68,275 @@ class Client:
     ) -> None:
         """For `stand_by` seconds after a download has been running, circuits are kept ready for the next."""
         self.host = host
-        self.storage = storage
+        self.library = library
         self.limits = limits
         self.user = UserNode(host, network, now)
         self.user.limit(limits.upload, limits.download)
         self.receive = self.user.receive
-        self.transfers: dict[str, Transfer] = {}  # by id, oldest first
+        self.choices = Choices()  # those that the tasks and seeds were last made to match
+        self.transfers: dict[str, TransferTask] = {}  # by id, oldest first
         self.errands: dict[str, Errand] = {}
+        self.seeds = Seeds(self)
         self.listeners: list[Listener] = []
-        self.on_change: Callable[[float], object] = ignore  # tasks or their resume data may have changed
+        self.news = Signal(host)  # notified of every event, and whenever any task may have changed
+        self.checking = Semaphore(host, 1)  # held for a fixity check, since a disk reads fastest in order
+        self.repairing: str | None = None  # the link whose files a repair is exchanging
         self._stand_by = stand_by
-        self._downloading = False
         self._stand_by_until = -math.inf
+        self._downloading = False
         self._closed = False
-        self._repairing: str | None = None
-        self._outgoing: set[Task] = set()  # damaged downloads that are about to be replaced
         self._suspension: Waiting | None = None
         self._suspended_at = now
-        self._held: dict[Task, str] = {}  # those that are paused or queued, with which of the two
-        self._queue = DownloadQueue(Get.is_stuck)
-        self._checks = DownloadQueue(Get.is_stuck, MAX_CHECKS_AT_ONCE)
+        self._holds: dict[Task, str] = {}  # those that are held back, each with the stage of its wait
+        self._queue = DownloadQueue(DownloadTask.is_stuck)
+        self._rechecks = DownloadQueue(DownloadTask.is_stuck, MAX_CHECKS_AT_ONCE)
         self._timer = host.timer(self._review, now)
+        self._adopt(now)
+        host.spawn(self._watch_other_commands())
 
-    def restore(self, transfers: Iterable[ResumeData]) -> None:
-        for resume_data in transfers:
-            self._admit(resume_data)
+    # Requests.
 
-    def add(self, resume_data: ResumeData, now: float) -> Transfer:
-        """Adds a transfer.
+    async def add(self, request: requests.TransferRequest) -> TransferTask:
+        queue = "validating"
+        if isinstance(request, requests.Get):  # one that was just removed lets go of its folder on this queue
+            queue = store_queue(ShareUri.parse(share_link(request.link)))
+        [id] = await self.host.job(queue, partial(self.library.add, request))
+        return self._try_again(id)
 
-        Asking again for one that exists resumes it, and widens it if more is asked for.
-        """
-        old = self._same_as(resume_data)
-        for other in self.transfers.values():
-            if {resume_data.visibility, other.resume_data.visibility} == {"public", "hidden"}:
-                raise Refused(MIXED_SHARES.format(other.resume_data.visibility))
-        if old is None:
-            old = self._admit(resume_data)
-        elif resume_data.kind == "publish":
-            old.stop(now)
-            last = old.resume_data
-            resume_data.signed = dict(zip(last.paths, last.links, strict=False)) or last.signed
-            resume_data.link, resume_data.name = last.link, resume_data.name or last.name
-            resume_data.id, old.resume_data = old.id, resume_data
-        elif (old.resume_data.kind, old.resume_data.path) != (resume_data.kind, resume_data.path):
-            raise Refused(f"That collection is already in {old.resume_data.path}. First: remove {old.id}")
-        elif resume_data.disk != old.resume_data.disk:
-            old.stop(now)
-            old.resume_data.disk = resume_data.disk
-        elif isinstance(old, Get) and (resume_data.files != [] or resume_data.only):
-            old.widen(resume_data, now)
-            old.insist(now)
-        elif isinstance(old, Share):
-            old.read_again(resume_data.rules, now)
-        excluding = {path for path in resume_data.offered if resume_data.rules_of(path).exclude}
-        for other in self.transfers.values():
-            if other is not old and excluding.intersection(other.resume_data.offered):
-                other.stop(now)  # it starts again at once, and then obeys the new exclusions
-        self.pause(old, False, now)
-        return old
+    async def change(self, request: requests.TransferChange) -> TransferTask:
+        if (task := self.transfers.get(request.id)) is None:
+            raise Refused(NO_SUCH_TRANSFER)
+        discards = isinstance(request, requests.Remove) and request.discard
+        if discards and self.repairing and task.writes(self.repairing):
+            raise Refused("It is being repaired. Discard it when that has ended.")
+        if isinstance(request, requests.Choose):
+            if not (isinstance(task, DownloadTask) and task.manifest):
+                raise Refused("Files can be chosen only in a download whose list of files has arrived.")
+            if request.files and max(request.files) >= len(task.manifest.files):
+                raise Refused("There is no file with that index. Choose from what `files` lists.")
+        resume_data = task.resume_data
+        await self.host.job("library", partial(self.library.change, request, task.places))
+        if not isinstance(request, requests.Remove):
+            return self._try_again(request.id)
+        self.reconcile(self.host.now)
+        if discards and isinstance(task, DownloadTask) and not resume_data.saved:
+            await task.discard()
+        return task
 
-    def begin(self, request: Request, now: float) -> Errand:
-        """Begins an errand, which is kept until it is removed, even once it has ended."""
-        errand = Errand.of(request, self, self._unused(new_id()))
+    def begin(self, work: Callable[[Errand], Awaitable[object]], side: Side | None = Side.DOWNLOAD) -> Errand:
+        """Begins an errand, which is kept until `end` is called, even once it has finished."""
+        errand = Errand(self, new_id(self.errands.keys() | self.transfers.keys()), work, side)
         self.errands[errand.id] = errand
-        self.changed(now)
+        self._timer.set_by(0)
         return errand
 
-    def pause(self, transfer: Transfer, paused: bool, now: float) -> None:
-        if isinstance(transfer, Get) and transfer.running and not paused:
-            transfer.insist(now)
-        transfer.resume_data.paused, transfer.error = paused, None
-        self.changed(now)
+    def end(self, errand: Errand, now: float) -> None:
+        errand.abandoned = True
+        if errand.running and errand.ends_by_itself:
+            if errand.side:
+                errand.interrupt("not repaired, since it was stopped")
+        else:
+            self.errands.pop(errand.id, None)
+            errand.stop(now)
+        self._timer.set_by(now)
 
-    def remove(self, task: Task, now: float, *, withdraw: bool = True) -> None:
-        """With `withdraw`, a share's links are ended for good, unless another transfer gives them out."""
-        task.stop(now)
-        if isinstance(task, Share) and withdraw:
-            others = [one.resume_data for one in self.transfers.values() if one is not task]
-            task.withdraw([path for other in others for path in (*other.offered, *other.signed)])
-        del (self.errands if isinstance(task, Errand) else self.transfers)[task.id]
-        self.changed(now)
+    def _try_again(self, id: str) -> TransferTask:
+        if task := self.transfers.get(id):
+            task.failure = None
+        self.reconcile(self.host.now)
+        if id not in self.transfers:
+            raise Refused("Another request has removed it meanwhile.")
+        return self.transfers[id]
 
-    def task(self, id: str) -> Task | None:
-        return self.transfers.get(id) or self.errands.get(id)
+    # What tasks need of the home.
 
-    def with_link(self, uri: str) -> Transfer | None:
-        return next((one for one in self.transfers.values() if one.resume_data.link == uri), None)
+    async def commit(self, change: Callable[[], T], queue: str = "library") -> T:
+        """Runs one of the library's transactions, and returns once the node matches its result."""
+        result = await self.host.job(queue, change)
+        self.reconcile(self.host.now)
+        await self.host.checkpoint()  # that may have stopped the caller itself
+        return result
 
-    def suspend(self, reason: Waiting | None, now: float) -> None:
-        """Nothing runs until this is called with None. Errands, which somebody is waiting for, fail."""
-        self._suspension, self._suspended_at = reason, now
-        if reason:
-            self.host.report("waiting", stage=reason.stage, cause=reason.cause, retry_s=reason.retry_s)
-        self.changed(now)
+    async def save_resume_data(self) -> None:
+        """Call this before a figure is shown, so that no crash takes it back."""
+        if self.library.has_unsaved_resume_data:
+            with contextlib.suppress(OSError, Refused):  # a full home must not hide the transfers as well
+                await self.host.job("library", self.library.save_resume_data)
 
-    def yield_to_repair(self, link: str | None, now: float) -> None:
-        """Stops whatever would write to that collection, until this is called with None."""
-        self._repairing = link
-        for transfer in self.transfers.values():
-            transfer.under_repair = link is not None and transfer.writes(link)
-            if transfer.under_repair:
-                transfer.stop(now)  # even one that is not running may be open to be played
-        self.changed(now)
+    async def claim(self, *roles: Role) -> contextlib.ExitStack:
+        """Claims roles in the home, until the result is closed. Use it as `with await client.claim(...):`."""
+        stack = contextlib.ExitStack()
+        if roles:
+            release = await self.host.job(
+                "roles", partial(self.library.roles.claim, *roles), lambda undo: undo()
+            )
+            stack.callback(self.host.run, "roles", release, ignore, ignore)
+        return stack
 
-    def held_back(self, task: Task, now: float) -> Waiting | None:
-        """Why a task that has neither failed nor finished is not running."""
-        if task.running or task.error or task.finished:
-            return None
-        if task.paused:
-            return Waiting("paused", f"go on with `lanternfish resume {task.id}`", None, task.link)
-        if task.under_repair:
-            return Waiting("repair", "`verify` is repairing it", None, task.link)
-        if task in self._outgoing:
-            return Waiting("update", "a new edition is about to replace it", None, task.link)
-        if reason := self._suspension:
-            retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
-            return Waiting(reason.stage, reason.cause, retry_s)
-        checks = "other saved downloads are being checked first"
-        return Waiting(
-            "queue", checks if task.settled else f"{MAX_AT_ONCE} downloads are running", None, task.link
-        )
+    @contextlib.contextmanager
+    def keeping_away_from(self, link: str) -> Iterator[None]:
+        """Stops whatever would write to that collection, for as long as a repair takes."""
+        self.repairing = link
+        try:
+            for task in self.transfers.values():
+                if task.writes(link):
+                    task.stop(self.host.now)  # even one that is not running may be open to be played
+            self.reconcile(self.host.now)
+            yield
+        finally:
+            self.repairing = None
+            self.changed()
+
+    # Events.
+
+    def hear(self, report: Report, now: float) -> None:
+        self.host.now = now
+        event = from_json(report)
+        if "task" in report:
+            task = self.transfers.get(report["task"]) or self.errands.get(report["task"])
+            if task and isinstance(event, Failed):
+                task.interrupt(event.message)
+            elif task:
+                self.dispatch(event, [task])
+        elif link := report.get("link"):
+            tasks = [task for task in self.transfers.values() if task.concerns(event, link)]
+            if not self.seeds.hear(link) or tasks:  # what a seed says is otherwise for its task to tell
+                self.dispatch(event, tasks)
+        else:
+            self.dispatch(event, [])
+
+    def dispatch(self, event: Event, tasks: Sequence[Task]) -> None:
+        for task in tasks:
+            task.hear(event)
+        for listener in self.listeners:
+            listener(event, tasks)
+        self.news.notify()
 
     def recap(self, task: Task, now: float) -> list[Event]:
         """What somebody who begins to listen now has missed, in short."""
         wait = self.held_back(task, now)
         return task.recap() + ([wait] if wait else [])
 
-    def hear(self, report: Report, now: float) -> None:
-        event = from_json(report)
-        if "task" in report:
-            if (task := self.task(report["task"])) is None:
-                return
-            tasks = [task]
-        else:
-            link = report.get("link")
-            tasks = [one for one in self.transfers.values() if one.concerns(event, link)] if link else []
-        if isinstance(event, Saved):
-            self._retire_editions_before(event, [task for task in tasks if isinstance(task, Get)], now)
-        for task in tasks:
-            with task.contained(now):
-                task.hear(event, now)
-        for listener in self.listeners:
-            listener(event, tasks, now)
-
-    def changed(self, now: float) -> None:
-        """Starts the tasks that should be running, and stops the others."""
-        if self._closed:
-            return
-        tasks: list[Task] = [*self.transfers.values(), *self.errands.values()]
-        unfinished = [task for task in tasks if not (task.error or task.finished)]
-        if self._suspension:
-            for errand in [task for task in unfinished if isinstance(task, Errand)]:
-                errand.fail(f"Stopped, since {self._suspension.cause}", now)
-        ready = [task for task in unfinished if not (self._suspension or task.paused or task.under_repair)]
-        # An edition that waits to be mended keeps its lock, and would hold up its own update for ever.
-        updates = [task for task in ready if isinstance(task, Get) and task.resume_data.replace]
-        unsaved = {task for task in ready if not task.settled}.difference(updates)
-        self._outgoing = {task for task in unsaved if any(update.replaces(task) for update in updates)}
-        ready = [task for task in ready if task not in self._outgoing]
-        fetching = [task for task in ready if isinstance(task, Get) and task.needs_seeders]
-        checking = [task for task in ready if isinstance(task, Get) and task.needs_checking]
-        wanted = set(ready) - self._queue.must_wait(fetching, now) - self._checks.must_wait(checking, now)
-        for task in tasks:
-            if (task in wanted) != task.running:
-                with task.contained(now):
-                    (task.start if task in wanted else task.stop)(now)
-        self._explain_holds(unfinished, now)
-        self._choose_sides(tasks, bool(fetching), now)
-        self.on_change(now)
-
-    def advanced(self, now: float) -> None:
-        """Like `changed`, for news that nobody is waiting to have saved."""
-        if delay := len(self.transfers) // 100 * GATHERING_TIME:
-            self._timer.set_by(now + delay)
-        else:
-            self.changed(now)
-
     def status(self, now: float) -> dict[str, Any]:
         return self.user.status(now)
+
+    # The reconciler.
+
+    def suspend(self, reason: Waiting | None, now: float) -> None:
+        """Nothing uses the network until this is called with None. Errands that need it fail."""
+        self._suspension = reason
+        self._suspended_at = now
+        if reason:
+            self.host.report("waiting", stage=reason.stage, cause=reason.cause, retry_s=reason.retry_s)
+        self._timer.set_by(now)
+
+    def changed(self) -> None:
+        """Notes that a task has reached a new state, which may give another its turn."""
+        self._timer.set_by(self.host.now + len(self.transfers) // 100 * GATHERING_TIME)
+        self.news.notify()
+
+    def reconcile(self, now: float) -> None:
+        """Starts the tasks and seeds that should be running, and stops the others."""
+        if self._closed:
+            return
+        self.host.now = now
+        self._adopt(now)
+        self.seeds.match({} if self._suspension else self.choices.offers, now)
+        ready = [task for task in self.transfers.values() if not (task.failure or task.finished)]
+        ready = [task for task in ready if not self._hold_on(task, now)]
+        downloads = [task for task in ready if isinstance(task, DownloadTask)]
+        # An edition that waits to be mended keeps its lock, and would hold up its own update for ever.
+        updates = [task for task in downloads if task.request.replace]
+        unsaved = (task for task in downloads if not (task.settled or task.request.replace))
+        outgoing = {task for task in unsaved if any(update.replaces(task) for update in updates)}
+        downloads = [task for task in downloads if task not in outgoing]
+        fetching = [task for task in downloads if task.fetches]
+        queued = self._queue.must_wait(fetching, now)
+        queued |= self._rechecks.must_wait([task for task in downloads if task.needs_checking], now)
+        wanted: set[Task] = {task for task in ready if task not in outgoing and task not in queued}
+        self.errands = {id: one for id, one in self.errands.items() if one.running or not one.abandoned}
+        wanted |= {errand for errand in self.errands.values() if not (errand.failure or errand.finished)}
+        holds, self._holds = self._holds, dict.fromkeys(outgoing, "update") | dict.fromkeys(queued, "queue")
+        for task in *self.transfers.values(), *self.errands.values():
+            if task in wanted and not task.running:
+                task.start()
+            elif task.running and task not in wanted:
+                task.stop(now)
+            if self._suspension and isinstance(task, Errand) and task.side:
+                task.interrupt(f"Stopped, since {self._suspension.cause}")
+            if (wait := self.held_back(task, now)) and wait.link:
+                self._holds[task] = wait.stage
+                if holds.get(task) != wait.stage:
+                    task.report(wait)
+        self._choose_sides(bool(fetching), now)
+        self.news.notify()
+
+    def held_back(self, task: Task, now: float) -> Waiting | None:
+        """Why a transfer that has neither failed nor finished is not running."""
+        if task.running or task.failure or task.finished or not isinstance(task, TransferTask):
+            return None
+        if wait := self._hold_on(task, now):
+            return wait
+        if self._holds.get(task) == "update":
+            return Waiting("update", "a new edition is about to replace it", None, task.link)
+        checks = "other saved downloads are being checked first"
+        return Waiting(
+            "queue", checks if task.settled else f"{MAX_AT_ONCE} downloads are running", None, task.link
+        )
 
     def stop(self, now: float) -> None:
         self._closed = True
         self.user.stand_by(False, now)
+        self.seeds.match({}, now)
         for task in *self.transfers.values(), *self.errands.values():
             task.stop(now)
 
-    def _retire_editions_before(self, saved: Saved, savers: list[Get], now: float) -> None:
-        """Removes the edition that was there, and updates that were asked for earlier and would undo this."""
-        for saver in savers:
-            transfers = list(self.transfers.values())
-            overtaken = set(filter(saver.replaces, transfers[: transfers.index(saver)]))
-            for other in transfers:
-                if other in overtaken or (other.resume_data.saved == saved.path and other.link != saved.link):
-                    self.remove(other, now)
+    def _adopt(self, now: float) -> None:
+        """Makes one task for each transfer in the latest choices."""
+        before, self.choices = self.choices, self.library.database.choices
+        if before.transfers == self.choices.transfers:
+            return
+        for id in [id for id in self.transfers if id not in self.choices.transfers]:
+            self.transfers.pop(id).stop(now)
+            self.library.resume_data.pop(id, None)
+        for id, transfer in self.choices.transfers.items():
+            if (task := self.transfers.get(id)) is None:
+                if id in self.choices.resume_data:
+                    self.library.resume_data.setdefault(id, self.choices.resume_data[id])
+                self.transfers[id] = self._new_task(id, transfer)
+            elif task.transfer is not transfer:
+                if task.transfer.round != transfer.round:
+                    task.stop(now)
+                    task.failure = None
+                task.transfer = transfer
+                task.news.notify()
 
-    def _admit(self, resume_data: ResumeData) -> Transfer:
-        kind: Callable[[Client, ResumeData], Transfer] = Get if resume_data.kind == "get" else Share
-        if resume_data.kind in ("publish", "mirror"):
-            from lanternfish.client import catalogues  # not above, where every download would wait for it
+    def _new_task(self, id: str, transfer: Transfer) -> TransferTask:
+        if isinstance(transfer.request, requests.Get):
+            return DownloadTask(self, id, transfer)
+        # These are not imported above, where every download would wait for them.
+        if isinstance(transfer.request, requests.Share):
+            from lanternfish.client.tasks.share import ShareTask
 
-            kind = catalogues.Publication if resume_data.kind == "publish" else catalogues.Mirror
-        resume_data.id = self._unused(resume_data.id)
-        self.transfers[resume_data.id] = transfer = kind(self, resume_data)
-        transfer.under_repair = self._repairing is not None and transfer.writes(self._repairing)
-        return transfer
+            return ShareTask(self, id, transfer)
+        from lanternfish.client.tasks.mirror import MirrorTask
+        from lanternfish.client.tasks.publish import PublishTask
 
-    def _unused(self, id: str) -> str:
-        while self.task(id):
-            id = new_id()
-        return id
-
-    def _same_as(self, asked: ResumeData) -> Transfer | None:
-        if asked.link:
-            return self.with_link(asked.link)
-        alike = (one for one in self.transfers.values() if one.resume_data.kind == asked.kind)
-        return next(
-            (one for one in alike if asked.kind == "publish" or one.resume_data.path == asked.path), None
+        return (PublishTask if isinstance(transfer.request, requests.Publish) else MirrorTask)(
+            self, id, transfer
         )
 
-    def _explain_holds(self, tasks: list[Task], now: float) -> None:
-        before, self._held = self._held, {}
-        for task in tasks:
-            if (wait := self.held_back(task, now)) and (task.paused or not self._suspension):
-                self._held[task] = wait.stage
-                if before.get(task) != wait.stage:
-                    task.report(wait)
+    def _hold_on(self, task: TransferTask, now: float) -> Waiting | None:
+        if task.transfer.paused:
+            return Waiting("paused", f"go on with `lanternfish resume {task.id}`", None, task.link)
+        if self.repairing and task.writes(self.repairing):
+            return Waiting("repair", "`verify` is repairing it", None, task.link)
+        if reason := self._suspension:
+            retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
+            return Waiting(reason.stage, reason.cause, retry_s)
+        return None
 
-    def _choose_sides(self, tasks: list[Task], downloading: bool, now: float) -> None:
+    def _choose_sides(self, downloading: bool, now: float) -> None:
         """Chooses the sides to keep links to.
 
         A guard can time its users' links, so a user that only seeds must have none to a download-side guard.
@@ -287,14 +346,26 @@ class Client:
         self._downloading = downloading
         standing_by = now < self._stand_by_until and not self._suspension
         self.user.stand_by(standing_by, now)
-        seeds = any(one.resume_data.visibility for one in self.transfers.values())
+        seeds = any(requests.visibility_of(transfer.request) for transfer in self.choices.transfers.values())
+        tasks = *self.transfers.values(), *self.errands.values()
         fetches = standing_by or any(task.running and task.fetches for task in tasks)
         # An idle node still needs some guards, or it would fetch each consensus from an authority.
         self.user.use_sides([Side.DOWNLOAD] * (fetches or not seeds) + [Side.SEED] * seeds, now)
 
     def _review(self, now: float) -> None:
         self._timer.set(now + REVIEW_INTERVAL)
-        for transfer in self.transfers.values():
-            if transfer.error and now >= transfer.failed_at + RETRY_AFTER and not transfer.paused:
-                transfer.error = None
-        self.changed(now)
+        for task in self.transfers.values():
+            if task.failure and now >= task.failed_at + RETRY_AFTER and not task.transfer.paused:
+                task.failure = None
+        self.reconcile(now)
+        if self.library.has_unsaved_resume_data:
+            self.host.run("library", self.library.save_resume_data, ignore, ignore)
+
+    async def _watch_other_commands(self) -> None:
+        while not self._closed:
+            await self.host.sleep(POLL_INTERVAL)
+            if any(transfer.roots for transfer in self.choices.transfers.values()):
+                with contextlib.suppress(OSError, Refused):  # the choices that were read last still hold
+                    await self.host.job("library", self.library.database.read)
+                if self.library.database.choices is not self.choices:
+                    self.reconcile(self.host.now)

@@ -20,6 +20,10 @@ class Waiting(_Event, tag="waiting", frozen=True):
     retry_s: float | None
     link: str | None = None  # None if it holds up the whole node
 
+    def described(self) -> dict[str, Any]:
+        """The wait as a summary shows it."""
+        return {"stage": self.stage, "cause": self.cause, "retry_s": self.retry_s}
+
 
 class Failed(_Event, tag="failed", frozen=True):
     link: str | None
@@ -128,6 +132,10 @@ class Kept(_Event, tag="kept", frozen=True):
     message: str
 
 
+class Fixity(_Event, tag="fixity", frozen=True):
+    entry: dict[str, Any]  # as it was added to the log
+
+
 class Notice(_Event, frozen=True):
     """News of the node or the network, such as a cheating authority, that a client merely passes on."""
 
@@ -155,6 +163,7 @@ Event = (
     | Holdings
     | Released
     | Kept
+    | Fixity
     | Notice
 )
 

@@ -1,60 +1,70 @@
-"""One piece of a client's work, which can be started and stopped at any moment, and fails by itself.
-
-Everything here runs on the loop, except what is handed to `_run`. The result of a job is ignored unless it
-belongs to the current attempt.
-"""
+"""One piece of a client's work: a coroutine that can be stopped at any moment, and that fails by itself."""
 
 import contextlib
-import os
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
-from typing import TYPE_CHECKING, ClassVar, Protocol, TypeVar
+from collections.abc import Awaitable, Callable, Collection, Iterator
+from typing import TYPE_CHECKING, Any, TypeVar
 
-from lanternfish.client.events import Event, Failed, Waiting, to_json
-from lanternfish.client.storage import Role, Storage
-from lanternfish.host import ignore
-from lanternfish.node.user import UserNode
+from msgspec.structs import replace
+
+from lanternfish import host
+from lanternfish.client.events import Event, Failed, Waiting
+from lanternfish.directory import Side
+from lanternfish.library.choices import ResumeData, Transfer
+from lanternfish.manifest import Manifest
 from lanternfish.runtime.errors import Refused, excuse, explain
 from lanternfish.store import StoreError
 
 if TYPE_CHECKING:
-    from lanternfish.client.transfers import Transfer
-
-T = TypeVar("T")
+    from lanternfish.client.client import Client
 
 
-def new_id() -> str:
-    """Short enough to type, and so not certain to be unique."""
-    return os.urandom(3).hex()
+C = TypeVar("C", bound=host.Closable)
 
 
-class Owner(Protocol):
-    user: UserNode
-    storage: Storage
+@contextlib.contextmanager
+def closing(node_host: host.Host, thing: C) -> Iterator[C]:
+    try:
+        yield thing
+    finally:
+        thing.close(node_host.now)
 
-    def changed(self, now: float) -> None: ...
 
-    def advanced(self, now: float) -> None: ...
-
-    def with_link(self, uri: str) -> "Transfer | None": ...
+def message_of(error: Exception) -> str:
+    if isinstance(error, OSError):
+        return explain(error)
+    return str(error) if isinstance(error, StoreError | Refused) else excuse(error)
 
 
 class Task(ABC):
-    outcome: ClassVar[type | None] = None  # the kind of event which says that it is settled
+    """Whatever goes wrong in `run` fails this task, and no other. Only the client starts and stops it."""
 
-    def __init__(self, owner: Owner, id: str) -> None:
+    def __init__(self, client: "Client", id: str) -> None:
         self.id = id
-        self.error: str | None = None
+        self.client = client
+        self.host = client.host
+        self.news = host.Signal(client.host)  # notified of its own events, and of changes to its choices
+        self.failure: str | None = None
         self.failed_at = 0.0
-        self.under_repair = False  # by `verify`, and then it keeps away from its files
-        self._owner = owner
-        self._host = owner.user.host
-        self._attempt: object | None = None
+        self._coroutine: host.Task | None = None
         self._latest: dict[type, Event] = {}
+
+    @abstractmethod
+    async def run(self) -> object: ...
 
     @property
     def running(self) -> bool:
-        return self._attempt is not None
+        return self._coroutine is not None
+
+    @property
+    def error(self) -> str | None:
+        """Why it is not doing its work."""
+        return self.failure
+
+    @property
+    def refusal(self) -> str | None:
+        """What to tell somebody who waits for its latest request, if that will not be carried out."""
+        return self.error
 
     @property
     @abstractmethod
@@ -62,50 +72,56 @@ class Task(ABC):
         """Whether there is nothing left to run for."""
 
     @property
+    def outcome(self) -> Event | None:
+        """The event that says that a transfer has done what was asked, once it has."""
+        return None
+
+    def is_outcome(self, event: Event) -> bool:
+        """Whether an event would pass for its outcome, and so may be streamed only once that is committed."""
+        return False
+
+    @property
     def settled(self) -> bool:
         """Whether it has done what was asked, though it may go on seeding."""
-        return self.finished
+        return self.finished or self.outcome is not None
 
     @property
-    def paused(self) -> bool:
-        return False
-
-    @property
-    def roles(self) -> list[Role]:
-        """What it claims of the home while it runs."""
-        return []
-
-    @property
+    @abstractmethod
     def fetches(self) -> bool:
         """Whether it needs download-side relays while it runs."""
-        return True
 
-    def start(self, now: float) -> None:
-        def claim() -> None:
-            for role in roles:
-                self._owner.storage.claim(self.id, role)
+    @property
+    def link(self) -> str | None:
+        return None
 
-        self._attempt, self.error = object(), None
+    def start(self) -> None:
         self._latest.clear()
-        if roles := self.roles:
-            self._run("roles", claim, lambda _, now: self._begin(now))
-        else:
-            self._begin(now)
+        self._coroutine = self.host.spawn(self.run(), self._on_end)
 
     def stop(self, now: float) -> None:
-        if self.running and self.roles:
-            self._host.run("roles", lambda: self._owner.storage.release(self.id), ignore, ignore)
-        self._attempt = None
+        coroutine, self._coroutine = self._coroutine, None
+        if coroutine:
+            coroutine.cancel(now)
 
-    def concerns(self, event: Event, link: str) -> bool:
-        """Whether this event is about it. Asked of events that name a link, and no task."""
-        return False
+    def interrupt(self, message: str) -> None:
+        """Raises Refused in the coroutine, at the place where it is waiting."""
+        if self._coroutine:
+            self._coroutine.interrupt(Refused(message))
 
-    def hear(self, event: Event, now: float) -> None:
+    def fail(self, message: str) -> None:
+        self.failure = message
+        self.failed_at = self.host.now
+        self.report(Failed(self.link, message))
+
+    def report(self, event: Event) -> None:
+        self.client.dispatch(event, [self])
+
+    def hear(self, event: Event) -> None:
         """Is told each of its own events, before anybody else."""
         self._latest.pop(Waiting, None)  # any news ends a wait
         self._latest.pop(type(event), None)
         self._latest[type(event)] = event
+        self.news.notify()
 
     def recap(self) -> list[Event]:
         """The last event of each kind since it started, for somebody who begins to listen late."""
@@ -116,44 +132,94 @@ class Task(ABC):
             and (self.error or not isinstance(event, Failed))
         ]
 
-    def report(self, event: Event) -> None:
-        """Reports an event among the node's own, so that all are heard in their true order."""
-        self._host.events.append(to_json(event) | {"task": self.id})
+    def _on_end(self, result: object, error: Exception | None) -> None:
+        self.stop(self.host.now)
+        if error:
+            self.fail(message_of(error))
+        self.client.changed()
 
-    def fail(self, message: str, now: float) -> None:
-        self.stop(now)
-        self.error, self.failed_at = message, now
-        self.report(Failed(self.link, message))
+
+class Errand(Task):
+    """Work that lasts only as long as somebody waits for it, and so is never written down."""
+
+    def __init__(
+        self, client: "Client", id: str, work: Callable[["Errand"], Awaitable[object]], side: Side | None
+    ) -> None:
+        super().__init__(client, id)
+        self.side = side  # whose relays it is using, if any
+        self.abandoned = False  # by whoever was waiting for it
+        self.ends_by_itself = False  # even then, since its result matters to others. It only stops fetching
+        self._work = work
+        self._done = False
+
+    async def run(self) -> None:
+        await self._work(self)
+        self._done = True
+
+    @property
+    def finished(self) -> bool:
+        return self._done
+
+    @property
+    def fetches(self) -> bool:
+        return self.side is Side.DOWNLOAD
+
+
+class TransferTask(Task):
+    """Carries out one committed transfer. It begins again whenever the transfer's round rises."""
+
+    def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
+        super().__init__(client, id)
+        self.transfer = transfer  # the client keeps this up to date
 
     @property
     def link(self) -> str | None:
-        return None
+        return self.client.choices.link_of(self.transfer)
 
-    @contextlib.contextmanager
-    def contained(self, now: float) -> Iterator[None]:
-        """Whatever goes wrong inside fails this task, and no other."""
-        try:
-            yield
-        except OSError as error:
-            self.fail(explain(error), now)
-        except Exception as error:
-            self.fail(str(error) if isinstance(error, StoreError | Refused) else excuse(error), now)
+    @property
+    def finished(self) -> bool:
+        return False
+
+    @property
+    def resume_data(self) -> ResumeData:
+        return self.client.library.resume_data.get(self.id) or ResumeData()
+
+    def note(self, **changes: Any) -> None:
+        self.client.library.resume_data[self.id] = replace(self.resume_data, **changes)
+
+    @property
+    @abstractmethod
+    def path(self) -> str:
+        """The folder that it saves in, or what it shares."""
+
+    @property
+    @abstractmethod
+    def places(self) -> list[str]:
+        """Where its whole collections lie, to be checked."""
+
+    @property
+    @abstractmethod
+    def seeded(self) -> Collection[str]:
+        """The links of the collections that it is there to serve, once it does."""
 
     @abstractmethod
-    def _begin(self, now: float) -> None:
-        """Starts the work, once the task has claimed its roles."""
+    def concerns(self, event: Event, link: str) -> bool:
+        """Whether one of the node's events, which names a link and no task, is about this one."""
 
-    def _run(self, queue: str, work: Callable[[], T], done: Callable[[T, float], object]) -> None:
-        attempt = self._attempt
+    @abstractmethod
+    def activity(self, now: float) -> dict[str, Any]:
+        """While running: the state, and whichever of rate, sent_bytes, waiting and circuits apply."""
 
-        def succeeded(result: T, now: float) -> None:
-            if attempt is self._attempt:
-                with self.contained(now):
-                    done(result, now)
+    def writes(self, link: str) -> bool:
+        return False
 
-        def failed(error: Exception, now: float) -> None:
-            if attempt is self._attempt:
-                with self.contained(now):
-                    raise error
+    @property
+    def manifest(self) -> Manifest | None:
+        return None
 
-        self._host.run(queue, work, succeeded, failed)
+    def held(self) -> Collection[int]:
+        return ()
+
+    async def parcel(self, coming: list[int]) -> bytes | None:
+        """Reads the first of these pieces for a player, or returns None if it has not arrived yet."""
+        return None

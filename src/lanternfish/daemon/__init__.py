@@ -1,1 +1,1 @@
-"""The daemon's API and its web page."""
+"""The daemon's API, the stub by which other processes call it, and its web page."""

@@ -6,10 +6,10 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.archive import bags
-from lanternfish.archive.sharing import rules_for
+from lanternfish.library.library import Library
+from lanternfish.library.validation import refusing
 from lanternfish.manifest import shown
-from lanternfish.runtime import Home, Refused, explain
-from lanternfish.session.local import rules_by_path
+from lanternfish.runtime import Refused, explain
 from lanternfish.store import LOCAL, Rules, StoreError
 from lanternfish.store.selection import Parts, is_hidden, select
 
@@ -49,25 +49,23 @@ def browse(folder: Path) -> dict[str, Any]:
     }
 
 
-def preview(path: Path, asked: Rules, home: Home) -> dict[str, Any]:
+def preview(library: Library, path: Path, asked: Rules) -> dict[str, Any]:
     """What sharing it would take and leave. No file is read, and nothing is changed."""
-    home.refuse_to_share(path)
-    trouble = None
+    library.home.refuse_to_share(path)
+    root, trouble = LOCAL.resolve(path), None
     try:
-        asked = rules_by_path([str(path)], asked, home)[str(path)]
+        asked = library.resolve([str(path)], asked)[str(path)]
     except Refused as refusal:
         trouble = str(refusal)
-    root = LOCAL.resolve(path)
-    try:
-        rules = rules_for(path, home.folder("hashes"), asked)
+    with refusing():
+        choices = library.database.read()
+        rules = choices.in_force(str(root), library.rules_for(choices, str(root), asked))
         selection = select(LOCAL, root, rules)
-    except (StoreError, OSError) as error:
-        raise Refused(explain(error) if isinstance(error, OSError) else str(error)) from None
     try:
         selection.require_usable(root, Rules(skip_bad_names=True))
         bags.require_whole(root, selection)
     except StoreError as error:
-        trouble = str(error)
+        trouble = trouble or str(error)
 
     def listed(paths: list[Parts]) -> dict[str, Any]:
         first = heapq.nsmallest(MAX_LISTED, paths)

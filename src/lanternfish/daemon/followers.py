@@ -1,90 +1,55 @@
-"""Streams a task's events to the commands that wait for it. Each has a thread of the control socket."""
+"""Collects a task's events for a command that waits for it."""
 
-import threading
-import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Sequence
 from typing import Any
 
-from lanternfish.client.errands import Errand
+from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Progress, to_json
-from lanternfish.client.task import Task
-from lanternfish.daemon.library import Library
-from lanternfish.runtime.errors import Refused
+from lanternfish.client.task import Errand, Task
 
 MAX_BACKLOG = 1024  # events for one follower that does not read; beyond it the oldest are dropped
 HEARTBEAT_INTERVAL = 1.0  # only writing shows that a follower has gone
-MIN_BATCH_INTERVAL = 0.1  # each batch costs a sync of the figures in it
 
 
-class _Follower:
-    def __init__(self, task: Task, recap: list[Event]) -> None:
-        self.task = task
-        self.backlog = deque(recap, MAX_BACKLOG)
-        self.bell = threading.Event()
+class Follower:
+    """One stream of the API. An errand ends with its stream."""
 
+    def __init__(self, client: Client, task: Task, now: float) -> None:
+        self._client = client
+        self._task = task
+        self._backlog = deque(client.recap(task, now), MAX_BACKLOG)
+        client.listeners.append(self._hear)
 
-class Followers:
-    def __init__(self, library: Library) -> None:
-        self._library = library
-        self._client = library.session.client
-        self._followers: list[_Follower] = []
-        self._client.listeners.append(self._hear)
-        library.watchers.append(self._on_change)
+    def close(self, now: float) -> None:
+        self._client.listeners.remove(self._hear)
+        if isinstance(self._task, Errand):
+            self._client.end(self._task, now)
 
-    def stream(self, find: Callable[[float], Task]) -> Iterator[dict[str, Any] | None]:
-        """Yields a task's events, off the loop, with None as a heartbeat. An errand ends with its stream."""
-        driver = self._library.session.driver
-        follower = driver.call(lambda now: self._join(find(now), now))
-        try:
-            while True:
-                events, error, over = self._library.tell(lambda now: self._take(follower, now))
-                yield from map(to_json, events)
-                if error:
-                    raise Refused(error)
-                if over:
-                    yield {"over": True}
-                    return
-                yield None
-                time.sleep(MIN_BATCH_INTERVAL)
-                while not follower.bell.wait(HEARTBEAT_INTERVAL):
-                    yield None
-        finally:
-            driver.post(lambda now: self._leave(follower, now))
+    async def next_lines(self) -> list[dict[str, Any]]:
+        """The next events, if any come before a heartbeat is due. The last line has `over` or `error`."""
+        await self._client.news.until(lambda: self._backlog or self._last_line(), HEARTBEAT_INTERVAL)
+        events, last_line, outcome = list(self._backlog), self._last_line(), self._task.outcome
+        self._backlog.clear()
+        if outcome and last_line == {
+            "over": True
+        }:  # scripts read the last event, and a seeding may have spoken
+            events = [*(event for event in events if event != outcome), outcome]
+        else:
+            events = [event for event in events if not self._task.is_outcome(event)]
+        await self._client.save_resume_data()
+        return [*map(to_json, events), *([last_line] if last_line else [])]
 
-    def _join(self, task: Task, now: float) -> _Follower:
-        self._followers.append(follower := _Follower(task, self._client.recap(task, now)))
-        return follower
+    def _last_line(self) -> dict[str, Any] | None:
+        task = self._task
+        if task.id not in self._client.errands and self._client.transfers.get(task.id) is not task:
+            return {"error": "It has been removed from the daemon."}
+        if task.refusal:
+            return {"error": task.refusal}
+        return {"over": True} if task.settled else None
 
-    def _leave(self, follower: _Follower, now: float) -> None:
-        self._followers.remove(follower)
-        if isinstance(follower.task, Errand):
-            self._client.remove(follower.task, now)
-
-    def _take(self, follower: _Follower, now: float) -> tuple[list[Event], str | None, bool]:
-        task = follower.task
-        if self._client.host.events and (task.settled or task.error):  # its final events may be among them
-            follower.bell.set()
-            return [], None, False
-        events = list(follower.backlog)
-        if task.settled:  # scripts read the last line, and a seeding may have spoken since
-            events.sort(key=lambda event: type(event) is task.outcome)
-        follower.backlog.clear()
-        follower.bell.clear()
-        if self._client.task(task.id) is not task:
-            return events, "It has been removed from the daemon.", False
-        return events, task.error, task.settled
-
-    def _hear(self, event: Event, tasks: list[Task], now: float) -> None:
-        for follower in self._followers:
-            if follower.task in tasks or not (tasks or getattr(event, "link", None)):
-                backlog = follower.backlog
-                if isinstance(event, Progress) and backlog and isinstance(backlog[-1], Progress):
-                    backlog.pop()
-                backlog.append(event)
-                follower.bell.set()
-
-    def _on_change(self, now: float) -> None:
-        for follower in self._followers:
-            if follower.task.settled or self._client.task(follower.task.id) is not follower.task:
-                follower.bell.set()
+    def _hear(self, event: Event, tasks: Sequence[Task]) -> None:
+        if self._task in tasks or not (tasks or getattr(event, "link", None)):
+            if isinstance(event, Progress) and self._backlog and isinstance(self._backlog[-1], Progress):
+                self._backlog.pop()
+            self._backlog.append(event)

@@ -1,17 +1,18 @@
 """How the API describes transfers. Work that grows with a collection's size is done off the loop."""
 
-import itertools
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Any
 
-from lanternfish.client.client import RETRY_AFTER
+from lanternfish.client.client import RETRY_AFTER, Client
 from lanternfish.client.events import Event, Notice, to_json
-from lanternfish.client.transfers import Get, Transfer
+from lanternfish.client.task import TransferTask
+from lanternfish.client.tasks.download import DownloadTask
+from lanternfish.client.tasks.publish import PublishTask
+from lanternfish.library.requests import Get
 from lanternfish.manifest import PIECE, Manifest
-from lanternfish.runtime.traffic_meter import DATAGRAM_BYTES
-from lanternfish.session.local import LocalSession
+from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.store import PieceSet
 
 HISTORY_SPAN = 120
@@ -75,14 +76,14 @@ class _Rates:
 
 
 class Views:
-    def __init__(self, session: LocalSession) -> None:
-        driver = session.driver
-        self._meter = session.meter
-        self._udp = driver.udp
-        self._client = session.client
+    """Describes the node and its transfers, and keeps the history of their rates."""
+
+    def __init__(self, client: Client, meter: TrafficMeter | None, now: float) -> None:
+        self._meter = meter
+        self._client = client
         self._rates: dict[str, _Rates] = {}  # by transfer
         self._up, self._down = _Rates(), _Rates()
-        self._timer = driver.host.timer(self._sample, driver.now() + 1)
+        self._timer = client.host.timer(self._sample, now + 1)
         self._warnings: deque[str] = deque(maxlen=MAX_WARNINGS)
         self._client.listeners.append(self._hear)
 
@@ -103,86 +104,86 @@ class Views:
             },
         }
 
-    def summary(self, transfer: Transfer, now: float) -> dict[str, Any]:
-        resume_data, activity = transfer.resume_data, self._activity(transfer, now)
-        rates = self._rates.get(resume_data.id, _Rates()) if transfer.running else _Rates()
-        under_way = activity["state"] == "downloading" and resume_data.verified_bytes
+    def summary(self, transfer: TransferTask, now: float) -> dict[str, Any]:
+        request, known, activity = (
+            transfer.transfer.request,
+            transfer.resume_data,
+            self._activity(transfer, now),
+        )
+        rates = self._rates.get(transfer.id, _Rates()) if transfer.running else _Rates()
+        under_way = activity["state"] == "downloading" and known.verified_bytes
         pace = rates.mean(SETTLING_TIME) if under_way and not activity.get("waiting") else 0
         if rates.mean(3) * COLLAPSE < pace:
             pace = 0
-        if isinstance(transfer, Get) and resume_data.saved and resume_data.files and not resume_data.part:
+        saved = known.saved if transfer.settled else None
+        if isinstance(transfer, DownloadTask) and saved and transfer.request.files and not known.part:
             transfer.look_inside(now)
         return {
-            **{name: getattr(resume_data, name) for name in ("id", "kind", "name", "link", "path", "saved")},
-            **{
-                name: getattr(resume_data, name)
-                for name in ("public", "seed", "verified_bytes", "total_bytes")
-            },
+            "id": transfer.id,
+            "kind": request.__struct_config__.tag,
+            "name": known.name,
+            "link": transfer.link,
+            "path": transfer.path,
+            "saved": saved,
+            "part": known.part if saved else None,
+            "public": not isinstance(request, Get) and request.public,
+            "seed": isinstance(request, Get) and request.seed,
+            "verified_bytes": known.verified_bytes,
+            "total_bytes": known.total_bytes,
             "state": activity["state"],
-            "part": resume_data.part if resume_data.saved else None,
             "rate": rates.mean(3),
-            "left_s": round(((resume_data.total_bytes or 0) - resume_data.verified_bytes) / pace)
-            if pace
-            else None,
+            "left_s": round(((known.total_bytes or 0) - known.verified_bytes) / pace) if pace else None,
             "waiting": activity.get("waiting"),
             "error": transfer.error,
-            "notice": resume_data.notice,
+            "notice": known.notice,
         }
 
-    def detail(self, transfer: Transfer, now: float) -> Callable[[], dict[str, Any]]:
-        """Returns a function that finishes the description, off the loop."""
-        contents, resume_data = self.contents(transfer, now), transfer.resume_data
-        fields = self.summary(transfer, now) | {
+    def details(self, transfer: TransferTask, contents: Contents | None, now: float) -> dict[str, Any]:
+        """What `show` adds to a summary, but for the map of pieces."""
+        collections = transfer.collections if isinstance(transfer, PublishTask) else []
+        return {
             "file_count": len(contents.manifest.files) if contents else None,
-            "collections": [
-                {"path": path, "link": link}
-                for path, link in itertools.zip_longest(resume_data.paths, resume_data.links)
-            ],
-            "history": list(self._rates.get(transfer.resume_data.id, _Rates()).history),
+            "collections": [{"path": path, "link": link} for path, link in collections],
+            "history": list(self._rates.get(transfer.id, _Rates()).history),
             "circuits": self._activity(transfer, now).get("circuits", []),
         }
-        return lambda: fields | {"pieces": map_pieces(contents)}
 
-    def contents(self, transfer: Transfer, now: float) -> Contents | None:
-        if isinstance(transfer, Get):
+    def contents(self, transfer: TransferTask, now: float) -> Contents | None:
+        files = None
+        if isinstance(transfer, DownloadTask):
             transfer.look_inside(now)
+            files = transfer.request.files
         if transfer.manifest is None:
             return None
-        files, held = transfer.resume_data.files, transfer.held()
+        held = transfer.held()
         if transfer.running and transfer.resume_data.verified_bytes and not held:
             return None  # its store is being opened, and until then its pieces would seem to have gone
         chosen = None if files is None else frozenset(files)
         return Contents(transfer.manifest, chosen, held.copy() if isinstance(held, PieceSet) else held)
 
-    def _activity(self, transfer: Transfer, now: float) -> dict[str, Any]:
+    def _activity(self, transfer: TransferTask, now: float) -> dict[str, Any]:
+        if error := transfer.error:
+            retry_s = max(1, round(transfer.failed_at + RETRY_AFTER - now)) if transfer.failure else None
+            return {"state": "failed", "waiting": {"stage": "failed", "cause": error, "retry_s": retry_s}}
         if transfer.running:
             return transfer.activity(now)
-        if transfer.error:
-            retry_s = max(1, round(transfer.failed_at + RETRY_AFTER - now))
-            return {
-                "state": "failed",
-                "waiting": {"stage": "failed", "cause": transfer.error, "retry_s": retry_s},
-            }
         if transfer.finished:
             return {"state": "saved"}
-        if transfer.resume_data.paused:
+        if transfer.transfer.paused:
             return {"state": "paused"}
         wait = self._client.held_back(transfer, now)
-        assert wait
-        return {
-            "state": "waiting",
-            "waiting": {"stage": wait.stage, "cause": wait.cause, "retry_s": wait.retry_s},
-        }
+        return {"state": "waiting", "waiting": wait and wait.described()}
 
-    def _hear(self, event: Event, _: object, now: float) -> None:
+    def _hear(self, event: Event, _: object) -> None:
         is_warning = isinstance(event, Notice) and event.report["event"] == "warning"
         if is_warning and (message := to_json(event)["message"]) not in self._warnings:
             self._warnings.append(message)
 
     def _sample(self, now: float) -> None:
         self._timer.set(now + 1)
-        self._up.count(self._udp.sent * DATAGRAM_BYTES)
-        self._down.count(self._udp.received * DATAGRAM_BYTES)
+        if self._meter:
+            self._up.count(self._meter.sent)
+            self._down.count(self._meter.received)
         self._rates = {id: self._rates.get(id) or _Rates() for id in self._client.transfers}
         for id, transfer in self._client.transfers.items():
             activity = transfer.activity(now) if transfer.running else {}

@@ -76,14 +76,6 @@ class UserNode:
         self._shares = [share for share in self._shares if not share.closed] + [seeding]
         return seeding
 
-    def share_quietly(self, source: Source, now: float, *, public: bool) -> Seeding | None:
-        """Seeds a folder's earlier share URI. It gives way to any other seeding of that URI, now or later."""
-        if (other := self._seedings.get((source.manifest.uri, 0))) and not other.closed:
-            return None
-        seeding = self.share(source, now, public=public)
-        seeding.quiet = True
-        return seeding
-
     def get(
         self,
         uri: ShareUri,
@@ -192,10 +184,8 @@ class UserNode:
         # A listener offers a collection only once. A second copy, such as a mirror's, is seeded under other
         # keys.
         uri, slot = source.manifest.uri, 0
-        while (other := self._seedings.get((uri, slot))) and not (other.closed or other.quiet):
+        while (other := self._seedings.get((uri, slot))) and not other.closed:
             slot += 1
-        if other:
-            other.close(now)
         if (public, slot) not in self._listeners:
             secret = self._seeder_secret(slot)
             circuits = self.circuits(Side.SEED)

@@ -7,16 +7,11 @@ import contextlib
 import errno
 import hashlib
 import os
-import sqlite3
-import time
 from pathlib import Path
 
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import LocalDisk, mount_point
-
-BUSY_TIMEOUT = 30
-BUSY_PAUSE = 0.01
 
 
 class WaryDisk(LocalDisk):
@@ -29,20 +24,6 @@ class WaryDisk(LocalDisk):
         if not self.stat(path) and (cause := missing_disk(self._home, path)):
             raise OSError(errno.ENODEV, cause)
         super().make_folder(path)
-
-    def connect(self, path: Path) -> sqlite3.Connection:
-        """Waits for other connections. If two create the file together, SQLite fails one at once."""
-        deadline = time.monotonic() + BUSY_TIMEOUT
-        while True:
-            try:
-                return super().connect(path)
-            except sqlite3.OperationalError as error:
-                if getattr(error, "sqlite_errorcode", 0) & 0xFF != sqlite3.SQLITE_BUSY:
-                    raise
-                if time.monotonic() > deadline:
-                    advice = "another command is still using this file. Try again when it has finished"
-                    raise OSError(errno.EBUSY, advice, str(path)) from error
-                time.sleep(BUSY_PAUSE)
 
 
 def remember_disk(home: Home, folder: Path) -> None:

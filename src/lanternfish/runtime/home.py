@@ -5,14 +5,13 @@ directory.key, relay.key    secrets, in hexadecimal
 settings.toml               optional; written by hand
 network.toml                a copy of the network file that was named last
 ROLE.db                     what a directory, relay or user remembers: lists, guards
-library.json                the daemon's downloads and shares
-progress.json               how far each unfinished download is
+library.db                  every choice: transfers, exclusions, links, editions, subscriptions, checks
+exclusions-lost             exists after damage to library.db that may have cost exclusions
 ROLE-usage.db               the traffic in each month
 disk-*                      one for each mount point that has been saved to, named by a hash of its path
 daemon.log                  what the daemon has said since `open` last started it
-hashes/                     hashes of shared files, and the links that they were given
+hashes/                     hashes of shared files, so that they need not be read again; it may be deleted
 fixity/, fixity.log         what each of one's own collections held at its first check, and the checks since
-catalogues.db               the catalogues followed, each with the newest edition ever seen, and those awaited
 catalogue.key, edition/     a publisher's signing key, and the edition that it shares
 catalogue-working.key       takes the place of catalogue.key, once that has been moved elsewhere
 NAME.damaged-N              a file that was found damaged, and set aside
@@ -29,7 +28,8 @@ from lanternfish.runtime.errors import Refused, explain
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, UNSTAMPED, read_stamp, write_stamp
 
-FORMAT = 1
+FORMAT = 2  # of a home that has library.db
+FORMAT_WITHOUT_LIBRARY = 1
 SECRET_BYTES = 32
 
 
@@ -59,11 +59,15 @@ class Home:
 
     def stamp(self) -> None:
         """Marks the home's format, to keep earlier releases out. Called once a command cannot be refused."""
-        outdated, self._stamped = self.check_format() < FORMAT, True
+        outdated, self._stamped = self.check_format() < FORMAT_WITHOUT_LIBRARY, True
         if outdated:
             # No release misreads this version for want of a stamp, so a full disk need not stop us.
             with contextlib.suppress(OSError):
-                self.write(STAMP_FILE, write_stamp(FORMAT).decode())
+                self.write(STAMP_FILE, write_stamp(FORMAT_WITHOUT_LIBRARY).decode())
+
+    def require_format(self) -> None:
+        """Marks the home as one that has library.db. Raises OSError if that cannot be done."""
+        self.write(STAMP_FILE, write_stamp(FORMAT).decode())
 
     def folder(self, name: str = "") -> Path:
         """The home itself or a folder in it, made if missing."""

@@ -48,6 +48,15 @@ class TrafficMeter:
     def used(self) -> int:
         return self._recorded + self._uncounted() * DATAGRAM_BYTES
 
+    @property
+    def sent(self) -> int:
+        """By this process, like `received`."""
+        return self._driver.udp.sent * DATAGRAM_BYTES
+
+    @property
+    def received(self) -> int:
+        return self._driver.udp.received * DATAGRAM_BYTES
+
     def renews_in(self, now: float) -> float:
         year, month = divmod(self._month + 1, 12)
         return calendar.timegm((year, month + 1, 1, 0, 0, 0)) - self._driver.host.unix_time(now)

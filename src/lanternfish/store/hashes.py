@@ -88,17 +88,13 @@ def load(disk: Disk, path: Path, kind: Any) -> Any:
 
 
 def save(disk: Disk, path: Path, record: object) -> None:
+    body = msgspec.msgpack.encode(record)
     # If the home's disk is full, we lose only the time to hash again at the next start.
     with contextlib.suppress(OSError):
-        write_record(disk, path, record)
-
-
-def write_record(disk: Disk, path: Path, record: object) -> None:
-    body = msgspec.msgpack.encode(record)
-    for folder in reversed(path.parents):
-        if not disk.stat(folder):
-            disk.make_folder(folder)
-            disk.sync(folder.parent)
-    disk.write(path, 0, hashlib.sha256(body).digest() + body, HASH + len(body))
-    disk.sync(path)
-    disk.sync(path.parent)
+        for folder in reversed(path.parents):
+            if not disk.stat(folder):
+                disk.make_folder(folder)
+                disk.sync(folder.parent)
+        disk.write(path, 0, hashlib.sha256(body).digest() + body, HASH + len(body))
+        disk.sync(path)
+        disk.sync(path.parent)

@@ -1,16 +1,13 @@
 """Which of a folder's files go into its collection. Every call blocks."""
 
-import os
 from collections.abc import Sequence
 from dataclasses import astuple, dataclass, field
 from fnmatch import fnmatchcase
 from pathlib import Path
 
-from lanternfish import system
 from lanternfish.manifest import shown
 from lanternfish.manifest.names import likeness, objection
-from lanternfish.store.disk import LOCAL, Disk, Kind, Stat, named
-from lanternfish.store.hashes import load, record_of, write_record
+from lanternfish.store.disk import Disk, Kind, Stat, named
 from lanternfish.store.source import STAGING, StoreError
 
 Parts = tuple[str, ...]
@@ -60,37 +57,6 @@ EVERYTHING = Rules(hidden=True)
 
 def is_hidden(parts: Parts) -> bool:
     return any(name.startswith((".", "~$")) or name.lower() in SYSTEM_NAMES for name in parts)
-
-
-def recall_rules(disk: Disk, cache: Path, root: Path) -> Rules | None:
-    """The owner's last choices, if any were made. Raises StoreError if their record is damaged."""
-    record = record_of(cache, root, ".rules")
-    rules: Rules | None = load(disk, record, Rules)
-    if rules is None and disk.stat(record):
-        raise StoreError(
-            f"the record of what is excluded from {shown(root)} is damaged, so nothing in it is shared."
-            " Share it again with every --exclude that it needs, or with --exclude '' for none"
-        )
-    return rules
-
-
-def remember_rules(cache: Path, root: Path, rules: Rules) -> None:
-    """Replaces the record durably and all at once. Raises StoreError if that is not possible."""
-    record = record_of(cache, root, ".rules")
-    if rules == load(LOCAL, record, Rules):
-        return
-    draft = record_of(cache, root, f".draft-{os.urandom(8).hex()}")
-    try:
-        write_record(LOCAL, draft, rules)
-        system.replace(draft, record)
-        LOCAL.sync(cache)
-    except OSError as error:
-        raise StoreError(
-            f"what is excluded from {shown(root)} cannot be recorded in {cache.parent}: {error.strerror}."
-            " Make room there, and try again"
-        ) from None
-    finally:
-        draft.unlink(missing_ok=True)
 
 
 @dataclass(slots=True)

@@ -10,7 +10,7 @@ from lanternfish import system
 from lanternfish.manifest import PIECE, BadManifest, File, Manifest, Tree, shown
 from lanternfish.store.disk import LOCAL, Disk, Kind, below
 from lanternfish.store.hashes import Hashed, Hashes, hash_files
-from lanternfish.store.selection import EVERYTHING, Rules, Selection, recall_rules, select
+from lanternfish.store.selection import EVERYTHING, Rules, Selection, select
 from lanternfish.store.source import DAMAGE, Damaged, StoreError, hash_pieces, read_parcel, require
 
 
@@ -53,10 +53,10 @@ class SharedPath:
         """Hashes each file, unless the folder `cache` knows it.
 
         A file that was edited makes a new collection, while one that has rotted is found to be damaged.
-        Without `rules` it follows those by which the path was last shared, or else takes everything.
+        Without `rules` it takes everything.
         """
         root, name = disk.resolve(path), system.from_disk(os.path.basename(os.path.abspath(path)))
-        rules = rules or (cache and recall_rules(disk, cache, root)) or EVERYTHING
+        rules = rules or EVERYTHING
         selection = select(disk, root, rules)
         selection.require_usable(root, rules)
         entries, selection.files = selection.files, {}

@@ -14,17 +14,15 @@ import socket
 import threading
 from collections.abc import Awaitable, Callable
 from importlib import resources
-from typing import Any, Protocol
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from lanternfish.client.transfers import Transfer
+from lanternfish.daemon.api import Api
 from lanternfish.daemon.page.door import Door
 from lanternfish.daemon.page.playback import Playback
-from lanternfish.daemon.page.threads import off_loop
+from lanternfish.runtime.bridge import Bridge
 from lanternfish.runtime.control_socket import MAX_REQUEST
-from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.errors import Refused, explain
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -48,15 +46,7 @@ _QUIET = logging.getLogger(__name__)
 _QUIET.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 
-class Backend(Protocol):
-    driver: Driver
-
-    def answer(self, method: str, params: dict[str, Any]) -> Any: ...
-
-    def find(self, which: str) -> Transfer: ...
-
-
-def serve(backend: Backend, port: int) -> str:
+def serve(api: Api, bridge: Bridge, port: int) -> str:
     """Serves the page from its own thread until the process ends. Returns its address, with the token."""
     try:
         listener = socket.create_server(("127.0.0.1", port))
@@ -64,18 +54,21 @@ def serve(backend: Backend, port: int) -> str:
         raise Refused(
             f"Cannot serve the page on port {port}: {explain(error)}. Change --page-port."
         ) from None
-    site = Site(backend, listener.getsockname()[1])
+    site = Site(api, bridge, listener.getsockname()[1])
     threading.Thread(target=asyncio.run, args=(site.run(listener),), daemon=True).start()
     return f"http://127.0.0.1:{site.port}/#{site.token}"
 
 
 class Site:
-    def __init__(self, backend: Backend, port: int) -> None:
+    """The page's routes."""
+
+    def __init__(self, api: Api, bridge: Bridge, port: int) -> None:
         self.port = port
         self.token = secrets.token_urlsafe(24)  # new at each start, since another program may get the port
-        self._backend = backend
+        self._daemon = api
+        self._bridge = bridge
         self._door = Door()
-        self._playback = Playback(backend.driver, backend.find)
+        self._playback = Playback(bridge, api.player)
         self._static = {
             file.name: file.read_bytes() for file in resources.files(__package__).joinpath("static").iterdir()
         }
@@ -121,7 +114,10 @@ class Site:
             return _error(400, "Send the parameters as one JSON object.")
         method = request.match_info["method"]
         try:
-            result = await off_loop(lambda: self._backend.answer(method, params))
+            # Shielded, so that a request is carried through even if the browser hangs up.
+            result = await asyncio.shield(
+                asyncio.wrap_future(self._bridge.submit(self._daemon.answer(method, params)))
+            )
         except Refused as refusal:
             return _error(400, str(refusal))
         if method == "show":

@@ -148,7 +148,6 @@ class Seeding:
         self.manifest = source.manifest
         self.findable = False
         self.closed = False
-        self.quiet = False  # no events are reported for a folder's earlier share URI
         self._seeder = seeder
         self._host = seeder.host
         self._on_damage = on_damage
@@ -216,8 +215,7 @@ class Seeding:
         return self._piece_reader.held == self._piece_reader.everything
 
     def _report(self, event: str, **fields: object) -> None:
-        if not self.quiet:
-            self._host.report(event, name=self.manifest.name, link=str(self.manifest.uri), **fields)
+        self._host.report(event, name=self.manifest.name, link=str(self.manifest.uri), **fields)
 
     def _on_findable(self, now: float) -> None:
         if not self.findable:

@@ -1,0 +1,137 @@
+"""A whole daemon in the simulator. Its home and its files are in a real folder, and its jobs run whole."""
+
+import sqlite3
+from pathlib import Path
+
+from lab import MBIT
+from lanternfish import system
+from lanternfish.client.client import Client, Limits
+from lanternfish.client.events import to_json
+from lanternfish.daemon.api import Api
+from lanternfish.library import database
+from lanternfish.library.library import Library
+from lanternfish.runtime import Home, Refused
+
+_RUNNING: dict[Path, "SimulatedDaemon"] = {}  # by folder
+_lock, _open_database = system.lock, system.open_database
+
+
+class SimulatedDaemon:
+    """Keep its files below `folder`, so that killing it frees their locks as the end of a process would."""
+
+    def __init__(self, world, folder: Path, *, stand_by: float = 60) -> None:
+        self.sim = world.sim
+        self.folder = folder
+        self.home = folder / "home"
+        self.full = False  # while it is true, commits to the library fail as on a full disk
+        self.events: list[dict] = []  # all that it has said, in every life
+        self.machine = self.sim.machine(
+            f"{folder.name} {len(self.sim.machines)}", up=20 * MBIT, down=50 * MBIT
+        )
+        self._network = world.network
+        self._stand_by = stand_by
+        self._closers = []
+        system.lock, system.open_database = _tracked_lock, _tracked_database
+        folder.mkdir(parents=True, exist_ok=True)
+        self.sim.listeners.append(self._pass_on)
+        self.start()
+
+    def start(self) -> None:
+        def make(host, now):
+            self.client = Client(host, self._network, library, Limits(), now, stand_by=self._stand_by)
+            self.client.listeners.append(lambda event, tasks: self.events.append(to_json(event)))
+            self.api = Api(self.client, self.folder, now)
+            return self.client
+
+        self.kill()
+        _RUNNING[self.folder.resolve()] = self
+        library = Library(Home(self.home), for_daemon=True)
+        self.machine.start(make)
+
+    def kill(self) -> None:
+        """Jobs that have not run never do, and nothing is tidied up."""
+        self.machine.kill()
+        _RUNNING.pop(self.folder.resolve(), None)
+        while self._closers:
+            self._closers.pop()()
+
+    def run(self, coroutine, timeout: float = 120):
+        """Runs the simulator until a coroutine has ended on the daemon's loop."""
+        endings = []
+        task = self.client.host.spawn(coroutine, lambda *ending: endings.append(ending))
+        try:
+            self.sim.run_until(lambda: endings, timeout, step=0.002)
+        finally:
+            task.cancel(self.sim.now)
+        [(result, error)] = endings
+        if error:
+            raise error
+        return result
+
+    def call(self, method: str, **params):
+        return self.run(self.api.answer(method, params))
+
+    def stream(self, method: str, timeout: float = 120, **params) -> list[dict]:
+        """All the events of one of the API's streams. Raises Refused if it ends with an error."""
+
+        async def read():
+            lines, follower = [], await self.api.open_stream(method, params)
+            try:
+                while not lines or "event" in lines[-1]:
+                    lines += await follower.next_lines()
+            finally:
+                follower.close(self.client.host.now)
+            return lines
+
+        *events, last = self.run(read(), timeout)
+        if "error" in last:
+            raise Refused(last["error"])
+        return events
+
+    def follow(self, id: str, timeout: float = 120) -> list[dict]:
+        return self.stream("follow", timeout, id=id)
+
+    def do(self, method: str, **params) -> dict:
+        """Adds a transfer as a command would, and returns its summary once it has done what was asked."""
+        id = self.call(method, **params)["id"]
+        self.follow(id)
+        return self.call("summary", id=id)
+
+    def _pass_on(self, machine, report) -> None:
+        if machine is self.machine and machine.running:
+            self.client.hear(report, self.sim.now)
+            self.sim.after(0, lambda: None)  # so that the machine notices what that has set in motion
+
+
+def _owner(path: Path) -> SimulatedDaemon | None:
+    return (
+        next((_RUNNING[above] for above in path.resolve().parents if above in _RUNNING), None)
+        if _RUNNING
+        else None
+    )
+
+
+def _tracked_lock(path: Path):
+    unlock = _lock(path)
+    if daemon := _owner(path):
+        daemon._closers.append(unlock)
+    return unlock
+
+
+def _tracked_database(path: Path, **options):
+    if not (daemon := _owner(path)):
+        return _open_database(path, **options)
+    if path.name != database.NAME:
+        connection = _open_database(path, **options)
+        daemon._closers.append(connection.close)
+        return connection
+    return _open_database(path, factory=_OnFullDisk if daemon.full else sqlite3.Connection, **options)
+
+
+class _OnFullDisk(sqlite3.Connection):
+    def commit(self) -> None:
+        if self.total_changes:
+            error = sqlite3.OperationalError("database or disk is full")
+            error.sqlite_errorcode = sqlite3.SQLITE_FULL
+            raise error
+        super().commit()

@@ -1,0 +1,128 @@
+"""How a command gets its work done: by the daemon's client if one is running, or else by its own."""
+
+import contextlib
+import itertools
+import signal
+from collections.abc import Callable, Iterable, Sequence
+from typing import TYPE_CHECKING
+
+import click
+from click.core import ParameterSource
+
+from lanternfish.cli.options import Common
+from lanternfish.cli.output import remark
+from lanternfish.cli.process import Process
+from lanternfish.daemon.remote import Remote
+from lanternfish.host import Event as Report
+from lanternfish.host import ignore
+from lanternfish.runtime import Refused
+from lanternfish.system.sockets import monotonic
+
+if TYPE_CHECKING:
+    from lanternfish.client.client import Limits
+    from lanternfish.client.events import Event
+    from lanternfish.client.task import Task
+    from lanternfish.client.tasks.errands import Work
+    from lanternfish.library.requests import ErrandRequest, TransferRequest
+
+Show = Callable[[Report, float], object]
+
+# Counting costs a write to the home at the start, which these do without unless there is a monthly limit.
+UNMETERED = ("get", "share", "files", "ping")
+
+
+def daemon_of(common: Common) -> Remote | None:
+    """If one runs here, this refuses whatever the user asked for that it would not honour."""
+    daemon = Remote(common.home)
+    if (network := daemon.network()) is None:
+        return None
+    if common.network_file and common.network().to_toml() != network:
+        raise Refused("The daemon in this home is on another network. Use another home, with --home.")
+    for name in "upload_limit", "download_limit", "monthly_limit":
+        if click.get_current_context().get_parameter_source(name) is ParameterSource.COMMANDLINE:
+            raise Refused(f"A daemon is running here. Give --{name.replace('_', '-')} to the daemon instead.")
+    return daemon
+
+
+def perform(
+    common: Common, command: str, requests: "Sequence[TransferRequest]", limits: "Limits", show: Show
+) -> bool:
+    """Adds transfers, and returns whether all did what was asked before a signal came.
+
+    Raises Refused at the first failure. Without a daemon to go on seeding, it does so itself until stopped.
+    """
+    if (daemon := daemon_of(common)) is None:
+        return perform_here(common, command, limits, show, requests=requests)
+    ids = [daemon.send(request)["id"] for request in requests]
+    for id in [] if common.json else ids:
+        remark(f"The daemon has this, as {id}. It carries on until you say `lanternfish remove`.")
+    return _show_all(itertools.chain.from_iterable(map(daemon.follow, ids)), show)
+
+
+def perform_errand(
+    common: Common, command: str, request: "ErrandRequest", limits: "Limits", show: Show
+) -> bool:
+    """Like `perform`, for work that ends with the command."""
+    from lanternfish.client.tasks.errands import work_for
+
+    if daemon := daemon_of(common):
+        return _show_all(daemon.run(request), show)
+    return perform_here(common, command, limits, show, errand=work_for(request))
+
+
+def perform_here(
+    common: Common,
+    command: str,
+    limits: "Limits",
+    show: Show,
+    *,
+    requests: "Sequence[TransferRequest]" = (),
+    errand: "Work | None" = None,
+) -> bool:
+    from lanternfish.api.runner import Runner
+    from lanternfish.client.events import to_json
+    from lanternfish.library.library import Library
+
+    done = False
+    errors: list[str] = []
+
+    def stop(now: float) -> None:
+        nonlocal done
+        done = done or all(task.settled for task in tasks)
+        errors.extend(filter(None, (task.refusal for task in tasks)))
+        client.stop(now)
+        process.finish(now)
+
+    async def stop_when_over() -> None:
+        await client.news.until(
+            lambda: any(task.refusal for task in tasks) or all(task.finished for task in tasks)
+        )
+        stop(client.host.now)
+
+    network, library = common.network(), Library(common.home)
+    ids = library.add(*requests)  # before the node has said a word to anyone
+    with Process(common, command) as process:
+        process.show = ignore
+        runner = Runner(process.driver, library, network, limits, metered=command not in UNMETERED)
+        client = process.enter_context(contextlib.closing(runner)).client
+        tasks: list[Task] = [client.begin(errand)] if errand else [client.transfers[id] for id in ids]
+        client.listeners.append(lambda event, _: show(to_json(event), monotonic()))
+        client.host.spawn(stop_when_over())
+        process.run(client, on_signal=stop)
+    if errors:
+        raise Refused(errors[0])
+    return done
+
+
+def _show_all(events: "Iterable[Event]", show: Show) -> bool:
+    from lanternfish.client.events import to_json
+
+    before = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        for event in events:
+            show(to_json(event), monotonic())
+    except KeyboardInterrupt:
+        return False
+    finally:
+        signal.signal(signal.SIGTERM, before)
+    return True

@@ -1,0 +1,119 @@
+"""Serves exactly the links that the committed choices offer. Nothing else gives out its owner's files.
+
+An offer includes the exclusions that are in force. So when those change, the link is closed at once, and it
+is served again only after its list of files has been checked against them.
+"""
+
+from collections.abc import Mapping
+from functools import partial
+from typing import TYPE_CHECKING
+
+from lanternfish.client.task import closing, message_of
+from lanternfish.host import Signal
+from lanternfish.library.choices import Offer
+from lanternfish.store import SharedPath
+from lanternfish.swarm.upload import Seeding
+
+if TYPE_CHECKING:
+    from lanternfish.client.client import Client
+
+RETRY_AFTER = 30
+
+# A link's files are looked over this often, and less often the more files and links there are.
+SURVEY_INTERVAL = 5
+SURVEY_TIME_PER_FILE = 0.002
+SURVEY_TIME_PER_SEED = 0.01
+
+
+class Seed:
+    """One link that is being served from one path, or that should be."""
+
+    def __init__(self, client: "Client", offer: Offer) -> None:
+        self.offer = offer
+        self.shared_path: SharedPath | None = None
+        self.seeding: Seeding | None = None
+        self.refusal: str | None = None  # why it is not served at all
+        self.sound_bytes: int | None = None
+        self.trouble: str | None = None  # which of its files cannot be served, and what to do
+        self._client = client
+        self._host = client.host
+        self.coroutine = client.host.spawn(self._run())
+
+    @property
+    def findable(self) -> bool:
+        return bool(self.seeding and self.seeding.findable)
+
+    async def _run(self) -> None:
+        while True:
+            try:
+                with await self._client.claim("public" if self.offer.public else "hidden"):
+                    await self._serve()
+            except Exception as error:
+                self.shared_path = self.seeding = None
+                self.refusal = message_of(error)
+                self._client.seeds.notify(self.offer.root)
+            await self._host.sleep(RETRY_AFTER)
+
+    async def _serve(self) -> None:
+        from lanternfish.library import links  # not above, where every download would wait for it
+
+        host, seeds, database = self._host, self._client.seeds, self._client.library.database
+        shared_path = await host.job("links", partial(links.open_offer, database, self.offer))
+        with closing(
+            host, self._client.user.share(shared_path, host.now, public=self.offer.public)
+        ) as seeding:
+            self.shared_path = shared_path
+            self.seeding = seeding
+            self.refusal = None
+            seeds.notify(self.offer.root)
+            while True:
+                self.sound_bytes, trouble = await host.job("survey", partial(links.condition_of, shared_path))
+                if trouble != self.trouble:
+                    self.trouble = trouble
+                    seeding.recheck(host.now)
+                    seeds.notify(self.offer.root)
+                files = len(shared_path.manifest.files)
+                await host.sleep(
+                    SURVEY_INTERVAL + SURVEY_TIME_PER_FILE * files + SURVEY_TIME_PER_SEED * len(seeds)
+                )
+
+
+class Seeds:
+    """All of a client's seeds, by root and link."""
+
+    def __init__(self, client: "Client") -> None:
+        self._client = client
+        self._seeds: dict[tuple[str, str], Seed] = {}
+        self._roots: dict[str, list[str]] = {}  # by link
+        self._offers: Mapping[tuple[str, str], Offer] = {}
+        self.watchers: dict[str, list[Signal]] = {}  # by root
+
+    def __len__(self) -> int:
+        return len(self._seeds)
+
+    def get(self, root: str, link: str) -> Seed | None:
+        return self._seeds.get((root, link))
+
+    def match(self, offers: Mapping[tuple[str, str], Offer], now: float) -> None:
+        if offers is self._offers:
+            return
+        self._offers = offers
+        for key in [key for key, seed in self._seeds.items() if offers.get(key) != seed.offer]:
+            self._seeds.pop(key).coroutine.cancel(now)
+            self.notify(key[0])
+        self._roots = {}
+        for key, offer in offers.items():
+            self._roots.setdefault(offer.link, []).append(offer.root)
+            if key not in self._seeds:
+                self._seeds[key] = Seed(self._client, offer)
+                self.notify(offer.root)
+
+    def hear(self, link: str) -> bool:
+        """Is told that the node has reported on a link. Returns whether that is one of ours."""
+        for root in self._roots.get(link, ()):
+            self.notify(root)
+        return link in self._roots
+
+    def notify(self, root: str) -> None:
+        for signal in self.watchers.get(root, ()):
+            signal.notify()

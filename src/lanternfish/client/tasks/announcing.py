@@ -1,0 +1,48 @@
+"""Keeps a catalogue's pointer on the ring, which its publisher and any mirror may do."""
+
+from collections.abc import Callable
+from functools import partial
+
+from lanternfish.archive.pointer import CatalogueUri, Pointer
+from lanternfish.crypto import derive
+from lanternfish.directory import Side
+from lanternfish.node.user import UserNode
+from lanternfish.rendezvous.client import Lookup
+from lanternfish.rendezvous.service import Announcer, PublishedDescriptor
+
+SECRET = "herald secret"
+
+# The first ring relay to answer may be behind, or lying. The others get this long to speak.
+SETTLING = 4.0
+
+
+def look_up(
+    user: UserNode, uri: CatalogueUri, side: Side, hear: Callable[[Pointer, float], None]
+) -> Lookup[Pointer]:
+    host, decode = user.host, partial(Pointer.decode, uri)
+    return Lookup(host, user.circuits(side), user.directory_client, uri.topic, host.now, decode, hear)
+
+
+class PointerAnnouncer:
+    """Announces a pointer through the seeding side's relays, and bids whenever slots are scarce."""
+
+    def __init__(
+        self, user: UserNode, pointer: Pointer, now: float, on_news: Callable[[float], object]
+    ) -> None:
+        self.findable = False
+        self._directory_client = user.directory_client
+        self._on_news = on_news
+        announcer = Announcer(user.host, user.circuits(Side.SEED), user.directory_client, public=False)
+        secret, topic = derive(user.host.secret(SECRET), pointer.key), CatalogueUri(pointer.key).topic
+        self._published = PublishedDescriptor(announcer, topic, secret, True, self._on_stored, vigilant=True)
+        self._published.publish(pointer, now)
+        self._directory_client.listeners.append(self._published.review)
+
+    def close(self, now: float) -> None:
+        self._directory_client.listeners.remove(self._published.review)
+        self._published.close(now)
+
+    def _on_stored(self, now: float) -> None:
+        if self._published.is_stored and not self.findable:
+            self.findable = True
+            self._on_news(now)

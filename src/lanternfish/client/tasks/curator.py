@@ -1,0 +1,195 @@
+"""Keeps a mirror within its disk: once a period it surveys the ring, asks the policy, and makes room.
+
+It acts by its own clock, and on the ring's old and blurred figures, so no fetch can be traced to one reader.
+A copy is withdrawn first, and deleted only when another seeder has then served every piece of it. So of two
+mirrors that give up one collection together, neither relies on the other's copy.
+"""
+
+import math
+import struct
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+from typing import Protocol
+
+from lanternfish.archive.catalogue import Item
+from lanternfish.archive.copies import Copies, Copy, footprint
+from lanternfish.archive.mirror_policy import Estimate, Policy
+from lanternfish.client.events import Event, Holdings, Kept, Released, Waiting
+from lanternfish.client.task import message_of
+from lanternfish.client.tasks.errands import survey
+from lanternfish.directory import Side
+from lanternfish.host import ignore
+from lanternfish.manifest import ShareUri
+from lanternfish.node.user import UserNode
+from lanternfish.rendezvous.messages import Tally
+from lanternfish.store import StoreError
+from lanternfish.swarm.download import store_queue
+
+CLAIMS = "mirror claims"  # the job queue for claiming copies, and for scans, which must not overlap a claim
+RETRY = 10.0  # after a survey that nobody answered, or a disk that could not be read
+KEEP_FOR = 6  # periods before we try again to give up a copy that we could not
+
+_REMEMBERED = struct.Struct(">8sff")  # the start of an info hash, its demand, and its usual seeders
+
+
+class Holder(Protocol):
+    """What fetches and seeds on a curator's behalf."""
+
+    public: bool
+
+    @property
+    def started(self) -> Collection[ShareUri]: ...
+
+    def hold(self, uris: Iterable[ShareUri]) -> None:
+        """Fetches and seeds these, in order, and stops with any other."""
+
+
+class Curator:
+    """Chooses a mirror's copies for as long as `run` lasts."""
+
+    def __init__(
+        self,
+        user: UserNode,
+        link: str,
+        holder: Holder,
+        copies: Copies,
+        disk: int,
+        report: Callable[[Event], object],
+    ) -> None:
+        self.has_chosen = False  # at least once
+        self._link = link
+        self._user = user
+        self._host = user.host
+        self._holder = holder
+        self._copies = copies
+        self._report = report
+        self._memory = f"demand {copies.name}"
+        self._period = user.directory_client.periods.demand
+        self._disk = disk
+        self._reserved = 0
+        self._policy: Policy[ShareUri] = Policy(disk, user.host.random)
+        self._offered: dict[ShareUri, int] = {}
+        self._held: dict[ShareUri, Copy] = {}
+        self._to_take: list[ShareUri] = []
+        self._withdrawn: ShareUri | None = None
+        self._kept_until: dict[ShareUri, float] = {}
+
+    def offer(self, items: dict[ShareUri, Item], reserved: int) -> None:
+        """Takes what the newest edition lists. Nothing else is fetched or seeded.
+
+        `reserved` is the size of the edition itself, which counts against the disk.
+        """
+        self._reserved = reserved
+        self._policy.disk = max(0, self._disk - reserved)
+        self._offered = {uri: footprint(uri, item.files, item.bytes) for uri, item in items.items()}
+        self._instruct()
+
+    async def run(self) -> None:
+        while True:
+            began_at = self._host.now
+            if await self._choose():
+                await self._host.sleep(began_at + self._period - self._host.now)
+            else:
+                await self._host.sleep(RETRY)
+
+    async def _choose(self) -> bool:
+        """Makes one period's choice. Returns False if the disk or the ring could not be read."""
+        try:
+            found = await self._host.job(CLAIMS, partial(self._copies.scan, self._offered))
+        except (OSError, StoreError) as error:
+            self._report(Waiting("disk", message_of(error), RETRY, self._link))
+            return False
+        # A download with nothing to show keeps its room for one more period.
+        begun = [uri for uri in self._to_take if uri in self._holder.started and uri in self._offered]
+        self._held = {uri: Copy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
+        self._to_take = []
+        self._instruct()
+        tallies = await survey(self._user, Side.DOWNLOAD, [*self._offered, *self._held])
+        if tallies and not any(tallies.values()):
+            return False
+        self._learn(tallies)
+        self._kept_until = {uri: until for uri, until in self._kept_until.items() if until > self._host.now}
+        plan = self._policy.plan(
+            offered={uri: size for uri, size in self._offered.items() if uri in tallies},
+            held={uri: copy.size for uri, copy in self._held.items()},
+            kept={uri for uri, copy in self._held.items() if uri in self._kept_until or not copy.ours},
+            upload=(self._user.links.uplink.ceiling or math.inf) * self._period,
+        )
+        self._to_take = plan.take
+        for uri in plan.drop:
+            await self._give_up(uri)
+        self.has_chosen = True
+        self._instruct()
+        self._report_holdings()
+        return True
+
+    async def _give_up(self, uri: ShareUri) -> None:
+        """Deletes a copy if another seeder proves to have all of it, and otherwise puts it back."""
+        host, place = self._host, self._copies.place(uri)
+        queue = store_queue(uri)  # a copy may be moved only once its download has let go of it
+        self._withdrawn = uri
+        self._instruct()
+        try:
+            manifest = await host.job(queue, partial(self._copies.withdraw, uri))
+            if not await host.called_back(partial(self._user.witness, manifest, host.now)):
+                raise StoreError("no other seeder proved to have it")
+            await host.job(queue, partial(self._copies.erase, uri))
+            del self._held[uri]
+            event: Event = Released(str(uri), f"Deleted the copy in {place} to make room. Others seed it.")
+        except (OSError, StoreError) as error:
+            self._kept_until[uri] = host.now + KEEP_FOR * self._period
+            event = Kept(
+                str(uri), f"Kept the copy in {place}, though its room is wanted: {message_of(error)}."
+            )
+        finally:
+            # If the copy cannot be put back now, the next claim or scan does it.
+            host.run(queue, partial(self._copies.put_back, uri), ignore, ignore)
+        await host.job(queue, ignore)  # until that has been done
+        self._withdrawn = None
+        self._report(event)
+
+    def _learn(self, tallies: dict[ShareUri, list[Tally]]) -> None:
+        known, started = self._policy.estimates, self._holder.started
+        saved = b"" if known else self._host.recall(self._memory) or b""
+        rows = _REMEMBERED.iter_unpack(saved if len(saved) % _REMEMBERED.size == 0 else b"")
+        recalled = {name: Estimate(demand, usual_seeders=usual) for name, demand, usual in rows}
+        estimates = {uri: known.get(uri) or recalled.get(uri.info_hash[:8]) or Estimate() for uri in tallies}
+        for uri, estimate in estimates.items():
+            estimate.update(tallies[uri], seeding=uri in started, public=self._holder.public)
+        self._policy.estimates = estimates
+        self._host.remember(
+            self._memory,
+            b"".join(
+                _REMEMBERED.pack(uri.info_hash, estimate.demand, estimate.usual_seeders)
+                for uri, estimate in estimates.items()
+                if estimate.usual_seeders is not None
+            ),
+        )
+
+    def _instruct(self) -> None:
+        """Tells the holder what to hold.
+
+        Whole copies go first, so that they are soon served after a restart.
+        """
+        wanted = sorted(self._held, key=lambda uri: not self._held[uri].whole)
+        wanted = [uri for uri in wanted if uri in self._offered and uri != self._withdrawn]
+        self._holder.hold([*wanted, *self._fitting()])
+
+    def _fitting(self) -> dict[ShareUri, int]:
+        """As many of the new ones as there is room for already."""
+        fitting, free = {}, self._policy.disk - sum(copy.size for copy in self._held.values())
+        for uri in filter(self._offered.__contains__, self._to_take):
+            if (free := free - self._offered[uri]) >= 0:
+                fitting[uri] = self._offered[uri]
+        return fitting
+
+    def _report_holdings(self) -> None:
+        sizes = {uri: copy.size for uri, copy in self._held.items()} | self._fitting()
+        used, unlisted = sum(sizes.values()), sum(uri not in self._offered for uri in sizes)
+        message = (
+            f"Keeping {len(sizes) - unlisted} of {len(self._offered)} collections,"
+            f" in {(used + self._reserved) / self._disk:.0%} of the disk allowed."
+        )
+        if unlisted:
+            message += f" That includes the room of {unlisted} more, which the catalogue no longer lists."
+        self._report(Holdings(self._link, len(sizes), used, message))

@@ -1,0 +1,377 @@
+"""A download that a person has asked for: claiming its folder, choosing its files, and saving them."""
+
+import contextlib
+from collections.abc import Collection
+from fnmatch import fnmatchcase
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from lanternfish import system
+from lanternfish.client import events
+from lanternfish.client.events import Event
+from lanternfish.client.task import TransferTask, closing
+from lanternfish.host import ignore
+from lanternfish.library.choices import ResumeData, Transfer
+from lanternfish.library.library import is_staged
+from lanternfish.library.requests import Get
+from lanternfish.library.roles import roles_of
+from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.runtime.disks import missing_disk, remember_disk
+from lanternfish.runtime.errors import Refused
+from lanternfish.store import (
+    Destination,
+    PieceSet,
+    PieceStore,
+    StoreError,
+    below,
+    mount_point,
+    part_of,
+    saved_at,
+)
+from lanternfish.swarm.download import Download, store_queue
+
+if TYPE_CHECKING:
+    from lanternfish.client.client import Client
+
+# A stopped download is opened to be played, and let go of again so that other commands can have it.
+VISIT_TIME = 20
+
+# A download whose disk is away looks for it this often.
+LOOK_AGAIN = 3.0
+
+
+class _Claim(NamedTuple):
+    destination: Destination
+    mount: str
+    was_staged: bool
+
+
+class DownloadTask(TransferTask):
+    """Carries out a `Get`."""
+
+    def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
+        super().__init__(client, id, transfer)
+        self._uri = ShareUri.parse(self.request.link)
+        self._queue = store_queue(self._uri)  # the download's own, so that our jobs follow its last one
+        self._download: Download | None = None
+        self._absence: events.Waiting | None = None  # the wait for a disk or a folder that has gone
+        self._manifest: Manifest | None = None
+        self._held: Collection[int] = ()  # while there is no download to ask
+        self._looked = False
+        self._visit = _Visit(self._uri)
+        self._visit_timer = self.host.timer(self._end_visit)
+
+    async def run(self) -> None:
+        with await self.client.claim(*roles_of(self.request)):
+            destination = await self._claim_destination()
+            request, host = self.request, self.host
+            files = [] if request.only else request.files
+            self._download = download = self.client.user.get(
+                self._uri,
+                destination,
+                host.now,
+                seed=request.seed,
+                circuits=request.circuits,
+                files=files,
+                task=self.id,
+            )
+            with closing(host, download):
+                manifest = await self.news.until(lambda: download.manifest)
+                assert manifest
+                self._manifest = manifest
+                self.note(name=manifest.name)
+                if files == []:
+                    download.choose(await self._chosen_files(manifest), host.now)
+                self.client.changed()
+                await self._until_saved(download)
+                while request.seed:  # and whenever seeding finds damage, the download mends it
+                    await self.news.until(lambda: not download.saved)
+                    await self._until_saved(download)
+
+    async def _claim_destination(self) -> Destination:
+        """Waits for as long as the disk or the folder that it was being saved to is away."""
+        self._end_visit(self.host.now)
+        while True:
+            # An emptied folder cannot be told from another disk in the same place, so its owner decides.
+            asked_again = self.resume_data.round != self.transfer.round
+            attempt = partial(self._claim_or_explain, self.request, self.resume_data, asked_again)
+            found = await self.host.job(self._queue, attempt, undo=_give_up)
+            if isinstance(found, _Claim):
+                break
+            if (absence := events.Waiting("disk", found, LOOK_AGAIN, self.link)) != self._absence:
+                self._absence = absence
+                self.report(absence)
+                self.client.changed()
+            await self.host.sleep(LOOK_AGAIN)
+            if self.settled and await self.host.job(self._queue, partial(is_staged, self.request)):
+                self._absence = None
+                self.client.reconcile(
+                    self.host.now
+                )  # to wait its turn, as the disk may have brought back thousands
+        self._absence = None
+        if asked_again:
+            self.note(round=self.transfer.round, saved=None, notice=None)
+        if not found.was_staged:
+            self.note(verified_bytes=0, saved=None)
+        self.note(mount=found.mount)
+        return found.destination
+
+    def _claim_or_explain(self, request: Get, known: ResumeData, asked_again: bool) -> _Claim | str:
+        """The claim, or else what is being waited for. It runs as a job."""
+        folder, home = Path(request.to), self.client.library.home
+        mount, staged = mount_point(folder), is_staged(request)
+        if not staged:
+            if known.mount not in (None, mount):
+                return (
+                    f"it was being saved to the disk at {known.mount}, where {folder} no longer leads. "
+                    "Nothing is lost: reconnect its disk, or remove this download to get it elsewhere"
+                )
+            if cause := missing_disk(home, folder):
+                return cause
+            if known.verified_bytes and not asked_again:
+                latest = saved_at(below(folder, known.name)) if known.name else None
+                if latest and latest.manifest.uri != self._uri:
+                    return (
+                        f"another edition has taken its place. Forget this one: lanternfish remove {self.id}"
+                    )
+                if not (known.name and system.native(below(folder, known.name)).exists()):
+                    return (
+                        f"what had been fetched has gone from {folder}: reconnect its disk or put it back. "
+                        f"To begin again there: lanternfish resume {self.id}"
+                    )
+        remember_disk(home, folder)
+        return _Claim(
+            Destination(self._uri, folder, begin=not staged, replace=request.replace), mount, staged
+        )
+
+    async def _chosen_files(self, manifest: Manifest) -> list[int] | None:
+        """Turns the request's patterns into files, or waits for its owner to choose some."""
+        if patterns := self.request.only:
+            matches = await self.host.job(self._queue, partial(_match, manifest, patterns))
+            unmatched = [pattern for pattern, files in matches.items() if not files]
+            files = [] if unmatched else [file for files in matches.values() for file in files]
+            await self.client.commit(partial(self.client.library.settle_patterns, self.id, patterns, files))
+            if unmatched:
+                raise Refused(f"no file of {manifest.name} matches {unmatched[0]!r}; list them with `files`")
+        if self.request.files == []:
+            self.note(total_bytes=manifest.total_bytes)
+            self.client.changed()
+            await self.news.until(lambda: self.request.files != [])
+        return self.request.files
+
+    async def _until_saved(self, download: Download) -> None:
+        path = str(await self.news.until(lambda: download.saved))
+        assert download.store
+        library, request, chosen = self.client.library, self.request, download.store.chosen
+        if request.files and not set(chosen) <= set(
+            request.files
+        ):  # an update keeps the files that were saved
+            await self.client.commit(partial(library.settle_patterns, self.id, [], list(chosen)))
+        if (superseded := self._superseded(path)) or request.replace:
+            await self.client.commit(partial(library.settle_update, self.id, self.transfer.round, superseded))
+        if download.saved:
+            self.note(saved=path, part=download.store.part)
+        self.client.changed()
+
+    def _superseded(self, path: str) -> list[str]:
+        """The edition that was there, and updates that were asked for earlier and would undo this one."""
+        others = [task for task in self.client.transfers.values() if isinstance(task, DownloadTask)]
+        overtaken = [task.id for task in others[: others.index(self)] if self.replaces(task)]
+        return overtaken + [task.id for task in others if task is not self and task.resume_data.saved == path]
+
+    def stop(self, now: float) -> None:
+        if self._download and self._download.store:
+            self._held = self._download.held
+        super().stop(now)
+        self._download = self._absence = None
+        self._end_visit(now)
+
+    async def discard(self) -> None:
+        """Once it has been removed: deletes the unfinished data."""
+        with contextlib.suppress(StoreError, OSError):  # there may be none
+            await self.host.job(
+                self._queue, lambda: Destination(self._uri, Path(self.path), begin=False).discard()
+            )
+
+    def hear(self, event: Event) -> None:
+        super().hear(event)
+        if isinstance(event, events.Progress):
+            self.note(verified_bytes=event.verified_bytes, total_bytes=event.total_bytes)
+            if event.verified_bytes < event.total_bytes:
+                self.note(saved=None)
+        elif isinstance(event, events.SetAside):
+            self.note(notice=event.message)
+            self.client.changed()
+
+    # What the client asks.
+
+    @property
+    def request(self) -> Get:
+        assert isinstance(self.transfer.request, Get)
+        return self.transfer.request
+
+    @property
+    def outcome(self) -> events.Saved | None:
+        """What was saved before its owner last asked for more does not count."""
+        known = self.resume_data
+        if known.saved and known.round == self.transfer.round:
+            return events.Saved(self.request.link, known.saved, known.part)
+        return None
+
+    def is_outcome(self, event: Event) -> bool:
+        return isinstance(event, events.Saved)
+
+    @property
+    def finished(self) -> bool:
+        return not self.request.seed and self.outcome is not None
+
+    @property
+    def fetches(self) -> bool:
+        return not (self.outcome or self._is_choosing)
+
+    @property
+    def needs_checking(self) -> bool:
+        """Whether it is saved, and not read back since it started. An absent disk needs no turn."""
+        return bool(self.outcome and not self._absence and not (self._download and self._download.saved))
+
+    @property
+    def _is_choosing(self) -> bool:
+        return bool(self._manifest and self.request.files == [] and not self.request.only)
+
+    def is_stuck(self, now: float) -> bool:
+        """Whether it is stuck for want of a seeder, or of its disk."""
+        waiting = self.activity(now).get("waiting")
+        return waiting is not None and waiting["stage"] != "checking"
+
+    def replaces(self, other: "DownloadTask") -> bool:
+        """Whether this is an unfinished update of the folder that the other saves to."""
+        ours, theirs = self.request, other.request
+        return bool(ours.replace) and (theirs.to, theirs.replace or other.resume_data.name) == (
+            ours.to,
+            ours.replace,
+        )
+
+    def writes(self, link: str) -> bool:
+        return link == self.request.link
+
+    def concerns(self, event: Event, link: str) -> bool:
+        if link != self.request.link or not (self._download and self._download.seeding):
+            return False
+        announcing = isinstance(event, events.Waiting) and event.stage == "announcing"
+        return announcing or isinstance(event, events.Sharing | events.Damaged)
+
+    # What the daemon shows.
+
+    @property
+    def path(self) -> str:
+        return self.request.to
+
+    @property
+    def places(self) -> list[str]:
+        return [saved] if (saved := self.resume_data.saved) else []
+
+    @property
+    def seeded(self) -> Collection[str]:
+        return [self.request.link] if self.request.seed and self.settled else []
+
+    def activity(self, now: float) -> dict[str, Any]:
+        if (download := self._download) is None:
+            return {"state": "looking", "waiting": self._absence and self._absence.described()}
+        if self.settled and download.seeding:
+            return {"state": "seeding"} | download.seeding.status(now)
+        state = "looking" if not download.manifest else "choosing" if self._is_choosing else "downloading"
+        return {"state": state} | download.status(now)
+
+    @property
+    def manifest(self) -> Manifest | None:
+        return self._manifest
+
+    def held(self) -> Collection[int]:
+        return self._download.held if self._download and self._download.store else self._held
+
+    def look_inside(self, now: float) -> None:
+        """Finds the files and pieces of a download that has not run since the daemon started."""
+
+        def found(contents: tuple[Manifest, PieceSet], now: float) -> None:
+            self._manifest, self._held = contents
+            known, files = self.resume_data, self.request.files
+            if known.saved and files and not known.part:  # earlier releases did not record that
+                self.note(part=part_of(self._manifest, files))
+
+        if self._may_visit and not (self._looked or self._manifest):
+            self._looked = True
+            self.host.run(self._queue, partial(self._visit.contents, self.request), found, ignore)
+            self._end_visit(now)
+
+    async def parcel(self, coming: list[int]) -> bytes | None:
+        held, download = self.held(), self._download
+        if download and (missing := [piece for piece in coming if piece not in held]):
+            download.prefer(missing, self.host.now)
+        if coming[0] in held and download and download.store:
+            return await self.host.job(self._queue, partial(download.store.read, coming[0]))
+        if coming[0] in held and self._may_visit:
+            self._visit_timer.set(self.host.now + VISIT_TIME)
+            return await self.host.job(self._queue, partial(self._visit.read, self.request, coming[0]))
+        return None
+
+    @property
+    def _may_visit(self) -> bool:
+        return not self.running and self.client.repairing != self.request.link
+
+    def _end_visit(self, now: float) -> None:
+        if self._looked or self._visit_timer.armed or self._visit.is_open:
+            self._visit_timer.cancel()
+            self.host.run(self._queue, self._visit.close, ignore, ignore)
+
+
+class _Visit:
+    """The store of a download that is not running, opened to be read. Its methods run as jobs."""
+
+    def __init__(self, uri: ShareUri) -> None:
+        self._uri = uri
+        self._destination: Destination | None = None
+        self._store: PieceStore | None = None
+
+    @property
+    def is_open(self) -> bool:
+        return self._destination is not None
+
+    def contents(self, request: Get) -> tuple[Manifest, PieceSet]:
+        store = self._open(request)
+        return store.manifest, store.pieces()
+
+    def read(self, request: Get, piece: int) -> bytes:
+        return self._open(request).read(piece)
+
+    def close(self) -> None:
+        destination, self._destination, self._store = self._destination, None, None
+        if destination:
+            destination.close()
+
+    def _open(self, request: Get) -> PieceStore:
+        if self._store is None:
+            self.close()
+            self._destination = Destination(self._uri, Path(request.to), begin=False, replace=request.replace)
+            if (manifest := self._destination.stored_manifest()) is None:
+                raise StoreError("nothing of this collection is stored")
+            self._store = self._destination.open(manifest, request.files)
+        return self._store
+
+
+def _give_up(found: _Claim | str) -> None:
+    if isinstance(found, _Claim):
+        found.destination.close()
+
+
+def _match(manifest: Manifest, patterns: list[str]) -> dict[str, list[int]]:
+    """A pattern names a file or a folder inside the collection, and may hold wildcards."""
+    paths = ["/".join(file.path) for file in manifest.files]
+    return {
+        pattern: [
+            index
+            for index, path in enumerate(paths)
+            if f"{path}/".startswith(f"{pattern.rstrip('/')}/") or fnmatchcase(path, pattern)
+        ]
+        for pattern in patterns
+    }

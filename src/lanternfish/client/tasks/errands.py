@@ -1,0 +1,142 @@
+"""Small pieces of work for somebody who waits. Each is given its errand, through which it reports."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from pathlib import Path
+from statistics import median_high
+
+from lanternfish.client.client import Client
+from lanternfish.client.events import Listed
+from lanternfish.client.task import Errand, closing
+from lanternfish.client.tasks.fetching import Fetching
+from lanternfish.directory import Side
+from lanternfish.host import ignore
+from lanternfish.library import requests
+from lanternfish.library.validation import absolute, catalogue_link, share_link
+from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.node.user import UserNode
+from lanternfish.rendezvous.client import Survey
+from lanternfish.rendezvous.messages import Tally
+from lanternfish.runtime.errors import Refused
+from lanternfish.store import Destination
+from lanternfish.swarm.download import OnDemand, store_queue
+
+Work = Callable[[Errand], Awaitable[object]]
+
+
+def work_for(request: requests.ErrandRequest) -> Work:
+    """The work that a request asks for. Raises Refused if it is malformed."""
+    match request:
+        case requests.ListFiles():
+            return partial(list_files, _uri(request.link))
+        case requests.FetchCopies():
+            folder = Path(absolute(request.folder))
+            return partial(fetch_copies, _uri(request.link), folder, request.files, request.patience)
+        case requests.UpdateCatalogues():
+            from lanternfish.client.tasks.subscriber import (
+                update_catalogues,  # not above, for a listing's sake
+            )
+
+            return partial(update_catalogues, [*map(catalogue_link, request.links)], request.patience)
+
+
+async def list_files(uri: ShareUri, errand: Errand) -> None:
+    client = errand.client
+    claim = partial(Destination, uri, client.library.home.path)
+    with await Fetching.begin(client.user, uri, claim, files=[], task=errand.id) as fetching:
+        manifest = await fetching.news.until(lambda: fetching.download.manifest)
+    assert manifest
+    await errand.host.job(store_queue(uri), ignore)  # until the download has cleared its empty folder away
+    errand.report(Listed(manifest.name, [("/".join(file.path), file.size) for file in manifest.files]))
+
+
+async def fetch_copies(
+    uri: ShareUri, folder: Path, files: Sequence[int], patience: float, errand: Errand
+) -> None:
+    claim = partial(Destination, uri, folder)
+    with await Fetching.begin(errand.client.user, uri, claim, files=files, task=errand.id) as fetching:
+        if not await fetching.until_saved(lambda: fetching.idle_time() > patience):
+            raise Refused("not repaired, since no sound copy could be reached; try again later")
+    await errand.host.job(store_queue(uri), ignore)  # the copies may be moved once the download has let go
+
+
+async def ping(uri: ShareUri, interval: float, errand: Errand) -> None:
+    """It goes on until its process ends, so a daemon does not take it."""
+    errand.client.user.ping(uri, interval, errand.host.now)
+    await errand.host.forever()
+
+
+async def survey(user: UserNode, side: Side, uris: Sequence[ShareUri]) -> dict[ShareUri, list[Tally]]:
+    """What the ring says of each collection."""
+    host, circuits = user.host, user.circuits(side)
+    return await host.called_back(
+        lambda done: Survey(host, circuits, user.directory_client, uris, host.now, done)
+    )
+
+
+async def count_seeders(links: Sequence[str], counts: dict[str, int], errand: Errand) -> None:
+    """Adds to `counts` those collections of which the ring says anything."""
+    assert errand.side
+    for uri, tallies in (
+        await survey(errand.client.user, errand.side, [*map(ShareUri.parse, links)])
+    ).items():
+        if tallies:
+            counts[str(uri)] = median_high(tally.seeders for tally in tallies)
+
+
+class Viewer:
+    """Reads pieces on demand, and stores none. Viewing a file does not choose it for download."""
+
+    def __init__(self, client: Client, link: str) -> None:
+        self._client = client
+        self._uri = ShareUri.parse(link)
+        self._pieces: OnDemand | None = None
+        self._errand = client.begin(self._run)
+
+    def close(self, now: float) -> None:
+        self._client.end(self._errand, now)
+
+    async def manifest(self, patience: float) -> Manifest:
+        """Like `parcel`, this raises TimeoutError after `patience` seconds, and Refused if it has stopped."""
+        if not await self._client.news.until(
+            lambda: (pieces := self._source()) and pieces.manifest, patience
+        ):
+            raise self._timeout()
+        assert self._pieces and self._pieces.manifest
+        return self._pieces.manifest
+
+    async def parcel(self, coming: Sequence[int], patience: float) -> bytes:
+        """The first of these pieces. The others are fetched after it."""
+
+        def arrived() -> bytes | None:
+            pieces = self._source()
+            assert pieces
+            pieces.want(coming, self._client.host.now)
+            return pieces.parcel(coming[0])
+
+        await self.manifest(patience)
+        await self._client.news.until(lambda: arrived() is not None, patience)
+        if (parcel := arrived()) is None:
+            raise self._timeout()
+        return parcel
+
+    async def _run(self, errand: Errand) -> None:
+        pieces = self._client.user.on_demand(self._uri, errand.host.now, self._client.news.notify)
+        with closing(errand.host, pieces) as self._pieces:
+            await errand.host.forever()
+
+    def _source(self) -> OnDemand | None:
+        if refusal := (self._pieces and self._pieces.refusal) or self._errand.error:
+            raise Refused(refusal)
+        if self._errand.id not in self._client.errands:
+            raise Refused("The reading has stopped.")
+        return self._pieces
+
+    def _timeout(self) -> TimeoutError:
+        return TimeoutError(
+            (self._pieces and self._pieces.waiting(self._client.host.now)) or "nothing has arrived"
+        )
+
+
+def _uri(link: str) -> ShareUri:
+    return ShareUri.parse(share_link(link))

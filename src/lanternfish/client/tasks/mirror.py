@@ -1,0 +1,290 @@
+"""Keeps copies of what a catalogue lists, and seeds them, the catalogue included.
+
+With no limit on its disk it takes everything and deletes nothing. With one, a `curator` chooses.
+Either way, a collection that leaves the catalogue is no longer seeded.
+"""
+
+import contextlib
+import math
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.copies import Copies
+from lanternfish.archive.editions import Editions
+from lanternfish.archive.mirror_policy import Turn
+from lanternfish.archive.pointer import CatalogueUri, time_of
+from lanternfish.client.events import Event, Failed, Holdings, Mirrored, NewEdition, Waiting
+from lanternfish.client.task import TransferTask, message_of
+from lanternfish.client.tasks.curator import CLAIMS, Curator
+from lanternfish.client.tasks.fetching import Fetching
+from lanternfish.client.tasks.subscriber import Subscriber
+from lanternfish.host import Semaphore, TaskGroup, ignore
+from lanternfish.library import requests
+from lanternfish.library.choices import ResumeData, Transfer
+from lanternfish.library.roles import roles_of
+from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.manifest import ShareUri, shown
+from lanternfish.node.user import UserNode
+from lanternfish.runtime.disks import WaryDisk, missing_disk, remember_disk
+from lanternfish.store import Disk, StoreError
+
+if TYPE_CHECKING:
+    from lanternfish.client.client import Client
+
+AT_ONCE = 3
+STALL_TIMEOUT = 60.0  # a download that receives nothing for this long gives up its turn
+REVIEW_INTERVAL = 5.0
+MAX_TITLE = 200  # of a mirrored catalogue, which a stranger chose
+
+
+class CatalogueMirror:
+    """Mirrors one catalogue for as long as `run` lasts. Each copy has a coroutine of its own."""
+
+    def __init__(
+        self,
+        user: UserNode,
+        uri: CatalogueUri,
+        subscriptions: Subscriptions,
+        folder: Path,
+        report: Callable[[Event], object],
+        *,
+        disk: Disk,
+        public: bool = False,
+        limit: int | None = None,
+    ) -> None:
+        self.links: frozenset[str] = frozenset()  # all that the edition lists
+        self.title: str | None = None
+        self.public = public
+        self.started: set[ShareUri] = set()  # those that are being fetched or seeded
+        self.saved: dict[ShareUri, Path] = {}  # where those are that are whole, and being seeded
+        self._user = user
+        self._host = user.host
+        self._link = str(uri)
+        self._report = report
+        self._items: dict[ShareUri, Item] = {}
+        self._wanted: dict[ShareUri, None] = {}
+        self._copies = Copies(disk, folder, uri, limit=limit)
+        self._editions = Editions(disk, folder, uri)
+        self._curator = (
+            None if limit is None else Curator(user, self._link, self, self._copies, limit, report)
+        )
+        self._subscriber = Subscriber(
+            user, uri, subscriptions, folder, report, disk=disk, seed=True, public=public
+        )
+        self._news = self._subscriber.news
+        self._slots = Semaphore(user.host, AT_ONCE)
+
+    @property
+    def progress(self) -> tuple[int, int]:
+        """The bytes of the collections that are whole, and of all that it means to hold."""
+        sizes = {uri: self._items[uri].bytes for uri in self._wanted if uri in self._items}
+        return sum(size for uri, size in sizes.items() if uri in self.saved), sum(sizes.values())
+
+    async def run(self) -> None:
+        subscriber = self._subscriber
+        with TaskGroup(self._host) as parts, TaskGroup(self._host) as self._keepers:
+            parts.spawn(subscriber, subscriber.run())
+            if self._curator:
+                parts.spawn("pruning", subscriber.prune_editions())
+            while not await self._news.until(self._edition, REVIEW_INTERVAL):
+                self._report(
+                    Waiting(
+                        "catalogue", subscriber.refusal or subscriber.waiting, REVIEW_INTERVAL, self._link
+                    )
+                )
+            if self._curator:
+                parts.spawn(self._curator, self._curator.run())
+            while edition := self._edition():
+                await self._follow(*edition)
+            raise StoreError("the home's record of this catalogue has gone")
+
+    def hold(self, uris: Iterable[ShareUri]) -> None:
+        """Fetches and seeds these, in order, and stops with any other."""
+        self._wanted = dict.fromkeys(uris)
+        self._keepers.keep_only(self._wanted)
+        for uri in self._wanted:
+            if uri not in self._keepers:
+                self._keepers.spawn(uri, self._keep_copy(uri))
+        self._news.notify()
+
+    def _edition(self) -> tuple[int, Catalogue] | None:
+        """The edition that is held. A newer one that nobody seeds must not keep us from serving this."""
+        known = self._subscriber.subscription
+        return (
+            (known.version, known.catalogue)
+            if known and known.catalogue and known.version is not None
+            else None
+        )
+
+    async def _follow(self, version: int, catalogue: Catalogue) -> None:
+        """Holds what an edition lists, until another has arrived."""
+
+        def is_replaced() -> bool:
+            return (self._edition() or [None])[0] != version
+
+        def is_complete() -> bool:
+            return len(self.saved) == len(self._wanted) and not (
+                self._curator and not self._curator.has_chosen
+            )
+
+        self.title = catalogue.title
+        self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
+        self.links = frozenset(map(str, self._items))
+        if self._curator:
+            self._curator.offer(self._items, reserved=len(catalogue.encode()))
+        else:
+            self.hold(self._items)
+        message = f"Following {catalogue.title}, which lists {len(self._items)} in all."
+        self._report(NewEdition(self._link, time_of(version), message))
+        await self._news.until(lambda: is_replaced() or is_complete())
+        if not is_replaced():
+            what = "All that is chosen for now" if self._curator else "Everything in this edition"
+            self._report(Mirrored(self._link, time_of(version), f"{what} is saved, and is being seeded."))
+        await self._news.until(is_replaced)
+
+    async def _keep_copy(self, uri: ShareUri) -> None:
+        while True:
+            try:
+                has_failed = await self._fetch_and_seed(uri)
+            except (StoreError, OSError) as error:
+                self._report(Failed(str(uri), message_of(error)))
+                has_failed = True
+            finally:
+                self.started.discard(uri)
+                self.saved.pop(uri, None)
+            await self._host.sleep(STALL_TIMEOUT if has_failed else REVIEW_INTERVAL)
+
+    async def _fetch_and_seed(self, uri: ShareUri) -> bool:
+        """Returns True if the download has failed, and False if it has made way for another."""
+
+        def must_make_way() -> bool:
+            too_slow = turn.is_over(fetching.download.verified_bytes, host.now)
+            return self._slots.contended and (too_slow or fetching.idle_time() > STALL_TIMEOUT)
+
+        host = self._host
+        claim = partial(self._copies.claim, uri, self._editions.latest, keep=not self._curator)
+        with contextlib.ExitStack() as seeding:
+            with await self._slots.acquire():
+                self.started.add(uri)
+                # A curator has reserved only the room that the catalogue says is needed.
+                largest = self._items[uri].bytes if self._curator else math.inf
+                fetching = await Fetching.begin(self._user, uri, claim, CLAIMS, seed=True, public=self.public)
+                seeding.enter_context(fetching)
+                turn = Turn(uri.manifest_size, host.now)
+                path = await fetching.until_saved(must_make_way, REVIEW_INTERVAL, largest)
+            download = fetching.download
+            while path and not download.closed:  # whenever seeding finds damage, the download mends it
+                self.saved[uri] = path
+                self._news.notify()
+                # If this fails it costs only room, and the next start tries again.
+                host.run("editions", partial(self._editions.add, path), ignore, ignore)
+                await fetching.news.until(lambda: download.closed or not download.saved)
+                del self.saved[uri]
+                await fetching.news.until(lambda: download.closed or download.saved)
+            return download.closed
+
+
+class MirrorTask(TransferTask):
+    """Carries out a `Mirror`."""
+
+    def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
+        super().__init__(client, id, transfer)
+        self._uri = CatalogueUri.parse(self.request.link)
+        self._mirror: CatalogueMirror | None = None  # it stays after a stop, for what it knew
+        self._outcome: Mirrored | None = None
+        self._places: dict[ShareUri, Path] = {}  # of all that was whole when it was last counted
+        self._counted_at = -math.inf
+
+    async def run(self) -> None:
+        client, request, home = self.client, self.request, self.client.library.home
+
+        def make_folder() -> None:
+            if not missing_disk(home, folder):  # or else it is waited for
+                folder.mkdir(parents=True, exist_ok=True)
+                remember_disk(home, folder)
+
+        folder, subscriptions = Path(request.to), Subscriptions(client.library.database)
+        with await client.claim(*roles_of(request)):
+            await self.host.job(CLAIMS, make_folder)
+            self._mirror = CatalogueMirror(
+                client.user,
+                self._uri,
+                subscriptions,
+                folder,
+                self.report,
+                disk=WaryDisk(home),
+                public=request.public,
+                limit=request.disk,
+            )
+            await self._mirror.run()
+
+    def stop(self, now: float) -> None:
+        super().stop(now)
+        self._outcome = None
+
+    def hear(self, event: Event) -> None:
+        super().hear(event)
+        if isinstance(event, NewEdition | Mirrored):
+            self._outcome = event if isinstance(event, Mirrored) else None
+            self.client.changed()
+        elif isinstance(event, Holdings):
+            self.note(notice=event.message)
+        # Counting looks at every collection, so while thousands are being saved it is not done for each.
+        due = (
+            isinstance(event, NewEdition | Mirrored | Holdings)
+            or self.host.now >= self._counted_at + REVIEW_INTERVAL
+        )
+        if due and self.running and self._mirror and self._mirror.title is not None:
+            self._counted_at = self.host.now
+            self._places = dict(self._mirror.saved)
+            verified, total = self._mirror.progress
+            self.note(
+                name=shown(self._mirror.title)[:MAX_TITLE] or None, verified_bytes=verified, total_bytes=total
+            )
+
+    def recap(self) -> list[Event]:
+        """Only the catalogue's own events. The latest of another kind would be about a random collection."""
+        kept = NewEdition | Holdings | (Mirrored if self._outcome else Waiting)
+        return [event for event in super().recap() if self.error or isinstance(event, kept)]
+
+    @property
+    def request(self) -> requests.Mirror:
+        assert isinstance(self.transfer.request, requests.Mirror)
+        return self.transfer.request
+
+    @property
+    def resume_data(self) -> ResumeData:
+        return self.client.library.resume_data.get(self.id) or ResumeData(name=self._uri.fingerprint)
+
+    @property
+    def outcome(self) -> Mirrored | None:
+        return self._outcome
+
+    @property
+    def fetches(self) -> bool:
+        return True
+
+    @property
+    def path(self) -> str:
+        return self.request.to
+
+    @property
+    def places(self) -> list[str]:
+        return [*map(str, self._places.values())]
+
+    @property
+    def seeded(self) -> Collection[str]:
+        return [*map(str, self._places)] if self._outcome else []
+
+    def writes(self, link: str) -> bool:
+        return bool(self._mirror and link in self._mirror.links)
+
+    def concerns(self, event: Event, link: str) -> bool:
+        return self.running and self.writes(link)
+
+    def activity(self, now: float) -> dict[str, Any]:
+        following = self._mirror and self._mirror.title is not None
+        return {"state": "seeding" if self._outcome else "downloading" if following else "looking"}

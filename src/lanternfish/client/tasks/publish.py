@@ -1,0 +1,169 @@
+"""Signs an edition of the home's catalogue when that is asked for, and announces the last one signed."""
+
+import contextlib
+from functools import partial
+from typing import TYPE_CHECKING, Any
+
+from lanternfish.archive.catalogue import Catalogue
+from lanternfish.archive.pointer import CatalogueUri, Pointer, date_of, time_of
+from lanternfish.client.events import Event, Published
+from lanternfish.client.task import closing
+from lanternfish.client.tasks.announcing import SETTLING, PointerAnnouncer, look_up
+from lanternfish.client.tasks.share import OfferingTask
+from lanternfish.directory import Side
+from lanternfish.host import TaskGroup
+from lanternfish.library import editions, links, requests
+from lanternfish.library.choices import Edition, ResumeData, Transfer
+from lanternfish.library.roles import roles_of
+from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.manifest import shown
+from lanternfish.runtime.errors import Refused
+from lanternfish.store.selection import some
+from lanternfish.swarm.upload import Seeding
+
+if TYPE_CHECKING:
+    from lanternfish.client.client import Client
+
+WATCH_INTERVAL = 0.25
+
+
+class PublishTask(OfferingTask):
+    """Looks after the home's own catalogue."""
+
+    def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
+        super().__init__(client, id, transfer)
+        self._announced: tuple[Pointer, PointerAnnouncer, Seeding] | None = None
+        self._catalogue: Catalogue | None = None
+
+    async def run(self) -> None:
+        client = self.client
+        with (
+            await client.claim(*roles_of(self.request)),
+            self._watching_seeds(),
+            TaskGroup(self.host) as group,
+        ):
+            if self.transfer.unanswered and self._edition:  # reading the next one may take hours
+                group.spawn("announcing", self._announce_meanwhile(self._edition))
+            await self._prepare()
+            if not (edition := self._edition):
+                raise Refused("The home's record of its last edition has been lost. Publish it again.")
+            group.cancel("announcing")
+            group.spawn("narrating", self._narrate())
+            newer = await self._announce(edition)
+            # Once the newer pointer is remembered, a new edition would outrank it. The owner decides that.
+            await self.host.job("catalogues", partial(Subscriptions(client.library.database).see, newer))
+            raise Refused(
+                f"Readers are offered a newer edition, of {date_of(newer.version)}, that this home did"
+                " not know. If you made it, publish again. If not, first run `lanternfish catalogue rekey`."
+            )
+
+    async def _announce_meanwhile(self, edition: Edition) -> None:
+        with contextlib.suppress(Refused, OSError):  # the next edition may be the cure
+            await self._announce(edition)
+
+    async def _announce(self, edition: Edition) -> Pointer:
+        """Serves an edition's file and announces its pointer for ever, unless the ring has a newer to return.
+
+        A home that was restored from a backup may hold a replaced key, or an edition that has a successor.
+        Readers would ignore what it announced, and it might take the newer pointer's place on the ring.
+        """
+        host, user, uri = self.host, self.client.user, CatalogueUri.parse(edition.link)
+        own = Pointer.decode(uri, edition.pointer)
+        followed = self.client.choices.catalogues.get(edition.link)
+        heard = [own, *([Pointer.decode(uri, followed.newest)] if followed and followed.newest else [])]
+        opening = partial(editions.open_edition, self.client.library, edition)
+        document, self._catalogue = await host.job("library", opening)
+        with closing(host, user.share(document, host.now, public=self.request.public)) as seeding:
+            with closing(
+                host, look_up(user, uri, Side.SEED, lambda pointer, _: heard.append(pointer))
+            ) as lookup:
+                while not lookup.answered:
+                    await host.sleep(WATCH_INTERVAL)
+                await host.sleep(SETTLING)
+            if (newest := max(heard, key=lambda pointer: pointer.version)) is not own:
+                return newest
+            try:
+                with closing(host, PointerAnnouncer(user, own, host.now, self.news.notify)) as announcer:
+                    self._announced = own, announcer, seeding
+                    while not seeding.findable:
+                        await host.sleep(WATCH_INTERVAL)
+                    self.news.notify()
+                    await host.forever()
+            finally:
+                self._announced = None
+
+    def _issue(self, transfer: Transfer, readings: dict[str, links.Reading], unix_time: float) -> None:
+        editions.answer_publish(self.client.library, self.id, transfer, readings, unix_time)
+
+    def _reached(self) -> Event | None:
+        if self._announced is None:
+            return None
+        pointer, announcer, seeding = self._announced
+        if (
+            announcer.findable
+            and seeding.findable
+            and all(one.findable or one.refusal for one in self._seeds())
+        ):
+            uri = CatalogueUri(pointer.key)
+            return Published(str(uri), time_of(pointer.version), uri.fingerprint)
+        return None
+
+    def is_outcome(self, event: Event) -> bool:
+        return isinstance(event, Published)
+
+    def _unserved(self) -> str | None:
+        if not (self._catalogue and self.running) or self.transfer.unanswered:
+            return None
+        causes = {link: self._why_not_served(root, link) for root, link in self._main_links()}
+        unserved = [
+            f"{shown(item.name)}, since {cause}"
+            for item in self._catalogue.collections
+            if (cause := causes.get(item.link, "this home does not know its path"))
+        ]
+        if not unserved:
+            return None
+        names = some(unserved, links.NAMES_SHOWN, "; ")
+        return (
+            f"The latest edition lists collections that are not served: {names}."
+            " Run `lanternfish catalogue publish` again, with every path."
+        )
+
+    @property
+    def request(self) -> requests.Publish:
+        assert isinstance(self.transfer.request, requests.Publish)
+        return self.transfer.request
+
+    @property
+    def _edition(self) -> Edition | None:
+        return self.client.choices.edition if self.transfer.answered else None
+
+    @property
+    def collections(self) -> list[tuple[str, str | None]]:
+        """The paths and links of the edition that is served, or the paths of the first one to come."""
+        if self._edition:
+            return [(listing.path, listing.link) for listing in self._edition.listings]
+        return [(path, None) for path in self.request.paths]
+
+    @property
+    def path(self) -> str:
+        return self.places[0]
+
+    @property
+    def places(self) -> list[str]:
+        return [path for path, _ in self.collections]
+
+    @property
+    def resume_data(self) -> ResumeData:
+        """A publication has none of its own. This is made up from its edition."""
+        if (edition := self._edition) is None:
+            return ResumeData(name=self.request.title)
+        sound = edition.size
+        if self.settled:
+            sound = sum({one.offer.link: one.sound_bytes or 0 for one in self._seeds()}.values())
+        return ResumeData(
+            name=edition.title, verified_bytes=sound, total_bytes=edition.size, notice=self._notice()
+        )
+
+    def activity(self, now: float) -> dict[str, Any]:
+        seedings = filter(None, (seed.seeding for seed in self._seeds()))
+        return {"state": self._state(), "sent_bytes": sum(one.status(now)["sent_bytes"] for one in seedings)}

@@ -1,0 +1,196 @@
+"""Follows one catalogue: finds the newest pointer, remembers it, and only then fetches its edition."""
+
+import contextlib
+import math
+import shutil
+from collections.abc import Callable, Sequence
+from functools import partial
+from pathlib import Path
+
+from lanternfish import system
+from lanternfish.archive.catalogue import FILE_NAME, MAX_CATALOGUE, Catalogue
+from lanternfish.archive.edition_cache import EditionCache
+from lanternfish.archive.pointer import CatalogueUri, Pointer, date_of
+from lanternfish.client.events import Event, Failed, Outdated, Waiting
+from lanternfish.client.task import Errand, closing, message_of
+from lanternfish.client.tasks.announcing import SETTLING, PointerAnnouncer, look_up
+from lanternfish.client.tasks.fetching import Fetching
+from lanternfish.directory import Side
+from lanternfish.host import Signal, TaskGroup, ignore
+from lanternfish.library.subscriptions import Subscription, Subscriptions
+from lanternfish.node.user import UserNode
+from lanternfish.runtime.errors import Refused
+from lanternfish.store import LOCAL, Disk, Kind, StoreError
+from lanternfish.swarm.disk_queue import DISK_RETRY
+from lanternfish.wire import Malformed
+
+QUEUE = "catalogues"
+RETRY = 10.0
+PRUNE_INTERVAL = 5
+WATCH_INTERVAL = 0.25
+EXPLAIN_INTERVAL = 6
+
+
+class Subscriber:
+    """Keeps a subscription up to date for as long as `run` lasts."""
+
+    def __init__(
+        self,
+        user: UserNode,
+        uri: CatalogueUri,
+        subscriptions: Subscriptions,
+        folder: Path,
+        report: Callable[[Event], object] = ignore,
+        *,
+        disk: Disk = LOCAL,
+        seed: bool = False,
+        public: bool = False,
+    ) -> None:
+        """Editions are saved below `folder`. With `seed` they are passed on too, the one held included."""
+        self.uri = uri
+        self.subscription: Subscription | None = None
+        self.heard: Pointer | None = None  # the newest on the ring, which may be older than what we know
+        self.refusal: str | None = None  # why the newest edition is of no use
+        self.news = Signal(user.host)
+        self._user = user
+        self._host = user.host
+        self._subscriptions = subscriptions
+        self._cache = EditionCache(disk, folder, uri)
+        self._report = report
+        self._disk = disk
+        self._seed = seed
+        self._public = public
+        self._heard_at = math.inf
+        self._trouble: str | None = None
+        self._ordered: Pointer | None = None
+        self._seeded: Pointer | None = None
+
+    def is_settled(self, now: float) -> bool:
+        """Whether the ring has answered, and nothing newer is on its way."""
+        if not self.heard or not self.subscription or now < self._heard_at + SETTLING:
+            return False
+        done = self.subscription.up_to_date or self.refusal is not None
+        return done and self.subscription.newest.version >= self.heard.version
+
+    @property
+    def waiting(self) -> str:
+        if self._trouble:
+            return self._trouble
+        if self.heard:
+            return "the newest edition has not arrived"
+        return self._user.directory_client.waiting or "neither its publisher nor a mirror has been found"
+
+    async def run(self) -> None:
+        def hear(pointer: Pointer, now: float) -> None:
+            self.heard = pointer
+            unremembered.append(pointer)
+            self._heard_at = min(self._heard_at, now)
+            lookup.eager = not self._seed
+            self.news.notify()
+
+        unremembered: list[Pointer] = []
+        lookup = look_up(self._user, self.uri, Side.DOWNLOAD, hear)
+        with closing(self._host, lookup), TaskGroup(self._host) as editions:
+            while True:
+                unremembered.clear()
+                known = await self._remember(self.heard)
+                if known and known.newest != self._ordered and (self._seed or not known.up_to_date):
+                    self._ordered, self.refusal = known.newest, None
+                    # The edition that is held is seeded until the next has arrived.
+                    editions.keep_only([self._seeded])
+                    editions.spawn(known.newest, self._fetch(known.newest, editions))
+                await self.news.until(lambda: unremembered)
+
+    async def prune_editions(self) -> None:
+        """Keeps removing every stored edition but the one that is seeded and the one being fetched."""
+        while True:
+            await self._host.sleep(PRUNE_INTERVAL)
+            if in_use := [pointer.edition for pointer in (self._seeded, self._ordered) if pointer]:
+                with contextlib.suppress(OSError, StoreError):  # the next round tries again
+                    await self._host.job(QUEUE, partial(self._cache.keep_only, in_use))
+
+    async def _fetch(self, pointer: Pointer, editions: TaskGroup) -> None:
+        host, uri = self._host, pointer.edition
+        claim = partial(self._cache.claim, uri)
+        while True:
+            try:
+                with await Fetching.begin(
+                    self._user, uri, claim, QUEUE, seed=self._seed, public=self._public
+                ) as fetching:
+                    if path := await fetching.until_saved(largest=MAX_CATALOGUE):
+                        await self._remember(pointer, await host.job(QUEUE, partial(self._decode, path)))
+                        if not self._seed:
+                            return
+                        self._seeded = pointer
+                        editions.keep_only([pointer])
+                        with closing(host, PointerAnnouncer(self._user, pointer, host.now, ignore)):
+                            await fetching.news.until(lambda: fetching.download.closed)
+            except Malformed:
+                self.refusal = "its newest edition is not a catalogue; tell its publisher"
+                self._report(Failed(str(self.uri), self.refusal))
+                return
+            except (StoreError, OSError) as error:
+                self._report(Failed(str(uri), message_of(error)))
+            await host.sleep(RETRY)
+
+    def _decode(self, path: Path) -> Catalogue:
+        entry = self._disk.stat(path)
+        if path.name != FILE_NAME or not entry or entry.kind is not Kind.FILE:
+            raise Malformed("it is not a catalogue")
+        return Catalogue.decode(self._disk.read(path, 0, MAX_CATALOGUE))
+
+    async def _remember(
+        self, pointer: Pointer | None, catalogue: Catalogue | None = None
+    ) -> Subscription | None:
+        """Commits what has been heard or fetched, however long the home's disk takes to allow that."""
+
+        def commit() -> Subscription | None:
+            if pointer:
+                self._subscriptions.see(pointer, catalogue)
+            return self._subscriptions.get(self.uri)
+
+        while True:
+            try:
+                self.subscription, self._trouble = await self._host.job(QUEUE, commit), None
+                self.news.notify()
+                return self.subscription
+            except (OSError, Refused) as error:
+                self._trouble = message_of(error)
+            await self._host.sleep(DISK_RETRY)
+
+
+async def update_catalogues(links: Sequence[str], patience: float | None, errand: Errand) -> None:
+    """Fetches the newest edition of each catalogue. The files pass through a folder in the home."""
+    host, user, library = errand.host, errand.client.user, errand.client.library
+    scratch = await host.job(QUEUE, partial(library.home.folder, "edition")) / f"update-{errand.id}"
+    subscriptions = Subscriptions(library.database)
+    subscribers = [Subscriber(user, CatalogueUri.parse(link), subscriptions, scratch) for link in links]
+    deadline = host.now + (math.inf if patience is None else patience)
+    explain_at = host.now + EXPLAIN_INTERVAL
+    try:
+        with TaskGroup(host) as group:
+            for subscriber in subscribers:
+                group.spawn(subscriber, subscriber.run())
+            while host.now < deadline and not all(one.is_settled(host.now) for one in subscribers):
+                await host.sleep(WATCH_INTERVAL)
+                if host.now >= explain_at:
+                    explain_at += EXPLAIN_INTERVAL
+                    for subscriber in filter(_is_behind, subscribers):
+                        errand.report(Waiting("catalogue", subscriber.waiting, EXPLAIN_INTERVAL))
+    finally:
+        host.run(QUEUE, partial(shutil.rmtree, system.native(scratch), ignore_errors=True), ignore, ignore)
+    await host.job(QUEUE, ignore)  # until that has been done
+    troubles = []
+    for subscriber in subscribers:
+        known, heard = subscriber.subscription, subscriber.heard
+        if subscriber.refusal or _is_behind(subscriber):
+            troubles.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.waiting}")
+        elif known and heard and heard.version < known.newest.version:
+            message = f"Only an older edition, of {date_of(heard.version)}, was on offer. It was ignored."
+            errand.report(Outdated(str(known.uri), message))
+    if troubles:
+        raise Refused(f"Not brought up to date. {'; '.join(troubles)}. Try again later.")
+
+
+def _is_behind(subscriber: Subscriber) -> bool:
+    return not (subscriber.heard and subscriber.subscription and subscriber.subscription.up_to_date)

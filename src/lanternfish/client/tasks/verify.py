@@ -1,0 +1,178 @@
+"""One fixity check, from reading to repair, as both `verify` and the daemon make it."""
+
+from dataclasses import replace
+from datetime import UTC, datetime
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from lanternfish import system
+from lanternfish.archive.downloads import spelled
+from lanternfish.archive.fixity import Log, check, expected_at, is_known
+from lanternfish.archive.repair import Repair, deliberate_changes
+from lanternfish.client.events import Fixity, Waiting
+from lanternfish.client.task import Errand, message_of
+from lanternfish.client.tasks.errands import fetch_copies
+from lanternfish.directory import Side
+from lanternfish.host import ignore
+from lanternfish.library.library import Library
+from lanternfish.library.links import last_shared
+from lanternfish.library.requests import VerifyOptions
+from lanternfish.library.validation import with_absolute_log
+from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.home import Home
+from lanternfish.store import Holding, Rules, StoreError, part_of
+from lanternfish.store.selection import some
+from lanternfish.swarm.download import store_queue
+
+LOG = "fixity.log"
+QUEUE = "checking"
+FAULTS = StoreError, Refused, OSError  # that end one check, and are logged as its result
+
+Entry = dict[str, Any]  # a line of the log
+
+
+async def inspect(path: Path, options: VerifyOptions, errand: Errand) -> None:
+    job = partial(errand.host.job, QUEUE)
+    if errand.client.checking.full:
+        errand.report(Waiting("queue", "another check is running", None))
+    with await errand.client.checking.acquire():
+        errand.ends_by_itself = True
+        inspection = await job(partial(Inspection, errand.client.library, path, with_absolute_log(options)))
+        try:
+            errand.report(Fixity(await job(inspection.check)))
+            if inspection.to_repair:
+                await repair(inspection, errand)
+            entry = await job(inspection.conclude)
+        except FAULTS as error:
+            errand.side = None
+            entry = await job(partial(inspection.fail, error))
+        if entry:
+            errand.report(Fixity(entry))
+
+
+async def repair(inspection: "Inspection", errand: Errand) -> None:
+    """Fetches sound copies on the side, and then exchanges the damaged files for them."""
+    host, uri = errand.host, inspection.holding.manifest.uri
+    with errand.client.keeping_away_from(str(uri)):
+        await host.job(store_queue(uri), ignore)  # a stopped download lets go of its files in its last job
+        if (mending := await host.job(QUEUE, inspection.prepare_repair)) is not None:
+            if errand.abandoned:
+                raise Refused("not repaired, since it was stopped")
+            errand.side = Side.DOWNLOAD
+            errand.client.reconcile(host.now)
+            await fetch_copies(uri, mending.scratch, mending.files, inspection.options.patience, errand)
+            errand.side = None
+        errand.report(Fixity(await host.job(QUEUE, partial(inspection.finish_repair, mending))))
+
+
+def open_log(home: Home, options: VerifyOptions) -> Log:
+    path = Path(options.log) if options.log else home.folder() / LOG
+    system.touch_private(path)
+    path.touch()  # so that a log that cannot be written is found before hours of reading
+    return Log(path)
+
+
+def has_passed(last: Entry) -> bool:
+    return last["event"] != "failed" and last.get("intact") is not False
+
+
+def due_at(last_check: str | None, every: float, unix_time: float) -> float:
+    """The log says when each is due, so a restart neither skips a check nor brings it forward."""
+    return min(datetime.fromisoformat(last_check).timestamp(), unix_time) + every if last_check else 0
+
+
+class Inspection:
+    """The steps of one check that need no network. Each blocks, and returns the entry that it has logged."""
+
+    holding: Holding
+
+    def __init__(self, library: Library, path: Path, options: VerifyOptions) -> None:
+        self.options = options
+        self.to_repair: list[int] = []
+        self._library = library
+        self._path = path
+        self._log = open_log(library.home, options)
+        self._cache = library.home.folder("hashes")
+        self._rules: Rules | None = None
+        self._left_alone: list[int] = []
+
+    def check(self) -> Entry:
+        path, options, baselines = self._path, self.options, self._library.home.folder("fixity")
+        first = not (options.accept or is_known(path, baselines))
+        shared, rules = last_shared(self._library, spelled(path))
+        self._rules = rules
+        self.holding = expected_at(
+            path, baselines, self._cache, accept=options.accept, shared=shared, rules=rules
+        )
+        findings = check(self.holding)
+        if options.accept:
+            self._left_alone = findings.unsound
+        elif options.repair and findings.unsound:
+            if not options.insist:
+                self._left_alone = deliberate_changes(self.holding, findings.unsound, self._cache)
+            self.to_repair = sorted(set(findings.unsound) - set(self._left_alone))
+        # A first check of files that were never shared has compared them only with themselves.
+        compared = not first or shared is not None
+        manifest, files = self.holding.manifest, self.holding.files
+        return self._record(
+            "checked",
+            intact=False if findings.unsound else compared or None,
+            first=first,
+            file_count=len(files),
+            bytes=sum(manifest.files[file].size for file in files),
+            damaged=self._names(findings.damaged),
+            missing=self._names(findings.missing),
+            added=[
+                name for name in findings.added if not (rules and rules.leaves_out(tuple(name.split("/"))))
+            ],
+            part=part_of(manifest, files),
+        )
+
+    def prepare_repair(self) -> Repair | None:
+        """Returns None if the collection's own download has mended the files meanwhile."""
+        if not (files := check(replace(self.holding, files=self.to_repair)).unsound):
+            return None
+        mending = Repair(self.holding, files, self._cache, self._rules)
+        mending.prepare()
+        return mending
+
+    def finish_repair(self, mending: Repair | None) -> Entry:
+        kept = mending and mending.finish(datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ"))
+        return self._record(
+            "repaired",
+            files=self._names(self.to_repair),
+            kept_in=str(kept) if kept and kept.exists() else None,
+            part=part_of(self.holding.manifest, self.holding.files),
+        )
+
+    def conclude(self) -> Entry | None:
+        """Says which unsound files were left as they are, if any."""
+        if not (names := self._names(self._left_alone)):
+            return None
+        if self.options.accept:
+            message = (
+                "those files changed while their sizes and dates did not, as with rot, so they were left"
+                " alone; `touch` them and accept again, or mend them by verifying without --accept"
+            )
+            return self._record("failed", message=message)
+        message = (
+            f"{some(names, 3)} may have been changed on purpose, so nothing was undone there; keep the"
+            " changes with --accept, or undo them with --repair"
+        )
+        return self._record("failed", message=message, changed=names)
+
+    def fail(self, error: Exception) -> Entry:
+        return self._record("failed", message=message_of(error))
+
+    def _names(self, files: list[int]) -> list[str]:
+        return ["/".join(self.holding.manifest.files[file].path) for file in files]
+
+    def _record(self, event: str, **fields: Any) -> Entry:
+        entry = {
+            "event": event,
+            "time": datetime.now(UTC).isoformat(timespec="seconds"),
+            "path": str(self._path),
+        }
+        self._log.add(entry | fields)
+        return entry | fields

@@ -1,0 +1,262 @@
+"""What has been committed, as a value, and what follows from it. Nothing here does I/O.
+
+`Choices.offers` is the only answer to the question of what a home gives out of its owner's files.
+"""
+
+import hashlib
+import os
+from dataclasses import dataclass, field, fields
+from functools import cached_property, lru_cache
+from pathlib import Path, PurePath
+from typing import NamedTuple, Self
+
+import msgspec
+
+from lanternfish.library.requests import Publish, Share, TransferRequest, VerifyOptions
+from lanternfish.manifest.names import likeness
+from lanternfish.store import AS_BEFORE, Part, Rules, named
+from lanternfish.store.selection import Parts
+
+LATEST = "latest"  # the only key of `Choices.editions`
+
+
+class Record(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The base of all that the database stores in rows."""
+
+    def __repr__(self) -> str:
+        """Leaves out links and names, which must stay out of logs."""
+        return f"<{type(self).__name__}>"
+
+
+class Transfer(Record, frozen=True):
+    """A download, share, publication or mirror that its owner wants."""
+
+    request: TransferRequest
+    paused: bool = False
+    round: int = 1  # rises whenever its owner asks for something that makes its task begin again
+    # The rest is for shares and publications.
+    roots: dict[str, str] = {}  # where each of the request's paths led, with symbolic links followed
+    answered: int = 0  # the last round that ended, with new links or with a refusal. 0 until there are links
+    refusal: str | None = None  # why that round gave no new links
+
+    @property
+    def unanswered(self) -> bool:
+        return self.answered < self.round
+
+
+class ResumeData(Record, frozen=True):
+    """What a download or a mirror has found out. It is no choice: its task can find it out again."""
+
+    round: int = 0  # of the transfer, when its destination was last claimed
+    name: str | None = None
+    verified_bytes: int = 0
+    total_bytes: int | None = None
+    saved: str | None = None
+    part: Part | None = None  # how much was saved, unless all of it was
+    mount: str | None = None  # where the disk that it saves to is mounted
+    notice: str | None = None
+
+
+class IssuedLink(Record, frozen=True):
+    """A link that was given out for a path."""
+
+    link: str
+    name: str
+    size: int
+    document: str  # its files' hashes, which are all that it takes to serve the link
+    public: bool
+    listed: bool = False  # whether an edition of the catalogue has ever listed it
+    whole: bool = True  # whether all its files were still there when the path was last read
+
+
+class Proposal(Record, frozen=True):
+    """The rules that a transfer has asked for. They replace a path's rules once its new link is issued."""
+
+    transfer: str
+    rules: Rules
+
+
+class OwnPath(Record, frozen=True):
+    """A file or folder that has been shared or published. Its rules outlast its shares."""
+
+    root: str | None = None  # earlier releases recorded only its hash, which is the key
+    rules: Rules | None = AS_BEFORE  # None if they were lost to damage
+    proposal: Proposal | None = None
+    links: tuple[IssuedLink, ...] = ()  # the latest first
+    has_early_link: bool = False  # see `links.early_link`
+
+    def rules_with(self, proposer: str | None) -> Rules | None:
+        return self.proposal.rules if self.proposal and self.proposal.transfer == proposer else self.rules
+
+
+class Listing(Record, frozen=True):
+    """One collection in the home's own catalogue."""
+
+    path: str
+    root: str
+    link: str
+
+
+class Edition(Record, frozen=True):
+    """The edition that this home signed last."""
+
+    link: str  # the catalogue's
+    pointer: bytes
+    document: str
+    title: str
+    size: int
+    listings: tuple[Listing, ...]
+
+
+class Followed(Record, frozen=True):
+    """A catalogue that the home follows. Until an edition is held, a daemon looks for one at each start."""
+
+    newest: bytes | None = None  # the newest pointer that has ever been seen
+    version: int | None = None  # of the edition that is held, which may be older
+    document: str | None = None
+    awaited: bool = False
+
+
+class Schedule(Record, frozen=True):
+    """The fixity checks that the daemon is to make of one path."""
+
+    options: VerifyOptions = VerifyOptions()
+    every: float | None = None
+    at_once: VerifyOptions | None = None  # one more check, beside the regular ones
+    asked: int = 0  # counts the requests for that, since one may come while a check is running
+
+
+@dataclass(frozen=True, slots=True)
+class RulesInForce(Rules):
+    """A path's own rules, with the exclusions of the shared folders above it and inside it.
+
+    An exclusion belongs to the files that it matches, so sharing their parent folder does not give them out.
+    """
+
+    top: Parts = ()
+    others: tuple[tuple[Parts, Rules], ...] = ()
+
+    def excludes(self, parts: Parts) -> bool:
+        whole = self.top + tuple(map(likeness, parts)) if self.others else ()
+        return Rules.excludes(self, parts) or any(
+            whole[: len(top)] == top and rules.excludes(whole[len(top) :]) for top, rules in self.others
+        )
+
+
+class Offer(NamedTuple):
+    """A link that is to be served from a path, unless it has a file that the rules exclude."""
+
+    root: str
+    link: str
+    document: str
+    public: bool
+    exclusions: RulesInForce
+
+
+@dataclass(frozen=True)
+class Choices:
+    """Each field is a table of the database. Only a transaction's own copy may be changed."""
+
+    transfers: dict[str, Transfer] = field(default_factory=dict)  # by id, oldest first
+    resume_data: dict[str, ResumeData] = field(default_factory=dict)  # by id
+    schedules: dict[str, Schedule] = field(default_factory=dict)  # by path
+    paths: dict[str, OwnPath] = field(default_factory=dict)  # by `key_of` its root
+    editions: dict[str, Edition] = field(default_factory=dict)
+    catalogues: dict[str, Followed] = field(default_factory=dict)  # by link
+
+    def copy(self) -> Self:
+        return type(self)(*(dict(getattr(self, table.name)) for table in fields(self)))
+
+    @property
+    def edition(self) -> Edition | None:
+        return self.editions.get(LATEST)
+
+    def documents(self) -> set[str]:
+        """The documents that are still needed."""
+        holders: list[IssuedLink | Edition | Followed] = [*self.editions.values(), *self.catalogues.values()]
+        holders += [link for path in self.paths.values() for link in path.links]
+        return {holder.document for holder in holders if holder.document}
+
+    def links_of(self, root: str) -> tuple[IssuedLink, ...]:
+        path = self.paths.get(key_of(root))
+        return path.links if path else ()
+
+    def in_force(self, root: str, own: Rules, proposer: str | None = None) -> RulesInForce:
+        """With `proposer`, the other paths' rules are taken to be as that transfer has proposed them."""
+        top, others = _folded(root), []
+        for path in self.paths.values():
+            theirs = path.rules_with(proposer)
+            if path.root and path.root != root and theirs and any(theirs.exclude or ()):
+                other, rules = _folded(path.root), Rules(exclude=theirs.exclude)
+                # Somebody who shares an excluded folder by its own name means to give it out.
+                if top[: len(other)] == other[: len(top)] and not rules.excludes(top[len(other) :]):
+                    others.append((other, rules))
+        return RulesInForce(own.hidden, own.exclude, own.skip_bad_names, top, tuple(others))
+
+    def main_links(self, transfer: Transfer) -> list[tuple[str, str]]:
+        """The roots and links that a share or a publication stands for."""
+        if transfer.answered and isinstance(transfer.request, Share):
+            [(path, root)] = transfer.roots.items()
+            [name] = named([PurePath(path).name])
+            return [(root, one.link) for one in self.links_of(root) if one.name == name][:1]
+        if transfer.answered and isinstance(transfer.request, Publish) and self.edition:
+            return [(listing.root, listing.link) for listing in self.edition.listings]
+        return []
+
+    def link_of(self, transfer: Transfer) -> str | None:
+        """The link by which people know a transfer. A share or a publication has none at first."""
+        match transfer.request:
+            case Share():
+                return next((link for _, link in self.main_links(transfer)), None)
+            case Publish():
+                return self.edition.link if transfer.answered and self.edition else None
+            case request:
+                return request.link
+
+    def why_not_offered(self, root: str, link: str) -> str:
+        """Explains why one of a transfer's own links is not among the `offers`."""
+        if (path := self.paths.get(key_of(root))) is None or path.rules is None:
+            return "the record of its exclusions has been lost to damage"
+        if any(one.link == link and not one.public for one in path.links):
+            return "its link was last given out as a hidden one"
+        return "its link has been ended by an exclusion or a removal"
+
+    @cached_property
+    def offers(self) -> dict[tuple[str, str], Offer]:
+        """What is to be served, by root and link: each transfer's own links, and their earlier ones."""
+        main: list[Offer] = []
+        earlier: dict[str, Offer] = {}
+        for transfer in self.transfers.values():
+            if transfer.paused or not isinstance(request := transfer.request, Share | Publish):
+                continue
+            for root, link in self.main_links(transfer):
+                path = self.paths.get(key_of(root))
+                if path is None or path.rules is None:
+                    continue
+                exclusions = self.in_force(root, Rules(exclude=path.rules.exclude))
+                # Those who hold a hidden link must not learn the address from a public seeder of it.
+                for issued in (one for one in path.links if one.public or not request.public):
+                    offer = Offer(root, issued.link, issued.document, request.public, exclusions)
+                    if issued.link == link:
+                        main.append(offer)
+                    elif issued.whole:
+                        earlier.setdefault(issued.link, offer)
+        for offer in main:
+            earlier.pop(offer.link, None)
+        return {(offer.root, offer.link): offer for offer in (*main, *earlier.values())}
+
+
+@lru_cache(maxsize=1 << 16)
+def _folded(root: str) -> Parts:
+    """A root's names, in the form in which a disk that ignores case would compare them."""
+    return tuple(map(likeness, named(PurePath(root).parts)))
+
+
+def key_of(root: str | Path) -> str:
+    return hashlib.sha256(os.fsencode(root)).hexdigest()[:32]
+
+
+def stricter(one: Rules, other: Rules) -> Rules:
+    """Rules that give out only the files that both would. A name that cannot be shared is no secret."""
+    exclude = tuple(dict.fromkeys(filter(None, (*(one.exclude or ()), *(other.exclude or ())))))
+    return Rules(one.hidden and other.hidden, exclude or None, one.skip_bad_names)

@@ -1,0 +1,370 @@
+"""Validates requests, and commits them.
+
+A request is first checked against the world, and put into the form in which it is stored. It is then applied
+to a draft of the choices, inside one transaction. So a refusal at either step has changed nothing.
+"""
+
+import contextlib
+import dataclasses
+import os
+from collections.abc import Collection, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from lanternfish import system
+from lanternfish.library.choices import (
+    Choices,
+    Followed,
+    OwnPath,
+    Proposal,
+    ResumeData,
+    Schedule,
+    Transfer,
+    key_of,
+    stricter,
+)
+from lanternfish.library.database import EXCLUSIONS_LOST, Database
+from lanternfish.library.requests import (
+    Choose,
+    Get,
+    Mirror,
+    Pause,
+    Publish,
+    Remove,
+    Resume,
+    Share,
+    Subscribe,
+    TransferChange,
+    TransferRequest,
+    Unsubscribe,
+    Verify,
+    WithRules,
+    rules_by_path,
+    visibility_of,
+)
+from lanternfish.library.roles import MIXED_SHARES, Roles, roles_of
+from lanternfish.library.validation import absolute, catalogue_link, readable, refusing, sentence, share_link
+from lanternfish.manifest import ShareUri, shown
+from lanternfish.runtime.disks import missing_disk
+from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.home import Home
+from lanternfish.store import (
+    AS_BEFORE,
+    LOCAL,
+    STAGING,
+    Destination,
+    Rules,
+    StoreError,
+    mount_point,
+    staging_name,
+)
+from lanternfish.store.exclusions import resolve_exclusions
+from lanternfish.store.selection import select
+
+NO_SUCH_TRANSFER = "There is no such collection. Give an id or name that `list` shows."
+
+
+def new_id(taken: Collection[str]) -> str:
+    """An id that is short enough to type."""
+    while (id := os.urandom(3).hex()) in taken:
+        pass
+    return id
+
+
+def is_staged(request: Get) -> bool:
+    """Whether a download's staging folder is where it should be."""
+    return system.native(Path(request.to, STAGING, staging_name(ShareUri.parse(request.link)))).exists()
+
+
+class Library:
+    """A home's choices, as one node sees them. Only the daemon's transfers outlast their process."""
+
+    def __init__(self, home: Home, *, for_daemon: bool = False) -> None:
+        self.home = home
+        self.database = Database(home, for_daemon=for_daemon)
+        self.roles = Roles(home)
+        # By transfer. Tasks write here as they go, and `save_resume_data` catches up with them.
+        self.resume_data = dict(self.database.read().resume_data) if for_daemon else {}
+
+    def add(self, *requests: TransferRequest) -> list[str]:
+        """Adds transfers, all or none, and returns their ids. Asking again for one resumes and widens it."""
+        with refusing(), contextlib.ExitStack() as stack:
+            validated = [self._validated(request) for request in requests]
+            stack.callback(self.roles.claim(*(role for one in validated for role in roles_of(one.request))))
+            staged = [not isinstance(one.request, Get) or is_staged(one.request) for one in validated]
+            transfers_only = not any(one.roots for one in validated)
+            with self.database.transaction(transfers_only=transfers_only) as draft:
+                return [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
+
+    def change(self, request: TransferChange, places: Collection[str] = ()) -> None:
+        """Changes a transfer. Removing one also ends the scheduled checks of its `places`."""
+        known = self.database.choices.transfers.get(request.id)
+        get = known.request if known and isinstance(request, Resume) else None
+        staged = not isinstance(get, Get) or is_staged(get)
+        with refusing(), self.database.transaction(transfers_only=True) as draft:
+            if (transfer := draft.transfers.get(request.id)) is None:
+                raise Refused(NO_SUCH_TRANSFER)
+            match request, transfer.request:
+                case Pause(), _:
+                    transfer = replace(transfer, paused=True)
+                case Resume(), Get(seed=seed) if not staged and (seed or not self._is_saved(request.id)):
+                    transfer = replace(transfer, paused=False, round=transfer.round + 1)
+                case Resume(), _:
+                    transfer = replace(transfer, paused=False)
+                case Choose(files=files), Get() as old:
+                    transfer = _widened(transfer, replace(old, files=_union(old.files, files)))
+                case Choose(), _:
+                    raise Refused("Files can be chosen only in a download.")
+                case Remove(), _:
+                    self._remove(draft, request.id, places)
+                    return
+            draft.transfers[request.id] = transfer
+
+    def schedule(self, request: Verify) -> None:
+        """Without `every` the checks are made soon, and keep their schedules."""
+        with refusing(), self.database.transaction(transfers_only=True) as draft:
+            for path in request.paths:
+                old = draft.schedules.pop(path, Schedule())
+                if request.every is None:
+                    draft.schedules[path] = replace(old, at_once=request.options, asked=old.asked + 1)
+                elif request.every:
+                    draft.schedules[path] = replace(old, options=request.options, every=request.every)
+
+    def follow(self, request: Subscribe | Unsubscribe) -> None:
+        link = catalogue_link(request.link)
+        with refusing(), self.database.transaction() as draft:
+            if isinstance(request, Subscribe):
+                followed = draft.catalogues.get(link, Followed())
+                draft.catalogues[link] = replace(followed, awaited=followed.document is None)
+            elif any(draft.link_of(transfer) == link for transfer in draft.transfers.values()):
+                raise Refused("This home publishes or mirrors that catalogue. Remove that first.")
+            else:
+                draft.catalogues.pop(link, None)
+
+    # Tasks report these, when a request has been carried as far as to change it.
+
+    def settle_patterns(self, id: str, patterns: Collection[str], files: Sequence[int]) -> None:
+        """Replaces a download's patterns by the files that they match."""
+        with self.database.transaction(transfers_only=True) as draft:
+            if (transfer := draft.transfers.get(id)) and isinstance(get := transfer.request, Get):
+                only = [pattern for pattern in get.only if pattern not in patterns]
+                draft.transfers[id] = replace(
+                    transfer, request=replace(get, files=_union(get.files, files), only=only)
+                )
+
+    def settle_update(self, id: str, round: int, superseded: Collection[str]) -> None:
+        """Notes that a download has been saved, and removes the transfers that would undo that."""
+        with self.database.transaction(transfers_only=True) as draft:
+            if (transfer := draft.transfers.get(id)) and transfer.round == round:
+                assert isinstance(transfer.request, Get)
+                draft.transfers[id] = replace(transfer, request=replace(transfer.request, replace=None))
+            for other in draft.transfers.keys() & superseded:
+                self._remove(draft, other, ())
+
+    def settle_check(self, path: str, made: Schedule) -> None:
+        with self.database.transaction(transfers_only=True) as draft:
+            if (schedule := draft.schedules.get(path)) and schedule.asked == made.asked:
+                draft.schedules[path] = replace(schedule, at_once=None)
+                if not schedule.every:
+                    del draft.schedules[path]
+
+    @property
+    def has_unsaved_resume_data(self) -> bool:
+        return self.database.for_daemon and self.resume_data != self.database.choices.resume_data
+
+    def save_resume_data(self) -> None:
+        if self.has_unsaved_resume_data:
+            with self.database.transaction() as draft:
+                latest = self.resume_data.copy()
+                draft.resume_data.update({id: latest[id] for id in draft.transfers if id in latest})
+
+    # Rules.
+
+    def rules_for(self, choices: Choices, root: str, asked: Rules = AS_BEFORE) -> Rules:
+        """The rules that a request would give a path. Raises Refused if they depend on lost ones."""
+        path = choices.paths.get(key_of(root))
+        known = path.rules if path else None if self.database.exclusions_lost else AS_BEFORE
+        if known is None and asked.exclude is None:
+            way_out = "" if path else f". To end this caution, delete {self.home.path / EXCLUSIONS_LOST}"
+            raise Refused(
+                f"The record of what is excluded from {shown(root)} may have been lost to damage, so nothing"
+                f" in it is shared. Share it with every --exclude that it needs, or --exclude '' for"
+                f" none{way_out}"
+            )
+        return asked.over(known or AS_BEFORE)
+
+    def resolve(self, paths: Sequence[str], asked: Rules, cwd: Path | None = None) -> dict[str, Rules]:
+        """Each path's rules, with typed exclusions made into patterns. Refuses one that matches nothing."""
+        if not asked.exclude:
+            return dict.fromkeys(paths, asked)
+        with refusing():
+            known = (self.database.read().paths.get(key_of(LOCAL.resolve(Path(path)))) for path in paths)
+            remembered = {one for path in known if path and path.rules for one in path.rules.exclude or ()}
+            patterns = resolve_exclusions([*map(Path, paths)], asked.exclude, cwd=cwd, remembered=remembered)
+        return {path: dataclasses.replace(asked, exclude=patterns.get(Path(path))) for path in paths}
+
+    # Validating.
+
+    def _validated(self, request: TransferRequest) -> Transfer:
+        match request:
+            case Get():
+                return Transfer(self._validated_get(request))
+            case Mirror():
+                return Transfer(replace(request, link=catalogue_link(request.link), to=absolute(request.to)))
+            case Share():
+                request = replace(request, path=readable(request.path))
+                if not request.exclude_as_is:
+                    rules = self.resolve([request.path], request.rules)[request.path]
+                    request = replace(request, exclude=rules.exclude)
+            case Publish():
+                request = self._validated_publish(request)
+        roots = {path: str(LOCAL.resolve(Path(path))) for path in rules_by_path(request)}
+        self._require_shareable(request, roots)
+        return Transfer(request, roots=roots)
+
+    def _validated_get(self, request: Get) -> Get:
+        if request.files:
+            raise Refused("Pass `files` as [] and then call `choose`, or name the files in `only`.")
+        files = [] if request.only else request.files
+        request = replace(request, link=share_link(request.link), to=absolute(request.to), files=files)
+        # A command that works alone finds these faults at once anyway, and waits for a disk that is away.
+        if self.database.for_daemon and not _same_as(self.database.choices, request):
+            try:
+                if cause := missing_disk(self.home, Path(request.to)):
+                    raise Refused(sentence(cause))
+                Destination(ShareUri.parse(request.link), Path(request.to)).close()
+            except OSError as error:
+                raise Refused(f"Cannot save there: {explain(error)}. Choose another folder.") from None
+        return request
+
+    def _validated_publish(self, request: Publish) -> Publish:
+        paths = list(dict.fromkeys(map(readable, request.paths)))
+        descriptions = {absolute(path): text for path, text in request.descriptions.items()}
+        own = {absolute(path): choice.rules for path, choice in request.choices.items()}
+        if strays := sorted({*descriptions, *own} - {*paths}):
+            raise Refused(f"{strays[0]} is not among the paths to publish.")
+        rules = dict.fromkeys(paths, request.rules)
+        if not request.exclude_as_is:
+            rules = self.resolve(paths, request.rules)
+            own = {path: self.resolve([path], stated)[path] for path, stated in own.items()}
+        choices = {
+            path: WithRules(**dataclasses.asdict(own.get(path, AS_BEFORE).over(rules[path])))
+            for path in paths
+        }
+        return Publish(paths, request.title, request.publisher, descriptions, choices, request.public)
+
+    def _require_shareable(self, request: Share | Publish, roots: dict[str, str]) -> None:
+        """Finds the faults that need no file to be read, and names those of all the paths together."""
+        for path in roots:
+            self.home.refuse_to_share(Path(path))
+        choices, faults = self.database.read(), []
+        if isinstance(request, Publish) and not request.title:
+            from lanternfish.library.editions import require_title  # not above, for every download's sake
+
+            require_title(self)
+        for path, asked in rules_by_path(request).items():
+            root = roots[path]
+            rules = choices.in_force(root, self.rules_for(choices, root, asked))
+            try:
+                selection = select(LOCAL, Path(root), rules)
+                # A path that has a link can go on being shared as it was, in spite of what has been added.
+                if not (selection.files and choices.links_of(root)):
+                    selection.require_usable(Path(root), rules)
+            except StoreError as error:
+                faults.append(str(error))
+        if faults:
+            raise Refused(". ".join(faults))
+
+    # Applying.
+
+    def _add(self, draft: Choices, new: Transfer, staged: bool) -> str:
+        request = new.request
+        for other in draft.transfers.values():
+            if {visibility_of(request), theirs := visibility_of(other.request)} == {"public", "hidden"}:
+                raise Refused(MIXED_SHARES.format(theirs))
+        if (id := _same_as(draft, request)) is None:
+            id = new_id(draft.transfers)
+            if isinstance(request, Get):
+                draft.resume_data[id] = ResumeData(mount=mount_point(Path(request.to)))
+            draft.transfers[id] = new
+        else:
+            draft.transfers[id] = replace(
+                self._asked_again(id, draft.transfers[id], new, staged), paused=False
+            )
+        if isinstance(request, Share | Publish):
+            for path, asked in rules_by_path(request).items():
+                self._propose(draft, id, new.roots[path], asked)
+        return id
+
+    def _asked_again(self, id: str, old: Transfer, new: Transfer, staged: bool) -> Transfer:
+        match old.request, new.request:
+            case (Share(), Share()) | (Publish(), Publish()):
+                return replace(new, round=old.round + 1, answered=old.answered)
+            case Mirror() as before, Mirror() as again if before.to == again.to:
+                return old if before == again else replace(new, round=old.round + 1)
+            case Get() as before, Get() as again if before.to == again.to:
+                if again.files == [] and not again.only:  # it asks only for the list of files
+                    return old
+                files, only = _union(before.files, again.files), before.only + again.only
+                merged = replace(again, files=files, only=only, seed=before.seed or again.seed)
+                if not staged or self._is_saved(id):  # and a new round checks again whatever was saved
+                    return replace(old, request=merged, round=old.round + 1)
+                return _widened(old, merged)
+        place = old.request.to if isinstance(old.request, Get | Mirror) else next(iter(old.roots))
+        raise Refused(f"That collection is already in {place}. First: remove {id}")
+
+    def _propose(self, draft: Choices, id: str, root: str, asked: Rules) -> None:
+        """New exclusions hold at once. Those that are lifted hold until the request has been carried out."""
+        wanted = self.rules_for(draft, root, asked)
+        path = replace(draft.paths.get(key_of(root), OwnPath()), root=root, proposal=None)
+        if wanted != path.rules:
+            rules = stricter(wanted, path.rules or AS_BEFORE)
+            path = replace(path, rules=rules, proposal=Proposal(id, wanted))
+        draft.paths[key_of(root)] = path
+
+    def _remove(self, draft: Choices, id: str, places: Collection[str]) -> None:
+        transfer = draft.transfers.pop(id)
+        draft.resume_data.pop(id, None)
+        for place in places:
+            draft.schedules.pop(place, None)
+        # Sharing the path again must not bring its links back. A program that stops sharing ends none.
+        if self.database.for_daemon and isinstance(transfer.request, Share):
+            [root] = transfer.roots.values()
+            sharers = (one for one in draft.transfers.values() if isinstance(one.request, Share))
+            if (path := draft.paths.get(key_of(root))) and all(
+                root not in one.roots.values() for one in sharers
+            ):
+                draft.paths[key_of(root)] = replace(
+                    path, links=tuple(one for one in path.links if one.listed)
+                )
+
+    def _is_saved(self, id: str) -> bool:
+        return bool((resume_data := self.resume_data.get(id)) and resume_data.saved)
+
+
+def _same_as(choices: Choices, request: TransferRequest) -> str | None:
+    """The id of the transfer that a request asks for again, or that is in its way."""
+    for id, transfer in choices.transfers.items():
+        match request, transfer.request:
+            case Publish(), Publish():
+                return id
+            case Share(path=path), Share(path=other) if path == other:
+                return id
+            case Get(link=link) | Mirror(link=link), _ if link == choices.link_of(transfer):
+                return id
+    return None
+
+
+def _union(files: Sequence[int] | None, more: Sequence[int] | None) -> list[int] | None:
+    return None if files is None or more is None else sorted({*files, *more})
+
+
+def _widened(transfer: Transfer, request: Get) -> Transfer:
+    """A download that has fetched only its list of files takes its first choice without beginning again."""
+    before = transfer.request
+    assert isinstance(before, Get)
+    goes_on = request == (
+        replace(before, files=request.files) if before.files == [] and not before.only else before
+    )
+    return replace(transfer, request=request, round=transfer.round + (not goes_on))

@@ -1,0 +1,285 @@
+"""Gives a path a link, keeps its earlier links alive, and tells its owner what has changed.
+
+`read` does the slow work, and changes nothing. `issue` then records the link inside a transaction, with all
+that it takes to serve it. Nothing is served until that transaction has been committed.
+"""
+
+import contextlib
+import errno
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from lanternfish.archive.bags import open_shared_path
+from lanternfish.library.choices import (
+    Choices,
+    IssuedLink,
+    Offer,
+    OwnPath,
+    RulesInForce,
+    Transfer,
+    key_of,
+)
+from lanternfish.library.database import Database
+from lanternfish.library.library import Library
+from lanternfish.library.requests import Get, Mirror, Share
+from lanternfish.manifest import Manifest, shown
+from lanternfish.manifest.names import likeness
+from lanternfish.runtime.errors import Refused
+from lanternfish.store import AS_BEFORE, LOCAL, Changes, Rules, SharedPath, StoreError, named
+from lanternfish.store.hashes import Hashes, load, record_of
+from lanternfish.store.selection import is_hidden, select, some
+
+# Of one path. Beyond it, links that cannot be served are forgotten first, and then the oldest.
+MAX_LINKS = 32
+NAMES_SHOWN = 3
+
+Document = tuple[str, Hashes]  # a collection's name, and its files
+
+
+class Superseded(Exception):
+    """The rules or the request changed while a path was being read, so it must be read again."""
+
+
+@dataclass(frozen=True, slots=True)
+class Reading:
+    """A path as it was just read, and what that means for its earlier links."""
+
+    root: str
+    shared_path: SharedPath
+    rules: RulesInForce  # by which it was read
+    is_new: bool  # if not, it cannot be shared as it is now, and this is its last link
+    whole: dict[str, bool]  # for each earlier link, whether all its files are still there
+    excluded: frozenset[str]  # the earlier links that have a file which the rules exclude
+    notice: str | None
+
+
+def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
+    """Hashes one of a transfer's paths. Raises StoreError or Refused if it cannot be shared."""
+    assert not isinstance(transfer.request, Get | Mirror)
+    root, public = transfer.roots[path], transfer.request.public
+    _adopt_early_link(library, path)
+    choices = library.database.read()
+    rules = _rules_of(library, choices, id, root)
+    links = choices.links_of(root)
+    earlier = {one.link: found for one in links if (found := _load(library.database, root, one.document))}
+    excluded = frozenset(link for link, one in earlier.items() if _excluded_from(one.manifest, rules))
+    try:
+        if str(LOCAL.resolve(Path(path))) != root:
+            raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
+        shared_path, is_new = open_shared_path(Path(path), library.home.folder("hashes"), rules), True
+        remarks = _omissions(shared_path)
+    except StoreError as error:
+        # Something that was added cannot be shared, which is no reason to stop serving the rest.
+        last = (
+            links
+            and links[0].link not in excluded
+            and links[0].public >= public
+            and earlier.get(links[0].link)
+        )
+        if not (last and _is_whole(last)):
+            raise
+        shared_path, is_new = last, False
+        remarks = [f"It is shared as it was before, since {error}."]
+    manifest = shared_path.manifest
+    whole = {link: link not in excluded and _lives_on(one, manifest) for link, one in earlier.items()}
+    served = [one.link for one in links if whole.get(one.link) and one.public >= public]
+    if links and links[0].link != str(manifest.uri):
+        fate = "still" if links[0].link in served else "no longer"
+        remarks.insert(0, f"{manifest.name} has changed, so it has a new link. The old one is {fate} served.")
+    if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
+        remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
+    return Reading(root, shared_path, rules, is_new, whole, excluded, " ".join(remarks) or None)
+
+
+def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
+    """Makes a reading its path's latest link, and returns that. The transfer's rules become the path's."""
+    request = draft.transfers[id].request
+    assert not isinstance(request, Get | Mirror)
+    path = draft.paths.get(key_of(reading.root)) or OwnPath(reading.root)
+    new = record_of_link(reading.shared_path, request.public, library.database.add_document)
+    was_listed = any(one.listed for one in path.links if one.link == new.link)
+    others = [
+        replace(one, whole=reading.whole.get(one.link, one.whole))
+        for one in path.links
+        if one.link != new.link and one.link not in reading.excluded
+    ]
+    signed = {listing.link for listing in draft.edition.listings} if draft.edition else set()
+    others.sort(key=lambda one: not one.whole)
+    kept = [one for place, one in enumerate(others, 1) if place < MAX_LINKS or one.link in signed]
+    path = replace(path, links=(replace(new, listed=was_listed or not isinstance(request, Share)), *kept))
+    if path.proposal and path.proposal.transfer == id:
+        path = replace(path, rules=path.proposal.rules if reading.is_new else path.rules, proposal=None)
+    draft.paths[key_of(reading.root)] = path
+    return new.link
+
+
+@contextlib.contextmanager
+def answering(library: Library, id: str, transfer: Transfer, *readings: Reading) -> Iterator[Choices]:
+    """The transaction that ends a round. Raises Superseded if the round or a reading is out of date."""
+    with library.database.transaction() as draft:
+        latest = draft.transfers.get(id)
+        if latest is None or latest.round != transfer.round:
+            raise Superseded
+        if any(_rules_of(library, draft, id, one.root) != one.rules for one in readings):
+            raise Superseded
+        draft.transfers[id] = replace(latest, answered=latest.round)
+        yield draft
+
+
+def answer_share(library: Library, id: str, transfer: Transfer, reading: Reading) -> None:
+    with answering(library, id, transfer, reading) as draft:
+        link = issue(library, draft, id, reading)
+        for other_id, other in draft.transfers.items():
+            if other_id != id and draft.link_of(other) == link:
+                place = other.request.to if isinstance(other.request, Get) else next(iter(other.roots))
+                raise Refused(
+                    f"{next(iter(transfer.roots))} is the same collection as in {place}; keep only one"
+                )
+
+
+def answer_with_refusal(library: Library, id: str, transfer: Transfer, refusal: str) -> None:
+    """Ends a round without new links. The transfer goes on with those that it had."""
+    with answering(library, id, transfer) as draft:
+        draft.transfers[id] = replace(draft.transfers[id], refusal=refusal)
+
+
+def open_offer(database: Database, offer: Offer) -> SharedPath:
+    """What to serve for an offer. Every link that is served from its owner's files has passed this check."""
+    shared_path = _load(database, offer.root, offer.document)
+    if shared_path is None:
+        raise Refused("the home's record of its link is damaged")
+    if excluded := _excluded_from(shared_path.manifest, offer.exclusions):
+        raise Refused(f"its link would give out {_some(excluded)}, which you have excluded since")
+    return shared_path
+
+
+def last_shared(library: Library, path: Path) -> tuple[Manifest | None, Rules | None]:
+    """The manifest of a path's latest link, and the rules by which it is shared, if it ever was."""
+    _adopt_early_link(library, str(path))
+    choices, root = library.database.read(), str(LOCAL.resolve(path))
+    if not (known := choices.paths.get(key_of(root))):
+        return None, None
+    shared_path = _load(library.database, root, known.links[0].document) if known.links else None
+    return shared_path.manifest if shared_path else None, choices.in_force(root, known.rules or AS_BEFORE)
+
+
+def record_of_link(shared_path: SharedPath, public: bool, add_document: Callable[[bytes], str]) -> IssuedLink:
+    manifest = shared_path.manifest
+    document = add_document(msgspec.msgpack.encode((manifest.name, shared_path.hashes())))
+    return IssuedLink(str(manifest.uri), manifest.name, manifest.total_bytes, document, public)
+
+
+def early_link(cache: Path, path: str) -> SharedPath | None:
+    """The first release kept only a path's last hashes. They make a link once the path's name is known."""
+    root = LOCAL.resolve(Path(path))
+    hashes = load(LOCAL, record_of(cache, root), Hashes)
+    return SharedPath(LOCAL, root, named([Path(path).name])[0], hashes) if hashes else None
+
+
+def _adopt_early_link(library: Library, path: str) -> None:
+    cache = library.home.path / "hashes"
+    if not (shared_path := early_link(cache, path)):
+        return
+    with library.database.transaction() as draft:
+        if (known := draft.paths.get(key_of(shared_path.path))) and known.has_early_link:
+            link = record_of_link(shared_path, False, library.database.add_document)
+            draft.paths[key_of(shared_path.path)] = replace(known, links=(link,), has_early_link=False)
+
+
+def _rules_of(library: Library, choices: Choices, id: str, root: str) -> RulesInForce:
+    path = choices.paths.get(key_of(root))
+    return choices.in_force(root, (path and path.rules_with(id)) or library.rules_for(choices, root), id)
+
+
+def _load(database: Database, root: str, digest: str) -> SharedPath | None:
+    content = database.document(digest)
+    return SharedPath(LOCAL, Path(root), *msgspec.msgpack.decode(content, type=Document)) if content else None
+
+
+def _excluded_from(manifest: Manifest, rules: Rules) -> list[tuple[str, ...]]:
+    return [file.path for file in manifest.files if manifest.is_folder and rules.excludes(file.path)]
+
+
+def _lives_on(old: SharedPath, new: Manifest) -> bool:
+    """Whether its files are all still there, counting hidden ones, which the new link may have left out."""
+    beyond = set(old.manifest.files) - set(new.files)
+    if old.manifest.is_folder != new.is_folder:
+        return False
+    return not beyond or (all(is_hidden(file.path) for file in beyond) and _is_whole(old))
+
+
+def _is_whole(shared_path: SharedPath) -> bool:
+    try:
+        return not shared_path.changes().files
+    except OSError:
+        return False
+
+
+def _omissions(shared_path: SharedPath) -> list[str]:
+    left_out, name = shared_path.left_out, shared_path.manifest.name
+    kinds = {
+        f"Left out of {name} as hidden or system files": left_out.hidden,
+        f"Excluded from {name}": left_out.excluded,
+        f"Skipped in {name}, as they cannot be shared": list(left_out.unacceptable),
+    }
+    return [f"{what}: {_some(paths)}." for what, paths in kinds.items() if paths]
+
+
+def remarks_on(shared_path: SharedPath, choices: Choices) -> str | None:
+    """What to tell the owner of a link that is served again without its path having been read again."""
+    manifest, remarks, path = shared_path.manifest, [], choices.paths.get(key_of(shared_path.path))
+    rules = choices.in_force(str(shared_path.path), (path and path.rules) or AS_BEFORE)
+    ours = {tuple(map(likeness, file.path)) for file in manifest.files}
+    with contextlib.suppress(OSError, StoreError):
+        there = select(LOCAL, shared_path.path, rules).files
+        if added := sorted(parts for parts in there if parts and tuple(map(likeness, parts)) not in ours):
+            remarks.append(
+                f"Added, and not part of its link: {_some(added)}. For a new link, share it again."
+            )
+    # The first release took in hidden files without a word.
+    if not rules.hidden and (hidden := [file.path for file in manifest.files if is_hidden(file.path)]):
+        remarks.append(
+            f"Its link gives out hidden files: {_some(hidden)}. To end that, share it with --exclude '.*'."
+        )
+    return " ".join(remarks) or None
+
+
+class Condition(NamedTuple):
+    """How much of a link can still be served, and what its owner should do about the rest."""
+
+    sound_bytes: int
+    notice: str | None
+
+
+def condition_of(shared_path: SharedPath) -> Condition:
+    manifest, where = shared_path.manifest, shown(shared_path.path)
+    try:
+        changes = shared_path.changes()
+    except OSError as error:
+        cause = "has gone" if error.errno == errno.ENODEV else f"cannot be read ({error.strerror})"
+        return Condition(0, f"{where} {cause}. Check its disk; it is served again as soon as it is back.")
+    if not changes.files:
+        return Condition(manifest.total_bytes, None)
+    notice = (
+        f"Readers cannot finish {manifest.name}: {'; '.join(_clauses(manifest, changes))}. To keep its link,"
+        f" put the originals back, or fetch them from others with `lanternfish verify {where}`."
+    )
+    if changes.missing or changes.edited:
+        notice += f" To publish it as it is now, under a new link: `lanternfish share {where}`."
+    return Condition(manifest.total_bytes - sum(manifest.files[f].size for f in changes.files), notice)
+
+
+def _clauses(manifest: Manifest, changes: Changes) -> Iterator[str]:
+    kinds = {"changed": changes.edited, "gone": changes.missing, "been damaged": changes.damaged}
+    for what, files in kinds.items():
+        if files:
+            yield f"{_some([manifest.files[f].path for f in files])} {'have' if files[1:] else 'has'} {what}"
+
+
+def _some(paths: Sequence[tuple[str, ...]]) -> str:
+    return some([shown("/".join(parts)) for parts in paths], NAMES_SHOWN)

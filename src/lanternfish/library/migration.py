@@ -1,0 +1,298 @@
+"""Reads the files in which earlier releases kept their choices.
+
+    library.json, progress.json   the daemon's transfers, and how far each download was
+    checks.json                   the scheduled fixity checks
+    catalogues.db                 the catalogues that were followed
+    hashes/KEY.rules              a path's rules
+    hashes/KEY.links/             the links that were given out for it
+    hashes/KEY                    the first release's only record of a link
+
+The database takes its name in one step, once it holds all of this. The old files are removed only after that,
+so a crash at any moment loses nothing.
+"""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from lanternfish import system
+from lanternfish.archive.catalogue import Catalogue
+from lanternfish.archive.pointer import CatalogueUri, Pointer
+from lanternfish.library import links
+from lanternfish.library.choices import (
+    LATEST,
+    Choices,
+    Edition,
+    Followed,
+    Listing,
+    OwnPath,
+    Proposal,
+    ResumeData,
+    Schedule,
+    Transfer,
+    key_of,
+    stricter,
+)
+from lanternfish.library.database import NAME, digest_of
+from lanternfish.library.requests import Get, Mirror, Publish, Share, TransferRequest
+from lanternfish.manifest import ShareUri
+from lanternfish.runtime.control_socket import ask, daemon_socket
+from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
+from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.home import Home
+from lanternfish.runtime.units import MAX_SIZE
+from lanternfish.store import AS_BEFORE, LOCAL, Part, Rules, SharedPath
+from lanternfish.store.hashes import load
+from lanternfish.wire import Malformed
+
+OLD_FILES = "library.json", "progress.json", "checks.json", "catalogues.db", "catalogues.db-wal"
+OLD_RECORD = re.compile(r"([0-9a-f]{32})(\.rules|\.links)?")
+
+
+class _OldTransfer(msgspec.Struct):
+    """A record of library.json."""
+
+    kind: str
+    path: str
+    id: str
+    link: str | None = None
+    public: bool = False
+    seed: bool = False
+    circuits: int | None = None
+    files: list[int] | None = None
+    only: list[str] = []
+    paused: bool = False
+    name: str | None = None
+    total_bytes: int | None = None
+    verified_bytes: int = 0
+    saved: str | None = None
+    part: Part | None = None
+    mount: str | None = None
+    notice: str | None = None
+    paths: list[str] = []
+    links: list[str] = []
+    publisher: str | None = None
+    replace: str | None = None
+    disk: int | None = None
+    rules: Rules = AS_BEFORE
+    descriptions: dict[str, str] = {}
+    choices: dict[str, Rules] = {}
+
+
+def is_needed(home: Home) -> bool:
+    return any((home.path / name).exists() for name in OLD_FILES) or bool(_old_records(home))
+
+
+def read(home: Home) -> tuple[Choices, dict[str, bytes]]:
+    """The choices in the old files, and the documents that they refer to."""
+    with contextlib.suppress(OSError):
+        ask(daemon_socket(home), "network")
+        if not (home.path / NAME).exists():
+            raise Refused(
+                "An earlier release's daemon is running in this home. End it with `lanternfish stop`."
+            )
+    reader = _Reader(home)
+    reader.read_paths()
+    reader.read_catalogues()
+    reader.read_transfers()
+    reader.read_schedules()
+    return reader.choices, reader.documents
+
+
+def clear_up(home: Home) -> None:
+    """Removes the old files. Those that cannot be removed are never read again."""
+    records = [home.path / "hashes" / found[0] for found in _old_records(home) if found[2]]
+    for path in *(home.path / name for name in OLD_FILES), *records:
+        with contextlib.suppress(OSError):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def _old_records(home: Home) -> list[re.Match[str]]:
+    cache = home.path / "hashes"
+    return list(filter(None, map(OLD_RECORD.fullmatch, LOCAL.names(cache) if cache.is_dir() else [])))
+
+
+class _Reader:
+    def __init__(self, home: Home) -> None:
+        self.choices = Choices()
+        self.documents: dict[str, bytes] = {}
+        self._home = home
+        self._cache = home.path / "hashes"
+
+    def read_paths(self) -> None:
+        for key in dict.fromkeys(found[1] for found in _old_records(self._home)):
+            rules_file, folder = self._cache / f"{key}.rules", self._cache / f"{key}.links"
+            rules = load(LOCAL, rules_file, Rules) if LOCAL.stat(rules_file) else AS_BEFORE
+            names = LOCAL.names(folder) if LOCAL.stat(folder) else []
+            issued = []
+            for name in load(LOCAL, folder / "order", list[str]) or [one for one in names if one != "order"]:
+                if document := load(LOCAL, folder / name, links.Document):
+                    shared_path = SharedPath(LOCAL, Path(), *document)
+                    issued.append(
+                        links.record_of_link(shared_path, name.endswith(".public"), self._add_document)
+                    )
+            has_early_link = (self._cache / key).exists() and not LOCAL.stat(folder)
+            self.choices.paths[key] = OwnPath(rules=rules, links=tuple(issued), has_early_link=has_early_link)
+
+    def read_catalogues(self) -> None:
+        if not (path := self._home.path / "catalogues.db").exists():
+            return
+        try:
+            with contextlib.closing(system.open_database(path)) as database:
+                database.execute(
+                    "PRAGMA locking_mode = EXCLUSIVE"
+                )  # as it was written, with no shared memory
+                tables = {name for (name,) in database.execute("SELECT name FROM sqlite_master")}
+                for (link,) in database.execute("SELECT link FROM awaited") if "awaited" in tables else ():
+                    self.choices.catalogues[str(CatalogueUri.parse(str(link)))] = Followed(awaited=True)
+                query = "SELECT key, pointer, held, document FROM catalogues"
+                for key, pointer, held, document in database.execute(query) if "catalogues" in tables else ():
+                    link = str(CatalogueUri(Pointer.decode(CatalogueUri(key), pointer).key))
+                    digest = document and self._add_document(Catalogue.decode(document).encode())
+                    awaited = link in self.choices.catalogues
+                    self.choices.catalogues[link] = Followed(
+                        pointer, int(held) if digest else None, digest, awaited
+                    )
+        except (*DATABASE_ERRORS, Malformed, ValueError, TypeError) as error:
+            if not is_damage(error):
+                raise OSError(None, str(error), str(path)) from None
+            set_aside(path, "Follow again any catalogue that `catalogue list` lacks.", in_place=True)
+
+    def read_transfers(self) -> None:
+        if not (path := self._home.path / "library.json").exists():
+            return
+        text = path.read_bytes().decode(errors="replace")
+        figures = self._decoded("progress.json", dict[str, tuple[int, int]]) or {}
+        for old, request in _sound_transfers(text):
+            transfer = Transfer(request, old.paused)
+            if isinstance(request, Share | Publish):
+                transfer = self._with_links(old, transfer)
+            else:
+                verified, total = old.verified_bytes, old.total_bytes
+                if old.id in figures and not old.saved and 0 <= figures[old.id][0] <= figures[old.id][1]:
+                    verified, total = figures[old.id]
+                resume_data = ResumeData(
+                    1, old.name, verified, total, old.saved, old.part, old.mount, old.notice
+                )
+                self.choices.resume_data[old.id] = resume_data
+            self.choices.transfers[old.id] = transfer
+        if len(self.choices.transfers) != _count_records(text):
+            advice = "Add again any collection that `lanternfish list` lacks; none of their data is lost."
+            set_aside(path, advice, in_place=True)
+
+    def read_schedules(self) -> None:
+        schedules = self._decoded("checks.json", dict[str, dict[str, Any]])
+        try:
+            for path, old in (schedules or {}).items():
+                old["options"] = old.pop("terms", {})
+                self.choices.schedules[path] = msgspec.convert(old, Schedule)
+        except msgspec.ValidationError:
+            schedules = None
+        if schedules is None and (file := self._home.path / "checks.json").exists():
+            set_aside(file, "Schedule your checks again, with `lanternfish verify --every`.", in_place=True)
+
+    def _with_links(self, old: _OldTransfer, transfer: Transfer) -> Transfer:
+        """Joins a share or a publication to its paths' records. One whose link is not there is read again."""
+        is_share = isinstance(transfer.request, Share)
+        paths = [old.path] if is_share else old.paths
+        given = dict(zip(paths, [old.link] if is_share else old.links, strict=False))
+        roots = {path: str(LOCAL.resolve(Path(path))) for path in paths}
+        usable = [self._join(old, path, root, given.get(path)) for path, root in roots.items()]
+        if not is_share and given:
+            self._read_edition(old, roots)
+        answered = all(usable) if is_share else bool(given and self.choices.edition)
+        return replace(transfer, roots=roots, answered=int(answered))
+
+    def _join(self, old: _OldTransfer, path: str, root: str, link: str | None) -> bool:
+        """Returns whether the link that the transfer had can still be served."""
+        known = replace(self.choices.paths.get(key_of(root), OwnPath()), root=root)
+        if known.has_early_link and (early := links.early_link(self._cache, path)):
+            issued = links.record_of_link(early, old.public, self._add_document)
+            known = replace(known, links=(issued,), has_early_link=False)
+        if old.kind == "publish":
+            known = replace(known, links=tuple(replace(one, listed=True) for one in known.links))
+        # The transfer had a copy of its rules, and either copy may be the newer. So both exclusions hold.
+        stated = old.choices.get(path, AS_BEFORE).over(old.rules)
+        if known.rules is not None or stated.exclude is not None:
+            recorded = known.rules or AS_BEFORE
+            wanted = stated.over(recorded)
+            rules = stricter(wanted, recorded) if (self._cache / f"{key_of(root)}.rules").exists() else wanted
+            known = replace(known, rules=rules, proposal=None if link else Proposal(old.id, wanted))
+        self.choices.paths[key_of(root)] = known
+        document = next((one.document for one in known.links if one.link == link), None)
+        if not (document and known.rules):
+            return False
+        _, hashes = msgspec.msgpack.decode(self.documents[document], type=links.Document)
+        return not any(known.rules.excludes(tuple(name.split("/"))) for name in hashes if name)
+
+    def _read_edition(self, old: _OldTransfer, roots: dict[str, str]) -> None:
+        followed = self.choices.catalogues.get(old.link or "")
+        if not (old.link and followed and followed.newest and followed.document):
+            return
+        if Pointer.decode(CatalogueUri.parse(old.link), followed.newest).version != followed.version:
+            return
+        catalogue = Catalogue.decode(self.documents[followed.document])
+        signed = {item.link for item in catalogue.collections}
+        listings = []
+        for (path, root), link in zip(roots.items(), old.links, strict=False):
+            # The edition may have been signed without the daemon, and then lists a later link.
+            known = (one.link for one in self.choices.links_of(root))
+            listings.append(Listing(path, root, next((one for one in known if one in signed), link)))
+        size = sum(item.bytes for item in catalogue.collections)
+        edition = Edition(
+            old.link, followed.newest, followed.document, catalogue.title, size, tuple(listings)
+        )
+        self.choices.editions[LATEST] = edition
+
+    def _add_document(self, content: bytes) -> str:
+        self.documents[digest := digest_of(content)] = content
+        return digest
+
+    def _decoded(self, name: str, kind: Any) -> Any:
+        with contextlib.suppress(FileNotFoundError, ValueError, msgspec.DecodeError):
+            return msgspec.json.decode((self._home.path / name).read_bytes(), type=kind)
+        return None
+
+
+def _count_records(text: str) -> int | None:
+    with contextlib.suppress(ValueError, RecursionError):
+        if isinstance(records := json.loads(text), list):
+            return len(records)
+    return None
+
+
+def _sound_transfers(text: str) -> Iterator[tuple[_OldTransfer, TransferRequest]]:
+    """Parses each record by itself. Quotes in a string are escaped, so no name can pass for a record."""
+    decoder, unchecked = json.JSONDecoder(), '"crc":' not in text  # as the first release wrote it
+    for start in re.finditer(r'\{\s*"kind"', text):
+        with contextlib.suppress(ValueError, RecursionError, msgspec.ValidationError):
+            record, _ = decoder.raw_decode(text, start.start())
+            whole = record.pop("crc", None) == zlib.crc32(json.dumps(record, sort_keys=True).encode())
+            old = msgspec.convert(record, _OldTransfer)
+            if (whole or unchecked) and os.path.isabs(old.path) and b"\0" not in os.fsencode(old.path):
+                request = _request(old)
+                yield old, msgspec.convert(msgspec.to_builtins(request), type(request))
+
+
+def _request(old: _OldTransfer) -> TransferRequest:
+    match old.kind:
+        case "get":
+            link = str(ShareUri.parse(old.link or ""))
+            return Get(link, old.path, old.files, old.only, old.seed, old.circuits, old.replace)
+        case "mirror":
+            link = str(CatalogueUri.parse(old.link or ""))  # and any number was accepted for the disk
+            return Mirror(link, old.path, old.public, old.disk and min(old.disk, MAX_SIZE))
+        case "share":
+            return Share(old.path, old.public)
+        case "publish":
+            return Publish(old.paths, old.name, old.publisher, old.descriptions, public=old.public)
+    raise ValueError("there is no such kind of transfer")

@@ -1,0 +1,207 @@
+"""What a person can ask for.
+
+The command line, the page and the Python interface all make these objects, and the database stores them.
+A request's tag is its method in the daemon's API (docs/api.md), and its fields are the parameters.
+"""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
+from lanternfish.runtime.units import MAX_DURATION, MAX_SIZE
+from lanternfish.store import AS_BEFORE, Rules
+
+MAX_DESCRIPTION = 10_000
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
+Files = Annotated[list[Count], msgspec.Meta(min_length=1)]
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION)]
+Visibility = Literal["public", "hidden"]
+
+
+class Request(
+    msgspec.Struct, frozen=True, tag_field="method", forbid_unknown_fields=True, omit_defaults=True
+):
+    """The base of all requests."""
+
+    def __repr__(self) -> str:
+        """Leaves out links and names, which must stay out of logs."""
+        return f"<{type(self).__name__}>"
+
+
+class WithRules(Request, tag="rules", frozen=True, kw_only=True):
+    """Says what to leave out of a collection. A field that is None keeps the path's last choice."""
+
+    hidden: bool | None = None
+    exclude: tuple[str, ...] | None = None
+    skip_bad_names: bool | None = None
+
+    @property
+    def rules(self) -> Rules:
+        return Rules(self.hidden, self.exclude, self.skip_bad_names)
+
+
+class VerifyOptions(Request, tag="options", frozen=True, kw_only=True):
+    """Says how a fixity check is made."""
+
+    repair: bool = True
+    insist: bool = False  # on repairing even what looks like a deliberate change
+    accept: bool = False
+    patience: Seconds = 600
+    log: str | None = None  # instead of the home's
+
+    @property
+    def options(self) -> "VerifyOptions":
+        return VerifyOptions(**{name: getattr(self, name) for name in VerifyOptions.__struct_fields__})
+
+
+# These four begin a transfer, or ask again for one that exists.
+
+
+class Get(Request, tag="get", frozen=True):
+    """Downloads a collection into the folder `to`."""
+
+    link: str
+    to: str
+    files: list[Count] | None = None  # None is all of them. While it is empty, only their list is fetched
+    only: list[str] = []  # patterns, which join `files` once the list of files has arrived
+    seed: bool = False
+    circuits: Annotated[int, msgspec.Meta(ge=1, le=MAX_FIXED_CIRCUITS)] | None = None
+    replace: str | None = None  # the name of the download in `to` of which this is a new edition
+
+
+class Share(WithRules, tag="share", frozen=True):
+    """Gives out a link to a file or folder as it is now."""
+
+    path: str
+    public: bool = False
+    exclude_as_is: bool = False  # the patterns have been resolved and checked already
+
+
+class Publish(WithRules, tag="publish", frozen=True):
+    """Signs a new edition of the home's catalogue, which lists these paths as they are now."""
+
+    paths: Annotated[list[str], msgspec.Meta(min_length=1)]
+    title: str | None = None
+    publisher: str | None = None
+    descriptions: dict[str, Annotated[str, msgspec.Meta(max_length=MAX_DESCRIPTION)]] = {}
+    choices: dict[str, WithRules] = {}  # for paths that have rules of their own
+    public: bool = False
+    exclude_as_is: bool = False
+
+
+class Mirror(Request, tag="mirror", frozen=True):
+    """Keeps and seeds copies of what a catalogue lists, within `disk` bytes if that is given."""
+
+    link: str
+    to: str
+    public: bool = False
+    disk: Annotated[int, msgspec.Meta(ge=1, le=MAX_SIZE)] | None = None
+
+
+TransferRequest = Get | Share | Publish | Mirror
+
+
+def visibility_of(request: TransferRequest) -> Visibility | None:
+    """How a transfer seeds, if it does."""
+    if isinstance(request, Get):
+        return "hidden" if request.seed else None
+    return "public" if request.public else "hidden"
+
+
+def rules_by_path(request: Share | Publish) -> dict[str, Rules]:
+    """The paths that a request gives out, each with the rules that the request states for it."""
+    if isinstance(request, Share):
+        return {request.path: request.rules}
+    own = {path: choice.rules for path, choice in request.choices.items()}
+    return {path: own.get(path, AS_BEFORE).over(request.rules) for path in request.paths}
+
+
+# These change a transfer. The daemon also accepts a collection's name or link as the `id`.
+
+
+class Choose(Request, tag="choose", frozen=True):
+    """Adds files to a download. None adds all of them."""
+
+    id: str
+    files: Files | None
+
+
+class Pause(Request, tag="pause", frozen=True):
+    """Stops a transfer until it is resumed."""
+
+    id: str
+
+
+class Resume(Request, tag="resume", frozen=True):
+    """Goes on with a transfer that was paused or has failed."""
+
+    id: str
+
+
+class Remove(Request, tag="remove", frozen=True):
+    """Forgets a transfer. With `discard`, an unfinished download's data is deleted."""
+
+    id: str
+    discard: bool = False
+
+
+TransferChange = Choose | Pause | Resume | Remove
+
+
+# These change other choices.
+
+
+class Verify(VerifyOptions, tag="verify", frozen=True):
+    """Has the daemon check collections: soon, or at intervals of `every`. An interval of 0 ends that."""
+
+    id: str | None = None
+    paths: list[str] = []
+    every: Seconds | None = None
+
+
+class Subscribe(Request, tag="subscribe", frozen=True):
+    """Follows a catalogue, and looks for its newest edition."""
+
+    link: str
+
+
+class Unsubscribe(Request, tag="unsubscribe", frozen=True):
+    """Forgets a catalogue, and which of its editions have been seen."""
+
+    link: str
+
+
+# These last only while somebody waits for them, and so are never stored.
+
+
+class ListFiles(Request, tag="list_files", frozen=True):
+    """Fetches a collection's list of files."""
+
+    link: str
+
+
+class FetchCopies(Request, tag="fetch_copies", frozen=True):
+    """Fetches some files into a folder, and gives up after `patience` seconds without progress."""
+
+    link: str
+    folder: str
+    files: Files
+    patience: Seconds
+
+
+class UpdateCatalogues(Request, tag="update_catalogues", frozen=True):
+    """Fetches the newest edition of each catalogue."""
+
+    links: list[str]
+    patience: Seconds | None = None
+
+
+class Inspect(VerifyOptions, tag="inspect", frozen=True):
+    """Checks one collection, and repairs it if need be."""
+
+    path: str
+
+
+ErrandRequest = ListFiles | FetchCopies | UpdateCatalogues

@@ -1,0 +1,85 @@
+"""Locks that keep the commands in one home from playing roles that rule each other out."""
+
+import contextlib
+import os
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Literal
+
+from lanternfish.library.requests import Publish, TransferRequest, Visibility, visibility_of
+from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.home import Home
+
+Role = Visibility | Literal["catalogue"]
+
+MIXED_SHARES = (
+    "This home already has {} shares. It cannot have both kinds, because a public share would give away the"
+    " address of a hidden one. Remove those first, or keep the two apart with --home, best on another machine"
+)
+
+
+def roles_of(request: TransferRequest) -> list[Role]:
+    visibility = visibility_of(request)
+    roles: list[Role] = ["catalogue"] if isinstance(request, Publish) else []
+    return [*roles, visibility] if visibility else roles
+
+
+class Roles:
+    """One node's roles. Each is locked for as long as anything in the node has claimed it."""
+
+    def __init__(self, home: Home) -> None:
+        self._home = home
+        self._name = os.urandom(4).hex()
+        self._claims: Counter[Role] = Counter()
+        self._locks: dict[Role, contextlib.ExitStack] = {}
+        self._changing = threading.Lock()
+
+    def claim(self, *roles: Role) -> Callable[[], None]:
+        """Claims the roles until the result is called. Raises Refused if another command rules one out."""
+        with contextlib.ExitStack() as claims:
+            for role in roles:
+                with self._changing:
+                    if not self._claims[role]:
+                        self._locks[role] = lock = contextlib.ExitStack()
+                        lock.enter_context(self._locked(role))
+                    self._claims[role] += 1
+                claims.callback(partial(self._release, role))
+            return claims.pop_all().close
+
+    def release_all(self) -> None:
+        """For a node that ends while its process goes on."""
+        with self._changing:
+            while self._locks:
+                self._locks.popitem()[1].close()
+
+    def _release(self, role: Role) -> None:
+        with self._changing:
+            self._claims[role] -= 1
+            if not self._claims[role] and role in self._locks:
+                self._locks.pop(role).close()
+
+    @contextlib.contextmanager
+    def _locked(self, role: Role) -> Iterator[None]:
+        """Each node locks its way of seeding before it looks for the other, so two cannot miss each other."""
+        if role == "catalogue":
+            with self._home.exclusive(role):
+                yield
+            return
+        other = "hidden" if role == "public" else "public"
+        with self._home.exclusive(f"{role}-{self._name}"):
+            try:
+                for path in self._home.folder("run").glob(f"{other}-*.lock"):
+                    try:
+                        with self._home.exclusive(path.stem):
+                            self._forget(path.stem)  # left by a process that was killed
+                    except Refused:
+                        raise Refused(MIXED_SHARES.format(other)) from None
+                yield
+            finally:
+                self._forget(f"{role}-{self._name}")
+
+    def _forget(self, name: str) -> None:
+        with contextlib.suppress(OSError):
+            (self._home.path / "run" / f"{name}.lock").unlink()

@@ -1,0 +1,66 @@
+"""Checks of what a request says, which are made before anything is changed. Each raises Refused."""
+
+import contextlib
+import os
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from lanternfish.library.requests import VerifyOptions
+from lanternfish.manifest import ShareUri
+from lanternfish.runtime.errors import Refused, explain
+from lanternfish.store import StoreError
+
+Options = TypeVar("Options", bound=VerifyOptions)
+
+
+def absolute(text: str) -> str:
+    with contextlib.suppress(ValueError):  # characters that no path can hold
+        path = os.path.expanduser(text)
+        if os.path.isabs(path) and b"\0" not in os.fsencode(path):
+            return os.path.normpath(path)
+    raise Refused(f"Give a whole path, such as {Path.home() / 'Archive'}.")
+
+
+def readable(text: str) -> str:
+    if not os.access(path := absolute(text), os.R_OK):
+        raise Refused(f"{path} is missing or unreadable. Give the path of a file or folder.")
+    return path
+
+
+def share_link(text: str) -> str:
+    return _spelled(ShareUri.parse, text)
+
+
+def catalogue_link(text: str) -> str:
+    from lanternfish.archive.pointer import CatalogueUri  # not above, where every download would wait for it
+
+    return _spelled(CatalogueUri.parse, text)
+
+
+def with_absolute_log(options: Options) -> Options:
+    return replace(options, log=options.log and absolute(options.log))
+
+
+def sentence(text: str) -> str:
+    return f"{text[:1].upper()}{text[1:]}."
+
+
+@contextlib.contextmanager
+def refusing() -> Iterator[None]:
+    """Turns the complaints of the store and of the disk into refusals."""
+    try:
+        yield
+    except StoreError as error:
+        raise Refused(str(error)) from None
+    except OSError as error:
+        raise Refused(explain(error)) from None
+
+
+def _spelled(parse: Callable[[str], object], text: str) -> str:
+    try:
+        return str(parse(text))
+    except ValueError as error:
+        raise Refused(sentence(str(error))) from None

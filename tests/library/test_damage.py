@@ -1,0 +1,166 @@
+"""Damage to a home's files costs what it touched, is told of, and never becomes a wrong value."""
+
+import contextlib
+import json
+import os
+import shutil
+import sqlite3
+
+import pytest
+
+from lanternfish.archive.catalogue import Catalogue
+from lanternfish.archive.pointer import CatalogueUri, Pointer
+from lanternfish.library.choices import Transfer
+from lanternfish.library.database import EXCLUSIONS_LOST, NAME, Database
+from lanternfish.library.library import Library
+from lanternfish.library.requests import Get, Share, Subscribe
+from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.manifest import ShareUri
+from lanternfish.runtime import Home, Refused, SavedState
+from lanternfish.runtime.traffic_meter import _add
+from lanternfish.store import Rules
+from tests.library.rig import offer, served, share
+from tests.store.rig import put
+
+VALUES = {"entries-download": b"abc" * 8, "entries-seed": b"def" * 8, "side": b"seed"}
+URI = ShareUri(bytes(32), 100)
+OLD_GET = {"kind": "get", "path": "/talks", "link": str(URI), "id": "a", "files": [1]}
+
+
+def flips(path):
+    """Damages one bit after another, in each byte that is in use, with nothing else in the folder."""
+    content = path.read_bytes()
+    for at in (at for at, byte in enumerate(content) if byte or at < 128):
+        for mask in 0x80, 1 << at % 7:
+            for other in path.parent.iterdir():
+                shutil.rmtree(other) if other.is_dir() else other.unlink()
+            path.write_bytes(content[:at] + bytes([content[at] ^ mask]) + content[at + 1 :])
+            yield at
+
+
+def transfers_in(home):
+    return Database(Home(home), for_daemon=True).read().transfers
+
+
+def remembered(path):
+    memory = SavedState(path)
+    memory.note(VALUES)
+    assert memory.save()
+    return memory
+
+
+def test_no_flipped_bit_makes_a_node_remember_what_it_never_knew(tmp_path):
+    remembered(path := tmp_path / "user.db")
+    for at in flips(path):
+        values = SavedState(path).load()
+        assert values.items() <= VALUES.items(), at
+        assert values == VALUES or list(tmp_path.glob("*.damaged-1")), at
+        assert SavedState(path).load() == values, at
+        assert remembered(path).load() == VALUES, at
+
+
+def test_entry_relays_outlast_damage_to_another_row(tmp_path, caplog):
+    remembered(path := tmp_path / "user.db")
+    path.write_bytes(path.read_bytes().replace(b"defdef", b"defdeg", 1))
+    assert SavedState(path).load().keys() == SavedState(path).load().keys() == {"entries-download", "side"}
+    assert caplog.text.count("set aside") == 1
+
+
+def test_a_home_of_the_first_release_keeps_all_that_it_had(tmp_path, caplog):
+    with contextlib.closing(sqlite3.connect(tmp_path / "user.db")) as database, database:
+        database.execute("CREATE TABLE memory (key TEXT PRIMARY KEY, value BLOB NOT NULL)")
+        database.executemany("INSERT INTO memory VALUES (?, ?)", VALUES.items())
+    memory = SavedState(tmp_path / "user.db")
+    assert memory.load() == VALUES
+    memory.note({"list": b"1"})
+    assert memory.save()
+    assert memory.load() == VALUES | {"list": b"1"}
+    (tmp_path / "library.json").write_text(json.dumps([OLD_GET]))
+    assert transfers_in(tmp_path) == {"a": Transfer(Get(str(URI), "/talks", files=[1]))}
+    assert not caplog.text
+    path = tmp_path / "user.db"
+    path.write_bytes(path.read_bytes().replace(b"defdef", b"defdeg"))
+    assert "entries-seed" not in memory.load()  # the old rows have been given checksums
+
+
+@pytest.mark.slow
+def test_a_flipped_bit_in_the_library_costs_one_transfer_at_most(tmp_path, quick_disk):
+    transfers = {
+        "a": Transfer(Get(str(URI), "/talks", files=[1, 2])),
+        "b": Transfer(Share('/a 00000000 ["transfers", "c", {}]')),
+    }
+    with Database(Home(tmp_path), for_daemon=True).transaction() as draft:
+        draft.transfers.update(transfers)
+    for at in flips(tmp_path / NAME):
+        found = transfers_in(tmp_path)
+        assert found, at
+        assert all(transfers[id] == transfer for id, transfer in found.items()), at
+        assert found == transfers or (tmp_path / f"{NAME}.damaged-1").exists(), at
+
+
+@pytest.mark.slow
+def test_no_flipped_bit_gives_out_an_excluded_file(tmp_path, quick_disk):
+    folder, home = put(tmp_path / "voices", {"tape": b"public", "names": b"private"}), tmp_path / "home"
+    share(Library(Home(home), for_daemon=True), folder)
+    share(Library(Home(home), for_daemon=True), folder, rules=Rules(exclude=("names",)))
+    for at in flips(home / NAME):
+        library = Library(Home(home), for_daemon=True)
+        with contextlib.suppress(Refused):
+            for one in served(library, library.database.choices):
+                assert [file.path for file in one.shared_path.manifest.files] == [("tape",)], at
+        with contextlib.suppress(Refused):
+            assert library.rules_for(library.database.choices, str(folder)).exclude == ("names",), at
+
+
+@pytest.mark.parametrize("damage", [os.remove, lambda path: os.truncate(path, 0)], ids=["removed", "emptied"])
+def test_after_the_loss_of_the_library_a_path_is_shared_only_with_its_exclusions_stated(tmp_path, damage):
+    folder, home = put(tmp_path / "voices", {"tape": b"public", "names": b"private"}), tmp_path / "home"
+    link = offer(folder, home, rules=Rules(exclude=("names",))).shared_path.manifest.uri
+    damage(home / NAME)
+    for _ in range(2):
+        with pytest.raises(Refused, match="--exclude"):
+            offer(folder, home)
+    assert offer(folder, home, rules=Rules(exclude=("names",))).shared_path.manifest.uri == link
+    assert offer(folder, home).shared_path.manifest.uri == link
+    other = put(tmp_path / "maps", {"map": b"public"})
+    with pytest.raises(Refused, match=EXCLUSIONS_LOST):
+        offer(other, home)
+    (home / EXCLUSIONS_LOST).unlink()
+    assert offer(other, home)
+
+
+@pytest.mark.parametrize("bad", [{"link": "junk"}, {"link": None}, {"kind": "gut"}, {"path": "/a\0"}])
+def test_an_old_record_that_cannot_be_run_is_set_aside(tmp_path, bad):
+    records = [OLD_GET | bad, {"kind": "share", "path": "/maps", "id": "b"}]
+    (tmp_path / "library.json").write_text(json.dumps(records))
+    assert [transfer.request for transfer in transfers_in(tmp_path).values()] == [Share("/maps")]
+    assert json.loads((tmp_path / "library.json.damaged-1").read_text()) == records
+
+
+def test_the_months_count_begins_again_after_damage(tmp_path):
+    (path := tmp_path / "relay-usage.db").write_bytes(b"not a database" * 100)
+    assert [_add(path, 7, 5) for _ in range(3)] == [None, 5, 10]
+    for _ in flips(path):
+        _add(path, 7, 5)
+
+
+@pytest.mark.slow
+def test_damage_to_subscriptions_is_told_of_and_never_makes_up_another(tmp_path, quick_disk):
+    library, catalogue = Library(Home(tmp_path)), Catalogue("Talks", "A library", ())
+    Subscriptions(library.database).see(pointer := Pointer.sign(os.urandom(32), 5, URI), catalogue)
+    library.follow(Subscribe(str(CatalogueUri.of(bytes(32)))))
+    followed = library.database.choices.catalogues
+    for at in flips(tmp_path / NAME):
+        database = Database(Home(tmp_path))
+        found = database.read().catalogues
+        assert all(followed[link] == record for link, record in found.items()), at
+        assert found == followed or (tmp_path / f"{NAME}.damaged-1").exists(), at
+        for known in Subscriptions(database).all():
+            assert known.newest == pointer and known.catalogue in (catalogue, None), at
+
+
+@pytest.fixture
+def quick_disk(monkeypatch):
+    """Thousands of damaged files are made and salvaged, and no power is cut meanwhile."""
+    monkeypatch.setattr("lanternfish.system.sync", lambda path: None)
+    monkeypatch.setattr("lanternfish.library.database.SYNCHRONOUS", "OFF")

@@ -1,0 +1,50 @@
+import pytest
+
+from lanternfish.library.database import Database
+from lanternfish.library.keys import WORKING, replace_key, signer_of
+from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.runtime import Home, Refused
+
+
+def rekey(home, path, unix_time=6000):
+    return replace_key(home, path, Subscriptions(Database(home)), unix_time)
+
+
+def test_the_lasting_key_leaves_the_home_and_the_link_stays(tmp_path):
+    home, elsewhere, safe = Home(tmp_path / "home"), Home(tmp_path / "elsewhere"), tmp_path / "safe"
+    first = signer_of(home)
+    rekey(home, safe)
+    second = signer_of(home)
+    rekey(home, safe, 0)
+    third = signer_of(home)
+    rekey(elsewhere, safe, 9000)
+    signers = first, second, third, signer_of(elsewhere)
+    assert [(signer.uri, signer.generation) for signer in signers] == [
+        (first.uri, generation) for generation in (0, 100, 101, 150)
+    ]
+    assert len({signer.secret for signer in signers}) == 4
+    assert [path.name for path in home.path.glob("*.key")] == [WORKING]
+    assert safe.stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("content", ["", "a thesis", "00" * 32])
+def test_no_other_file_is_overwritten_or_taken_for_the_key(tmp_path, content):
+    home = Home(tmp_path / "home")
+    before = signer_of(home)
+    (tmp_path / "other").write_text(content)
+    for path in tmp_path / "other", home.path / "catalogue.key":
+        with pytest.raises(Refused):
+            rekey(home, path)
+    assert (signer_of(home), (tmp_path / "other").read_text()) == (before, content)
+
+
+def test_a_damaged_working_key_does_not_become_a_new_catalogue(tmp_path):
+    home = Home(tmp_path / "home")
+    uri = signer_of(home).uri
+    rekey(home, tmp_path / "safe")
+    (home.path / WORKING).write_text("00" * 164)
+    with pytest.raises(Refused, match="damaged"):
+        signer_of(home)
+    with pytest.raises(Refused, match="does not exist"):
+        rekey(home, tmp_path / "mistyped")
+    assert rekey(home, tmp_path / "safe") == uri

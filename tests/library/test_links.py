@@ -1,0 +1,140 @@
+"""A shared folder's links, while the folder and its disk change."""
+
+import os
+import shutil
+from random import Random
+
+import bagit
+import pytest
+
+from lanternfish.library.choices import key_of
+from lanternfish.library.library import Library
+from lanternfish.library.links import MAX_LINKS, condition_of
+from lanternfish.library.requests import Remove
+from lanternfish.manifest import PIECE
+from lanternfish.runtime import Home, Refused
+from lanternfish.store import LOCAL, Damaged, Rules, SharedPath
+from tests.library import rig as sharing
+from tests.library.rig import as_an_early_version
+from tests.store.rig import put, rot
+
+FILES = {"a": b"first", "b": b"other", "empty": b"", "reel/tape": Random(0).randbytes(2 * PIECE)}
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return put(tmp_path / "tapes", FILES)
+
+
+@pytest.fixture
+def home(tmp_path):
+    return tmp_path / "home"
+
+
+def links(offering):
+    return [
+        str(shared_path.manifest.uri)
+        for shared_path in (offering.shared_path, *(one.shared_path for one in offering.earlier))
+    ]
+
+
+@pytest.mark.parametrize("share", [as_an_early_version, lambda *at: links(sharing.offer(*at, False))])
+@pytest.mark.parametrize("restart", [True, False])
+def test_a_link_outlives_additions(folder, home, share, restart):
+    [uri] = share(folder, home)
+    for turn in range(MAX_LINKS + 2):
+        (folder / ".DS_Store").write_bytes(bytes(turn))
+        if restart:
+            offering = sharing.resume(folder, home)
+            assert (links(offering), offering.notice) == ([uri], None)
+        else:
+            offering = sharing.offer(folder, home, False, Rules(hidden=True))
+            assert links(offering) == [str(SharedPath.open(folder).manifest.uri), uri]
+    assert len(Library(Home(home)).database.read().paths[key_of(folder)].links) <= MAX_LINKS
+
+
+@pytest.mark.parametrize("share", [as_an_early_version, lambda *at: links(sharing.offer(*at, False))])
+def test_a_file_managers_litter_changes_no_link(folder, home, share):
+    before = share(folder, home)
+    (folder / ".DS_Store").write_bytes(b"icons")
+    assert links(sharing.offer(folder, home, False)) == before
+
+
+def test_a_file_managers_litter_changes_no_link_to_a_bag(folder, home):
+    bagit.make_bag(str(folder))
+    before = links(sharing.offer(folder, home, False))
+    (folder / "data/.DS_Store").touch()
+    assert links(sharing.offer(folder, home, False)) == before
+    assert links(sharing.resume(folder, home)) == before
+
+
+def test_a_link_outlives_an_addition_that_cannot_be_shared(folder, home):
+    bagit.make_bag(str(folder))
+    before = links(sharing.offer(folder, home, False))
+    (folder / "data/stray").touch()
+    offering = sharing.offer(folder, home, False)
+    assert links(offering) == before
+    assert "not a valid bag" in offering.notice
+    (folder / "data/a").unlink()
+    with pytest.raises(Refused):
+        sharing.offer(folder, home, False)
+
+
+def test_a_hidden_link_is_not_served_beside_a_public_one_and_a_withdrawn_one_stays_away(folder, home):
+    sharing.offer(folder, home, False)
+    (folder / "new").touch()
+    public = sharing.offer(folder, home, True)
+    assert public.earlier == [] and "no longer served" in public.notice
+    assert [one.public for one in sharing.offer(folder, home, False).earlier] == [False]
+    daemon = Library(Home(home), for_daemon=True)
+    daemon.change(Remove(sharing.share(daemon, folder)[0]))
+    assert sharing.offer(folder, home, True).earlier == []
+
+
+def test_a_restart_without_the_disk_keeps_the_link(folder, home, tmp_path):
+    sharing.offer(folder, home, False)
+    folder.rename(tmp_path / "away")
+    folder.mkdir()
+    shared_path = sharing.resume(folder, home).shared_path
+    assert "Check its disk" in condition_of(shared_path).notice
+    with pytest.raises(OSError, match="has gone"):
+        shared_path.read(0)
+    (tmp_path / "away").replace(folder)
+    assert shared_path.read(0)
+    assert condition_of(shared_path) == (shared_path.manifest.total_bytes, None)
+
+
+def test_the_owner_is_told_which_files_changed_and_how(folder, home):
+    shared_path = sharing.offer(folder, home, False).shared_path
+    os.utime(folder / "a", (1, 1))
+    assert condition_of(shared_path).notice is None
+    (folder / "a").write_bytes(b"FIRST")
+    (folder / "b").unlink()
+    rot(folder / "reel/tape")
+    with pytest.raises(Damaged):
+        shared_path.read(1)
+    assert "a has changed; b has gone; reel/tape has been damaged" in condition_of(shared_path).notice
+    put(folder, FILES)
+    assert condition_of(shared_path).notice is None
+
+
+@pytest.mark.parametrize(
+    "share", [as_an_early_version, lambda folder, home: SharedPath.open(folder, home / "hashes")]
+)
+def test_files_of_one_size_and_date_that_swap_names_make_a_new_link(folder, home, share):
+    for name in "ab":
+        os.utime(folder / name, (1, 1))
+    share(folder, home)
+    for old, new in "ax", "ba", "xb":
+        (folder / old).rename(folder / new)
+    assert SharedPath.open(folder, home / "hashes").manifest.uri == SharedPath.open(folder).manifest.uri
+
+
+def test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link(folder, home, tmp_path):
+    SharedPath.open(folder, home / "hashes")
+    (other := tmp_path / "other").write_bytes(b"FIRST")
+    shutil.copystat(folder / "a", other)
+    while LOCAL.identity(other)[1] == LOCAL.identity(folder / "a")[1]:  # the clock for files is coarse
+        shutil.copystat(folder / "a", other)
+    other.replace(folder / "a")
+    assert SharedPath.open(folder, home / "hashes").manifest.uri == SharedPath.open(folder).manifest.uri

@@ -1,0 +1,88 @@
+"""What goes into a collection, and what becomes of links that were given out with more in them."""
+
+import pytest
+
+from lanternfish.archive import bags
+from lanternfish.client.tasks.verify import Inspection
+from lanternfish.library.library import Library
+from lanternfish.library.requests import VerifyOptions
+from lanternfish.runtime import Home, Refused
+from lanternfish.store import Rules
+from tests.library import rig as sharing
+from tests.library.rig import as_an_early_version
+
+PRIVATE = [".env", ".git/config", "tapes/Thumbs.db", "tapes/~$notes.docx"]
+PUBLIC = ["notes.txt", "tapes/a.wav", "tapes/drafts/b.wav"]
+
+
+@pytest.fixture
+def folder(tmp_path):
+    for name in PRIVATE + PUBLIC:
+        (path := tmp_path / "talks" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(name)
+    return tmp_path / "talks"
+
+
+def offer(folder, **rules):
+    return sharing.offer(folder, folder.parent / "home", False, Rules(**rules))
+
+
+def names(offering):
+    return sorted("/".join(file.path) for file in offering.shared_path.manifest.files)
+
+
+def test_hidden_and_system_files_stay_at_home_unless_asked_for(folder):
+    assert names(offering := offer(folder)) == PUBLIC
+    assert ".env, .git, tapes/Thumbs.db and 1 more" in offering.notice
+    assert names(offer(folder, hidden=True)) == sorted(PRIVATE + PUBLIC)
+
+
+@pytest.mark.parametrize("pattern", ["drafts", "tapes/drafts/", "./tapes/drafts", "B.*", "*/drafts/*"])
+def test_an_exclusion_lasts_until_it_is_replaced(folder, pattern):
+    assert names(offer(folder, exclude=(pattern,))) == PUBLIC[:2]
+    assert names(offer(folder)) == PUBLIC[:2]
+    assert names(offer(folder, exclude=("",))) == PUBLIC
+
+
+def test_all_unacceptable_names_are_listed_at_once_and_can_be_skipped(folder):
+    for name in "aux.txt", "tapes/bell\a", "notes.txt.":
+        (folder / name).touch()
+    (folder / "shortcut").symlink_to("notes.txt")
+    with pytest.raises(Refused) as refusal:
+        offer(folder)
+    for word in "aux.txt", "tapes/bell", "notes.txt.", "shortcut", "--skip-bad-names":
+        assert word in str(refusal.value)
+    assert names(offer(folder, skip_bad_names=True)) == PUBLIC
+
+
+def test_a_link_with_hidden_files_lives_on_until_they_are_excluded(folder):
+    old = offer(folder, hidden=True).shared_path.manifest.uri
+    offering = offer(folder, hidden=False)
+    assert [one.shared_path.manifest.uri for one in offering.earlier] == [old]
+    assert "still gives out hidden files" in offering.notice
+    assert offer(folder, exclude=(".*",)).earlier == []
+    assert offer(folder, exclude=("",)).earlier == []
+
+
+def test_a_restart_keeps_an_early_link_and_warns_of_its_hidden_files(folder, tmp_path):
+    [uri] = as_an_early_version(folder, tmp_path / "home")
+    offering = sharing.resume(folder, tmp_path / "home")
+    assert str(offering.shared_path.manifest.uri) == uri
+    assert "gives out hidden files: .env" in offering.notice
+
+
+def test_accepting_an_edit_records_the_link_that_sharing_gives(folder, tmp_path):
+    offer(folder, exclude=("drafts",))
+    (folder / "notes.txt").write_text("edited")
+    inspection = Inspection(Library(Home(tmp_path / "home")), folder, VerifyOptions(accept=True))
+    inspection.check()
+    assert inspection.holding.manifest.uri == offer(folder).shared_path.manifest.uri
+
+
+def test_a_bag_is_shared_whole_or_not_at_all(folder):
+    import bagit
+
+    bagit.make_bag(str(folder))
+    with pytest.raises(Refused, match=r"would not be valid without data/\.env"):
+        offer(folder)
+    assert bags.is_bag(offer(folder, hidden=True).shared_path.path)
