@@ -1,0 +1,178 @@
+"""What a daemon serves follows from what it has committed, whatever happens in between."""
+
+import pytest
+
+from lab.rigs.daemon import SimulatedDaemon
+from lab.world import World
+from lanternfish.library.library import Library
+from lanternfish.runtime import Home, Refused
+from lanternfish.store import Rules
+from tests.library.rig import share
+from tests.store.rig import put
+
+VOICES = {"tape": b"public", "interviews/names.csv": b"private", "interviews/notes": b"public"}
+INVALID_BAG = {
+    "bagit.txt": b"BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n",
+    "manifest-sha256.txt": b"0" * 64 + b"  data/a\n",
+    "data/a": b"a",
+}
+
+
+@pytest.fixture
+def world():
+    world = World(1, relays=10)
+    world.settle()
+    return world
+
+
+@pytest.fixture
+def owner(world, tmp_path):
+    return SimulatedDaemon(world, tmp_path / "owner")
+
+
+@pytest.fixture
+def voices(owner):
+    return str(put(owner.folder / "holdings" / "voices", VOICES))
+
+
+def served(daemon):
+    """The names of all the files that the node is giving out, without its catalogue."""
+    manifests = [seeding.manifest for seeding in daemon.client.user._shares if not seeding.closed]
+    return {file.path[-1] for manifest in manifests for file in manifest.files} - {"catalogue.json"}
+
+
+def settle(daemon):
+    daemon.sim.run(20)
+    return served(daemon)
+
+
+def test_a_link_with_an_excluded_file_is_closed_before_the_exclusion_is_confirmed(owner, voices):
+    owner.do("share", path=voices)
+    owner.do("publish", paths=[voices], title="Harbour")
+    owner.machine.job_seconds = 0.5
+    owner.call("share", path=voices, exclude=["*.csv"])
+    for _ in range(100):
+        assert "names.csv" not in served(owner)
+        owner.sim.run(0.1)
+    assert settle(owner) == {"tape", "notes"}
+    assert "not served: voices" in owner.call("summary", id="Harbour")["notice"]
+
+
+@pytest.mark.parametrize("jobs", range(8))
+def test_a_confirmed_exclusion_holds_after_a_kill_between_any_two_jobs(owner, voices, jobs):
+    owner.do("share", path=voices)
+    owner.machine.job_seconds = 1
+    owner.call("share", path=voices, exclude=["*.csv"])
+    owner.sim.run(jobs)
+    owner.machine.job_seconds = 0.001
+    owner.start()
+    assert settle(owner) == {"tape", "notes"}
+
+
+def test_an_exclusion_holds_in_the_folders_above_and_below(owner, voices):
+    owner.do("share", path=f"{voices}/interviews")
+    owner.do("share", path=voices, exclude=["*.csv"])
+    assert settle(owner) == {"tape", "notes"}
+    assert "names.csv, which you have excluded" in owner.call("summary", id="interviews")["error"]
+    assert "Excluded from holdings" in owner.do("share", path=str(owner.folder / "holdings"))["notice"]
+    assert owner.do("share", path=f"{voices}/interviews")["state"] == "seeding"
+    assert settle(owner) == {"tape", "notes"}
+
+
+def test_an_exclusion_by_another_command_in_the_home_reaches_the_daemon(owner, voices):
+    owner.do("share", path=voices)
+    share(Library(Home(owner.home)), voices, rules=Rules(exclude=("*.csv",)))
+    owner.sim.run(2)
+    assert served(owner) == {"tape", "notes"}
+
+
+def test_a_publication_that_fails_lifts_no_exclusion_and_keeps_its_edition(owner, voices):
+    before = owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
+    bag = str(put(owner.folder / "bag", INVALID_BAG))
+    with pytest.raises(Refused, match="not a valid bag"):
+        owner.do("publish", paths=[voices, bag], title="Another", exclude=[""])
+    assert settle(owner) == {"tape", "notes"}
+    after = owner.call("summary", id=before["id"])
+    assert (after["state"], after["name"]) == ("seeding", "Harbour") and "not a valid bag" in after["notice"]
+    owner.do("publish", paths=[voices])
+    assert served(owner) == {"tape", "notes"}
+
+
+def test_on_a_full_disk_every_change_is_refused_and_nothing_stops(owner, voices):
+    id = owner.do("share", path=voices)["id"]
+    before, owner.full = owner.client.choices, True
+    for method, params in [
+        ("share", {"path": voices, "exclude": ["*.csv"]}),
+        ("publish", {"paths": [voices], "title": "Harbour"}),
+        ("pause", {"id": id}),
+        ("remove", {"id": id}),
+        ("verify", {"id": id, "every": 60}),
+    ]:
+        with pytest.raises(Refused, match="nothing was changed"):
+            owner.call(method, **params)
+    assert settle(owner) == {"tape", "notes", "names.csv"}
+    owner.start()
+    assert owner.client.choices == before and settle(owner) == {"tape", "notes", "names.csv"}
+
+
+def test_removing_a_share_ends_the_links_that_the_catalogue_never_listed(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour")
+    put(owner.folder / "holdings" / "voices", {"draft": b"new"})
+    owner.call("remove", id=owner.do("share", path=voices)["id"])
+    assert served(owner) == {"tape", "notes", "names.csv"}
+
+
+def test_viewing_a_file_neither_chooses_nor_stores_it(world, owner, voices, tmp_path):
+    link, reader = owner.do("share", path=voices)["link"], SimulatedDaemon(world, tmp_path / "reader")
+    id = reader.call("get", link=link, to=str(reader.folder / "room"), files=[])["id"]
+    world.sim.run_until(lambda: reader.client.transfers[id].manifest)
+    manifest = reader.run(reader.api.player.manifest(id))
+    parcel = reader.run(reader.api.player.parcel(id, manifest, 2, [0]))
+    assert [bytes(content) for span, content in manifest.unpack(0, parcel) if span.file == 2] == [b"public"]
+    assert reader.call("summary", id=id)["state"] == "choosing"
+    assert not (reader.folder / "room" / "voices").exists()
+
+
+def test_a_disk_that_fills_while_an_edition_is_read_leaves_the_last_one_announced(
+    world, owner, voices, tmp_path
+):
+    link = owner.do("publish", paths=[voices], title="Harbour")["link"]
+    owner.machine.job_seconds = 0.1
+    id = owner.call("publish", paths=[voices], title="Another")["id"]
+    owner.full, owner.machine.job_seconds = True, 0.001
+    world.sim.run(100)
+    reader = SimulatedDaemon(world, tmp_path / "reader")
+    reader.stream("update_catalogues", links=[link], patience=60)
+    assert reader.call("catalogues")[0]["title"] == "Harbour"
+    owner.full = False
+    owner.follow(id)
+    assert owner.call("summary", id=id)["name"] == "Another"
+
+
+def test_a_check_whose_command_has_gone_still_says_what_it_found(owner, voices):
+    owner.do("share", path=voices)
+    put(owner.folder / "holdings" / "voices", {"tape": b"edited since"})
+    owner.machine.job_seconds = 1
+    follower = owner.run(owner.api.open_stream("inspect", {"path": voices}))
+    owner.sim.run(1.5)
+    follower.close(owner.sim.now)
+    owner.sim.run(20)
+    assert owner.call("summary", id="voices")["fixity"]["state"] == "damaged" and not owner.client.errands
+
+
+def test_a_daemon_whose_library_is_deleted_keeps_its_transfers_and_serves_nothing(owner, voices):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    (owner.home / "library.db").unlink()
+    assert settle(owner) == set()
+    owner.start()
+    assert settle(owner) == set()
+    assert "exclusions has been lost" in owner.call("summary", id="voices")["error"]
+    owner.do("share", path=voices, exclude=["*.csv"])
+    assert served(owner) == {"tape", "notes"}
+
+
+def test_a_folder_and_one_inside_it_can_change_their_exclusions_together(owner, voices):
+    paths = [voices, f"{voices}/interviews"]
+    owner.do("publish", paths=paths, title="Harbour", exclude=["*.csv"])
+    owner.do("publish", paths=paths, exclude=[""])
+    assert "names.csv" in served(owner)

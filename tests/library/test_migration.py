@@ -1,0 +1,62 @@
+"""A migration that is interrupted at any step loses nothing. tests/upgrade shows what a whole one keeps."""
+
+import itertools
+import os
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from lanternfish import system
+from lanternfish.library import migration
+from lanternfish.library.database import Database
+from lanternfish.runtime import Home
+from lanternfish.runtime.home import FORMAT
+
+
+class Killed(BaseException):
+    pass
+
+
+def contents(home):
+    database = Database(Home(home), for_daemon=True)
+    choices = database.read()
+    return choices, {digest: database.document(digest) for digest in choices.documents()}
+
+
+@pytest.mark.parametrize(
+    ("release", "name"),
+    [("c5145e2", "archivist/home"), ("c5145e2", "reader/home"), ("79e9ced", "daemon"), ("79e9ced", "seeder")],
+)
+def test_a_kill_before_any_change_to_the_disk_costs_no_choice(tmp_path, monkeypatch, release, name):
+    with tarfile.open(Path(__file__).parents[1] / "upgrade" / f"{release}.tar.xz") as tar:
+        tar.extractall(tmp_path, filter="data")
+    expected = contents(shutil.copytree(tmp_path / name, tmp_path / "whole"))
+    assert expected[0].transfers or expected[0].paths
+
+    def mortal(real):
+        def call(*arguments, **options):
+            if next(steps) >= last_step:
+                raise Killed
+            return real(*arguments, **options)
+
+        return call
+
+    for last_step in itertools.count():
+        home, steps = shutil.copytree(tmp_path / name, tmp_path / f"copy {last_step}"), itertools.count()
+        with monkeypatch.context() as patches:
+            for owner, function in [
+                *((system, one) for one in ("create_private", "write", "sync", "rename", "replace")),
+                *((os, one) for one in ("unlink", "rmdir")),
+            ]:
+                patches.setattr(owner, function, mortal(getattr(owner, function)))
+            try:
+                contents(home)
+                break
+            except Killed:
+                pass
+        assert contents(home) == expected, last_step
+        assert Home(home).check_format() == FORMAT
+        assert not any((home / old).exists() for old in migration.OLD_FILES)
+    assert last_step > 5
