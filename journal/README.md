@@ -71,4 +71,5 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | **The code** | |
 | [upgrades](upgrades.md) | How do releases of different ages share a network, and a disk? |
 | [one-client](one-client.md) | How does every command get the same client, with or without a daemon? |
+| [one-store](one-store.md) | How is it made impossible to forget an exclusion, or to act on a request that is then refused? |
 | [names](names.md) | Whose words does the code use, and how was it renamed without changing it? |

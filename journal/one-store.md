@@ -1,0 +1,55 @@
+# One store for every choice
+
+## The problem
+
+An attack on c5145e2 found 20 defects in half an hour. Eight of them published an excluded file or killed a link that had been
+given out, and the round before had found others of the same kind in the same packages. Each was patched within the hour, but they had
+two causes that patches do not remove:
+
+- A folder's rules and links were kept twice: in `library.json`, and in a cache that any task could overwrite or erase.
+- A request acted first, and was written down afterwards. `publish` stopped the old edition, and only then found out whether
+  the new one could be made.
+
+Sequences were also cut into callbacks, and four classes each had their own guard against a result that arrived too late.
+
+## The design
+
+**A request changes only the database.** `library/library.py` validates it and commits it in one transaction. It starts nothing.
+
+**What runs is a function of what is committed.** `client/client.py` compares the two, and starts and stops coroutines until they match.
+A restart takes the same path as a request, so there is no separate code for resuming that could disagree.
+
+**One gate gives out files.** `Choices.offers` lists the links to serve, each with the exclusions in force. `client/seeds.py` serves a link
+only after its manifest has been checked against them. A change of exclusions makes a different offer, so the old one is closed
+before the request is confirmed. No other code needs to remember to stop anything.
+
+**Tasks are coroutines** on the host's timers (`host/coroutines.py`). Cancelling one is immediate, so late results cannot exist.
+
+## Choices that could have gone another way
+
+| question | options | chosen, and why |
+|---|---|---|
+| When is `share` confirmed, if hashing takes hours? | After hashing; or at once | At once. New exclusions hold from then on. Exclusions that the request *lifts* wait as a proposal until its link is issued, so a request that fails halfway has made nothing more public. |
+| Does an exclusion belong to a share or to the files? | Either | To the files. It also holds when a folder above or inside is shared, unless the excluded folder itself is named. Otherwise `share holdings` would give out what `share holdings/voices --exclude names.csv` had kept in. |
+| Who writes? | Only the daemon; or any command | Any command, through the one class and SQLite's lock. Commands work without a daemon, and the Python interface beside one. A node that shares looks at the database every second, which bounds how long another command's exclusion takes to reach it. |
+| Columns, or a record in each row? | Either | Records: the same `msgspec` structs as the API takes. Nothing queries across rows, and a record is easy to give a checksum. |
+| Trust SQLite with damage? | Yes; or checksums | SQLite does not notice a flipped bit inside a value, or a row that a damaged page no longer counts. So each row has a checksum and each table a sum of them. `tests/library/test_damage.py` flips bits in every byte that is in use. |
+| After damage that may have cost rules | Refuse to start; start afresh; or salvage | Salvage, and share no path that has no rules until its owner states them. Downloads go on. |
+| WAL, or a rollback journal? | Either | The journal. WAL needs shared memory, which NFS lacks, or an exclusive lock, which was the cause of "database is locked". |
+| asyncio? | Yes or no | No. It has a clock of its own, so the simulator could not run it, and its cancellation arrives a turn late. |
+
+Paths are keyed by a hash of their name only because earlier releases recorded nothing else. The name is added when the path is next used.
+
+## What went wrong
+
+- **The layer grew.** The aim was fewer than the 6,894 lines of c5145e2, and a review had estimated a saving of 600 to 900. The patches
+  had taken it to 7,314, and the rebuilt layer has about 8,300, counting `library`. Coroutines shortened the tasks less than was
+  expected, since most of their length is states and messages. The database with its salvage, the migration, and a
+  docstring for each class are new. Count with `cat $(find src/lanternfish/{archive,library,client,daemon,api} -name '*.py') | wc -l`.
+- **A mirror looked for stalled downloads every second** in the first draft, where it used to look every five. In
+  `test_a_slow_mirror_waits_for_long_manifests` that took a slot from a download that had its manifest and was about to go on. It looks every five again.
+
+## What it does not do
+
+- On a full disk every change is refused, even `pause` and `remove`, since nothing is acted on that has not been committed.
+- Rules are found by a folder's path, so a folder that is moved starts without any.
