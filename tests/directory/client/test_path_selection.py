@@ -9,9 +9,10 @@ import pytest
 
 from lab import MBIT
 from lab.rigs.directory import Reader, made_up
-from lanternfish.directory import Side
+from lanternfish.directory import RelayList, Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.client.guards import ALONE_AFTER, FIRST_REST
+from lanternfish.directory.client.weights import Weights
 from lanternfish.directory.periods import DAY, HOUR
 
 RELAYS = [made_up(number) for number in range(60)]
@@ -64,13 +65,21 @@ def test_guards_are_fast_and_stable_and_survive_a_restart():
         assert paths_over(relays, seed=seed + 1, memory=reader.host.unsaved)[1].guards(DAY) == guards
 
 
-def test_circuits_are_spread_over_the_guards_by_capacity():
-    guards = [made_up(n, Side.DOWNLOAD, n * 10 * MBIT) for n in (1, 2, 3)]
+def test_circuits_are_spread_over_the_guards_by_the_square_root_of_capacity():
+    guards = [made_up(n, Side.DOWNLOAD, n**2 * 10 * MBIT) for n in (1, 2, 3)]
     _, paths = paths_over(guards + [made_up(n, Side.SEED) for n in range(10, 30)])
     busy = Counter()
     for _ in range(60):
         busy.update(relay.id for relay in paths.choose(0, last_side=Side.SEED, busy=busy))
     assert [busy[guard.id] for guard in guards] == pytest.approx([10, 20, 30], abs=2)
+
+
+def test_a_very_fast_relay_keeps_as_large_a_part_of_its_capacity_for_other_positions_as_a_fast_one():
+    relays = [made_up(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
+    very_fast = made_up(20, Side.DOWNLOAD, 150 * MBIT)
+    weights = Weights(RelayList(0, (*relays, very_fast)))
+    parts = [weights.spare(relay) / relay.capacity for relay in (relays[0], very_fast)]
+    assert parts[0] == pytest.approx(parts[1])
 
 
 def test_a_relay_that_has_many_of_our_circuits_is_seldom_drawn_for_another():

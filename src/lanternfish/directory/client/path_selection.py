@@ -319,10 +319,13 @@ class PathSelector:
         return sorted(relays, key=lambda relay: -score(relay, busy, now) * self._random.uniform(1, SHUFFLE))
 
     def _promise(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
-        """A score that spreads a downloader's circuits in proportion to capacity."""
+        """A score that spreads a downloader's circuits by the square root of each guard's capacity.
+
+        Fast relays are already more often drawn as guards. Counting capacity twice would overfill them.
+        """
         appeal = self._standing(relay, now) * self._path_bias.appeal(relay.id, now)
         places = busy.get(relay.id, 0) + self._path_bias.kept_places.get(relay.id, 0)
-        return appeal * relay.capacity / (1 + 2 * places)
+        return appeal * math.sqrt(relay.capacity) / (1 + 2 * places)
 
     def _lane_promise(self, guard: Relay, busy: Mapping[bytes, int], now: float) -> float:
         """A score that spreads a seeder's circuits by each lane's slower relay, and by its measured rate."""

@@ -16,7 +16,10 @@ from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.host import trim
 
 GUARD_DUTY = 1 / 5  # of all relayed bytes, for each side's guards: a hidden seeder's path has five relays
-GUARD_CAPACITY = 0.8  # guards are the fastest relays that together hold this much of their side's capacity
+# Guards are the fastest relays that together hold this much of their side's capacity. A seeder's guard
+# carries many downloads, so it must be faster.
+DOWNLOAD_GUARD_CAPACITY = 0.9
+SEED_GUARD_CAPACITY = 0.8
 MAX_OUTBOUND = 1 / 4  # of the reachable capacity. Outbound-only relays serve in one place of the five
 MIN_GUARD_CANDIDATES = 6
 # A guard sees a hidden seeder's address, so one fast machine must not be drawn by too many. The relays at one
@@ -78,7 +81,8 @@ class Weights:
         self._duty = _duty(middles, traffic * MIDDLE_DUTY, _capacity)
         for side in Side:
             relays = [relay for relay in listed.relays if relay.side is side]
-            candidates = _fastest(relays, GUARD_CAPACITY, MIN_GUARD_CANDIDATES)
+            part = SEED_GUARD_CAPACITY if side is Side.SEED else DOWNLOAD_GUARD_CAPACITY
+            candidates = _fastest(relays, part, MIN_GUARD_CANDIDATES)
             weight = _limited_by_address(candidates) if side is Side.SEED else _capacity
             for id, duty in _duty(candidates, traffic * GUARD_DUTY, weight).items():
                 self._duty[id] = self._duty.get(id, 0) + duty
@@ -121,17 +125,9 @@ def _fastest(relays: Sequence[Relay], part: float, fewest: int) -> list[Relay]:
 
 
 def _duty(candidates: list[Relay], duty: float, weight: Callable[[Relay], float]) -> dict[bytes, float]:
-    """The traffic that each relay can expect as a guard, or as a lane's middle.
-
-    Capacity counts twice: in the chance of being drawn, and in its part of a user's circuits beside two
-    others.
-    """
-    if not candidates:
-        return {}
-    typical = sum(weight(relay) * relay.capacity for relay in candidates) / sum(map(weight, candidates))
-    shares = [weight(relay) * relay.capacity / (relay.capacity + 2 * typical) for relay in candidates]
-    scale = duty / sum(shares)
-    return {relay.id: share * scale for relay, share in zip(candidates, shares, strict=True)}
+    """The traffic that each relay can expect as a guard or as a lane's middle, if it is drawn by `weight`."""
+    total = sum(map(weight, candidates))
+    return {relay.id: duty * weight(relay) / total for relay in candidates}
 
 
 class Doubts:
