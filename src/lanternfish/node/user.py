@@ -18,6 +18,7 @@ from lanternfish.swarm import bits
 from lanternfish.swarm.download import (
     ConnectionPool,
     Download,
+    IdlePools,
     OnDemand,
     Pinger,
     PoolOwner,
@@ -45,6 +46,7 @@ class UserNode:
         self._downlink = Downlink(host, self.links.downlink_delay)
         self._throttle = Throttle()
         self._preemptive_circuits: PreemptiveCircuits | None = None
+        self._idle_pools = IdlePools(host)
         self._downloads: list[Download] = []
         self._shares: list[Seeding] = []
         self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()
@@ -89,23 +91,6 @@ class UserNode:
         task: str | None = None,
         tuning: Tuning = DEFAULT_TUNING,
     ) -> Download:
-        def new_pool(owner: PoolOwner, now: float) -> ConnectionPool:
-            circuit_pool = (
-                None if self._preemptive_circuits is None else self._preemptive_circuits.hand_over(now)
-            )
-            return ConnectionPool(
-                self.host,
-                self.circuits(Side.DOWNLOAD),
-                self.directory_client,
-                uri,
-                owner,
-                now,
-                circuit_pool,
-                self._downlink,
-                size=circuits,
-                tuning=tuning,
-            )
-
         if seed:
             self.circuits(Side.SEED)  # so that its guards are known before any rendezvous point is chosen
         download = Download(
@@ -113,7 +98,7 @@ class UserNode:
             uri,
             destination,
             now,
-            new_pool=new_pool,
+            new_pool=partial(self._pool_for, uri, size=circuits, tuning=tuning),
             new_seeding=partial(self._seed, public=public) if seed else None,
             throttle=self._throttle,
             files=files,
@@ -132,19 +117,19 @@ class UserNode:
         is_own_key = partial(self._is_own_key, manifest.uri)
         return Witness(self.host, manifest, new_pool, self._throttle, now, is_own_key, on_verdict)
 
-    def on_demand(self, uri: ShareUri, now: float, on_news: Callable[[float], object]) -> OnDemand:
-        new_pool = partial(
-            ConnectionPool, self.host, self.circuits(Side.DOWNLOAD), self.directory_client, uri
-        )
-        return OnDemand(self.host, uri, new_pool, self._throttle, now, on_news)
+    def on_demand(
+        self, uri: ShareUri, now: float, on_news: Callable[[float], object], manifest: Manifest | None = None
+    ) -> OnDemand:
+        return OnDemand(self.host, uri, partial(self._pool_for, uri), self._throttle, now, on_news, manifest)
 
     def stand_by(self, wanted: bool, now: float) -> None:
-        """Keeps circuits ready for the next download, or stops doing so."""
+        """Keeps circuits and the connections of finished downloads ready for the next one, or stops."""
         if wanted and self._preemptive_circuits is None:
             self._preemptive_circuits = PreemptiveCircuits(self.host, self.circuits(Side.DOWNLOAD), now)
         elif not wanted and self._preemptive_circuits is not None:
             self._preemptive_circuits.close(now)
             self._preemptive_circuits = None
+            self._idle_pools.close(now)
 
     def limit(self, upload: float | None, download: float | None) -> None:
         self.links.uplink.ceiling = upload
@@ -160,6 +145,32 @@ class UserNode:
             "shares": [share.status(now) for share in self._shares if not share.closed],
             "drops": dict(self.host.drops),
         }
+
+    def _pool_for(
+        self,
+        uri: ShareUri,
+        owner: PoolOwner,
+        now: float,
+        size: int | None = None,
+        tuning: Tuning = DEFAULT_TUNING,
+    ) -> ConnectionPool:
+        if size is None and (pool := self._idle_pools.take(uri)):
+            pool.hand_to(owner, now)
+            return pool
+        spares = None if self._preemptive_circuits is None else self._preemptive_circuits.hand_over(now)
+        circuits = self.circuits(Side.DOWNLOAD)
+        pool = ConnectionPool(
+            self.host, circuits, self.directory_client, uri, owner, now, spares, self._downlink, size, tuning
+        )
+        if size is None:
+            pool.on_released = partial(self._on_pool_released, uri, pool)
+        return pool
+
+    def _on_pool_released(self, uri: ShareUri, pool: ConnectionPool, now: float) -> None:
+        if self._preemptive_circuits is None:
+            pool.close(now)
+        else:
+            self._idle_pools.keep(uri, pool, now)
 
     def _guards(self, now: float) -> list[Relay]:
         sides = self._sides or self._circuits

@@ -4,6 +4,7 @@
 """
 
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
@@ -83,6 +84,8 @@ class ConnectionPool:
         self.connections: list[DownloadConnection] = []
         self.multipath = Multipath(tuning, now, size)
         self.seeds = False  # whether what it fetches will be passed on
+        # Called when the owner has finished with it. Whoever replaces this must close the pool in the end.
+        self.on_released: Callable[[float], None] = self.close
         self._host = host
         self._tuning = tuning
         self._trace = Trace(host, now)
@@ -152,6 +155,19 @@ class ConnectionPool:
         self._stall_recovery.review(self._peer_list.peers.values(), self.connections, now)
         self._finder.alarmed = self._stall_recovery.alarmed
         self._invite(now)
+
+    def rest(self, now: float) -> None:
+        """Takes the place of `review` while nothing is wanted. It drops dead connections, and opens none."""
+        for connection in list(self.connections):
+            connection.had_work_at = now  # so that none looks idle when there is work again
+            self._signal(connection, connection.observe(0, now), now)
+        self._stall_recovery.rest(now)
+        self._finder.alarmed = False
+        self._finder.eager = False
+
+    def hand_to(self, owner: PoolOwner, now: float) -> None:
+        self._owner = owner
+        self.rest(now)
 
     def drop(self, connection: DownloadConnection, now: float) -> None:
         self._signal(connection, Signal.DEAD, now)

@@ -85,6 +85,7 @@ class Fetch:
     ) -> None:
         """Only the hashes of these parcels. None may be wanted whole until its head has come."""
         self._heads.update({piece + self._parts: on_head for piece in pieces})
+        self._scheduler.awaited = []
         self.want(manifest, bits.of(pieces), now)
 
     def be_thrifty(self) -> None:
@@ -92,21 +93,35 @@ class Fetch:
         self._scheduler.thrifty = True
 
     def prefer(self, pieces: Iterable[int]) -> None:
-        self._scheduler.awaited = [piece + self._parts for piece in pieces]
-        self.table.picker.preferred = bits.of(self._scheduler.awaited)
+        numbers = [piece + self._parts for piece in pieces]
+        self.table.picker.preferred = bits.of(numbers)
+        # Parity chunks are of a whole parcel, so they cannot hasten a head.
+        self._scheduler.awaited = [number for number in numbers if number not in self._heads]
 
     def close(self, now: float) -> None:
+        """Stops. If all that was wanted has arrived, the pool is released and may serve a later fetch."""
+        if self._closed:
+            return
         self._closed = True
-        self._timer.cancel()
-        self.pool.close(now)
+        self._timer.close()
+        if self.table.parcels_left:
+            self.pool.close(now)
+            return
+        for connection in self.pool.connections:
+            connection.flush(now)  # the last cancellations
+        self.pool.on_released(now)
 
     def wants_manifest(self) -> bool:
         return self._manifest_parts is not None and self._uri.manifest_size <= SMALL_MANIFEST
 
     def first_share(self, peer: PeerState, now: float) -> Share | None:
         is_able = peer.descriptor.complete and peer.descriptor.has_parity and parity.AVAILABLE
-        is_sparing = self._scheduler.thrifty or self.table.throttle.rate or not self.pool.affords_copies(now)
+        is_sparing = self.table.throttle.rate or not self.pool.affords_copies(now)
         if not is_able or is_sparing or self.pool.connections:
+            return None
+        if self._scheduler.awaited:
+            return self._first_piece.next_share(self._scheduler.awaited[0] - self._parts)
+        if self._scheduler.thrifty:
             return None
         if (number := self.table.picker.choose(EVERYTHING << self._parts)) is not None:
             return self._first_piece.next_share(number - self._parts)
@@ -164,7 +179,10 @@ class Fetch:
             picker.survey([s.has for s in peers], [s.taken for s in peers])
             for peer in peers:
                 peer.surveyed(picker.has_rarities(peer.has))
-            self.pool.review(self.table.parcels_left * MAX_PARCEL // CHUNK, now)
+            if self._manifest and not self.table.parcels_left:
+                self.pool.rest(now)
+            else:
+                self.pool.review(self.table.parcels_left * MAX_PARCEL // CHUNK, now)
         if self._manifest_parts is not None:
             self._give_turns(now)
         # Every connection brings a small manifest anyway, and more copies would use up its credit in the

@@ -8,7 +8,7 @@ leave before the manifest is known, so what they bring is held here until the re
 from lanternfish.manifest import Manifest
 from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.request_table import RequestTable
-from lanternfish.swarm.messages import MAX_SHARE_CHUNKS, SHARES, Share
+from lanternfish.swarm.messages import MAX_SHARE_CHUNKS, SHARES, Share, manifest_parts
 
 Chunk = tuple[int, int, bytes]  # the parcel's number, the chunk's index, and its bytes
 
@@ -42,7 +42,10 @@ class FirstPiece:
             table.start(number)
         partial_piece = table.open.get(number)
         useful = 0
-        if partial_piece and not partial_piece.tainted:
+        is_head = partial_piece and partial_piece.size < manifest.parcel_size(
+            number - manifest_parts(manifest.uri)
+        )
+        if partial_piece and not partial_piece.tainted and not is_head:
             useful = chunks & (partial_piece.missing | partial_piece.unasked_parity)
             if useful:
                 table.ask(connection, partial_piece, useful, now)

@@ -24,8 +24,10 @@ class OnDemand:
         throttle: Throttle,
         now: float,
         on_news: Callable[[float], object],
+        manifest: Manifest | None = None,
     ) -> None:
-        self.manifest: Manifest | None = None
+        """A caller that already has the `manifest` saves a round trip by passing it."""
+        self.manifest = manifest
         self.refusal: str | None = None
         self._host = host
         self._uri = uri
@@ -43,7 +45,8 @@ class OnDemand:
             on_piece=self._on_piece,
         )
         self._fetch.be_thrifty()
-        self._fetch.want_manifest()
+        if manifest is None:
+            self._fetch.want_manifest()
 
     def want(self, pieces: Sequence[int], now: float) -> None:
         """Has these pieces fetched next, in order."""

@@ -34,7 +34,7 @@ STRAGGLERS = 24
 class Scheduler:
     def __init__(self, table: RequestTable) -> None:
         self.endgame_allowed = True
-        self.thrifty = False  # nothing is asked for twice merely to save time
+        self.thrifty = False  # there is no endgame
         self.awaited: list[int] = []  # the parcels that a player waits for, in order
         self._table = table
 
@@ -60,7 +60,7 @@ class Scheduler:
         usual = connections[len(connections) // 4].horizon
         for connection in connections:
             self._relieve(connection, OVERDUE * min(connection.horizon, 2 * usual), now)
-        if self.awaited and not self.thrifty:
+        if self.awaited:
             endgame.rush(table, connections, self.awaited, now)
             self.awaited = []
         for connection in connections:

@@ -72,6 +72,12 @@ class StallRecovery:
             self._call_off(now)
         self.alarmed = now >= self._flowed_at + ALARM_AFTER and self._tried_in_vain(peers, connections, now)
 
+    def rest(self, now: float) -> None:
+        """Notes that nothing is wanted, so that the silence is no stall."""
+        self._flowed_at = now
+        self._tried_at = {}
+        self._call_off(now)
+
     def close(self, now: float) -> None:
         for rendezvous in self._building:
             rendezvous.close(now)

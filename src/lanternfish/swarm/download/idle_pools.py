@@ -1,0 +1,44 @@
+"""Keeps a collection's connections for a while after a fetch has finished.
+
+A reader who lists a collection's files and then opens one, or who asks for one photo after another, would
+otherwise pay for a lookup and a rendezvous each time. With the connections still open, it costs a round trip.
+"""
+
+from lanternfish.host import Host
+from lanternfish.manifest import ShareUri
+from lanternfish.swarm.download.connection_pool import ConnectionPool
+
+LINGER = 60.0
+MAX_IDLE_POOLS = 4  # beyond it, the one that has been idle longest is closed
+REVIEW_INTERVAL = 2.0
+
+
+class IdlePools:
+    """The connection pools that no fetch is using, at most one for each collection."""
+
+    def __init__(self, host: Host) -> None:
+        self._pools: dict[ShareUri, tuple[ConnectionPool, float]] = {}  # with when each expires, oldest first
+        self._timer = host.timer(self._review)
+
+    def keep(self, uri: ShareUri, pool: ConnectionPool, now: float) -> None:
+        if earlier := self.take(uri):
+            earlier.close(now)
+        self._pools[uri] = pool, now + LINGER
+        self._timer.set(now)
+
+    def take(self, uri: ShareUri) -> ConnectionPool | None:
+        return self._pools.pop(uri)[0] if uri in self._pools else None
+
+    def close(self, now: float) -> None:
+        while self._pools:
+            self._pools.popitem()[1][0].close(now)
+
+    def _review(self, now: float) -> None:
+        for uri, (pool, expires_at) in list(self._pools.items()):
+            if now >= expires_at or len(self._pools) > MAX_IDLE_POOLS or not pool.connections:
+                del self._pools[uri]
+                pool.close(now)
+            else:
+                pool.rest(now)
+        if self._pools:
+            self._timer.set(now + REVIEW_INTERVAL)
