@@ -221,6 +221,21 @@ def test_a_real_network_relists_relays_that_move_and_limits_those_that_share_an_
     assert outbound_listing(defects, a) and "other side" in defects.reported("reach")[-1]["message"]
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_young_relay_is_relisted_within_two_periods_whenever_in_a_period_it_moves(seed):
+    federation = Federation(seed, relays=10, testing=False).settled(30 * MINUTE)
+    sim, moved_at, took = federation.sim, {}, {}
+    for minute in range(30):
+        if minute < len(federation.relays):
+            federation.relays[minute].change_address()
+            moved_at[federation.relays[minute]] = sim.now
+        sim.run(MINUTE)
+        for relay, then in moved_at.items():
+            if (listed := listing(relay, federation.a)) and listed.address == relay.address:
+                took.setdefault(relay, sim.now - then)
+    assert len(took) == 10 and max(took.values()) <= 2 * REAL.consensus - 2 * MINUTE
+
+
 def test_anchors_are_few_and_a_relay_holds_all_that_an_older_list_names():
     reachable = [made_up(number, capacity=(5 + number % 40) * MBIT) for number in range(3000)]
     outbound = [as_outbound_only(made_up(number)) for number in range(3000, 3050)]

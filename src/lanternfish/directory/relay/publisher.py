@@ -253,7 +253,11 @@ class RelayPublisher:
         """Knocks if it is time to. While we are not listed, a knock is also how we hear why."""
         contact = self._contact(member)
         vouched_for = listed is not None and self._watched(contact, now)
-        if now < contact.knock_at or (vouched_for and not self._standing_links.active):
+        if vouched_for and not self._standing_links.active:
+            # If the probes stop because we have moved, the ruling on our first knock goes to our old address.
+            contact.knock_pause = self._interval() / 2
+            return
+        if now < contact.knock_at:
             return
         contact.knock_link = self._links.connect(member.address, member.key.link, now, gently=True)
         contact.knock_link.send_message(Heading.KNOCK, self._name, now)
