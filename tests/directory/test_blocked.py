@@ -3,9 +3,11 @@
 import pytest
 
 from lab import MBIT
+from lab.rigs.daemon import SimulatedDaemon
 from lab.rigs.directory import Federation, directory_client, listing
 from lab.weather import ROUGH
 from lab.world import Original, World
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.directory import Network, Side
 from lanternfish.directory.addresses import is_ipv6
 
@@ -104,6 +106,17 @@ def test_a_reader_whose_udp_is_blocked_is_told_within_twenty_seconds_and_goes_on
     assert reader.machine.reported("waiting")[-1] == wait
     reader.machine.heal()
     world.sim.run_until(lambda: reader.saved_at, 200)
+
+
+@pytest.mark.parametrize(("method", "link"), [("get", TALK.uri), ("mirror", CatalogueUri(bytes(32)))])
+def test_a_daemon_shows_the_page_that_udp_is_blocked(method, link, tmp_path):
+    daemon = SimulatedDaemon(World(1, ROUGH), tmp_path)
+    daemon.sim.run(30)
+    daemon.machine.cut()
+    transfer = daemon.call(method, link=str(link), to=str(tmp_path / "out"))
+    daemon.sim.run(20)
+    waiting = daemon.call("summary", id=transfer["id"])["waiting"]
+    assert waiting["stage"] == "blocked" and "blocks UDP" in waiting["cause"]
 
 
 def test_a_reader_whose_guards_have_died_is_not_told_that_udp_is_blocked():

@@ -90,11 +90,7 @@ class CatalogueMirror:
             if self._curator:
                 parts.spawn("pruning", subscriber.prune_editions())
             while not await self._news.until(self._edition, REVIEW_INTERVAL):
-                self._report(
-                    Waiting(
-                        "catalogue", subscriber.refusal or subscriber.waiting, REVIEW_INTERVAL, self._link
-                    )
-                )
+                self._report(subscriber.explain(REVIEW_INTERVAL, self._link))
             if self._curator:
                 parts.spawn(self._curator, self._curator.run())
             while edition := self._edition():
@@ -287,4 +283,9 @@ class MirrorTask(TransferTask):
 
     def activity(self, now: float) -> dict[str, Any]:
         following = self._mirror and self._mirror.title is not None
-        return {"state": "seeding" if self._outcome else "downloading" if following else "looking"}
+        wait = self._latest.get(Waiting)
+        return {
+            "state": "seeding" if self._outcome else "downloading" if following else "looking",
+            # Any other wait may be about just one collection, while the rest are arriving.
+            "waiting": wait.described() if isinstance(wait, Waiting) and wait.stage == "blocked" else None,
+        }

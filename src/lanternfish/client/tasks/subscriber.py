@@ -80,6 +80,13 @@ class Subscriber:
             return "the newest edition has not arrived"
         return self._user.directory_client.waiting or "neither its publisher nor a mirror has been found"
 
+    def explain(self, retry_s: float, link: str | None = None) -> Waiting:
+        """Why the newest edition is not here. While nobody at all answers, no retry is promised."""
+        directory_client = self._user.directory_client
+        if directory_client.cut_off and directory_client.waiting:
+            return Waiting("blocked", directory_client.waiting, None, link)
+        return Waiting("catalogue", self.refusal or self.waiting, retry_s, link)
+
     async def run(self) -> None:
         def hear(pointer: Pointer, now: float) -> None:
             self.heard = pointer
@@ -176,7 +183,7 @@ async def update_catalogues(links: Sequence[str], patience: float | None, errand
                 if host.now >= explain_at:
                     explain_at += EXPLAIN_INTERVAL
                     for subscriber in filter(_is_behind, subscribers):
-                        errand.report(Waiting("catalogue", subscriber.waiting, EXPLAIN_INTERVAL))
+                        errand.report(subscriber.explain(EXPLAIN_INTERVAL))
     finally:
         host.run(QUEUE, partial(shutil.rmtree, system.native(scratch), ignore_errors=True), ignore, ignore)
     await host.job(QUEUE, ignore)  # until that has been done
