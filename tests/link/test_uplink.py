@@ -1,11 +1,15 @@
 from collections import Counter
+from random import Random
 from statistics import median
+from unittest.mock import Mock
 
 import pytest
 
 from lab import MBIT
 from lab.rigs.link import Rig, arrivals, cells_per_second, delays
-from lanternfish.link import Kind, uplink
+from lanternfish.crypto import PrivateKey
+from lanternfish.host import Host
+from lanternfish.link import Kind, Links, uplink
 
 
 def pair(mbit=5):
@@ -21,6 +25,30 @@ def test_a_backlog_leaves_just_under_the_ceiling_in_every_second():
     rig.run(10)
     assert max(sent.values()) <= cells_per_second(5)
     assert min(sent[second] for second in range(1, 10)) >= 0.975 * cells_per_second(5)
+
+
+def batches(turn_times):
+    """The milliseconds' worth of cells that a 50 Mbit/s relay sends in turns meant to be 2 ms apart."""
+    host = Host(Random(1))
+    host.turn = 0.002
+    shaper = Links(host, identity=PrivateKey(bytes(32)), ceiling=50 * MBIT).uplink
+    flow_queue = uplink.FlowQueue(shaper, Mock(is_open=True), 1)
+    flow_queue.source = lambda now: b""
+    flow_queue.wake(0)
+    sizes = []
+    for milliseconds in turn_times:
+        before = shaper.sent_bytes
+        host.timers.expire(milliseconds / 1000)
+        sizes.append(1000 * (shaper.sent_bytes - before) / shaper.rate)
+    return sizes
+
+
+def test_a_relay_sends_a_batch_in_every_turn_even_if_the_turn_is_a_little_early():
+    assert batches([0, 2.2, 4, 6.2, 8])[1:] == pytest.approx([2.2, 1.8, 2.2, 1.8], abs=0.25)
+
+
+def test_a_relay_does_not_make_up_for_a_late_turn_by_filling_its_modem():
+    assert batches([0, 2, 12])[-1] == pytest.approx(3, abs=0.25)
 
 
 def test_a_flood_gets_no_more_than_a_bulk_flow_queue_and_weights_count():

@@ -55,6 +55,7 @@ class Host:
         self.unsaved: dict[str, bytes] = {}
         self.drops: Counter[str] = Counter()  # by reason
         self.load = 0.0  # the fraction of recent time in which the loop was busy; the driver sets it
+        self.turn = 0.0  # seconds between the loop's turns on an idle machine, if it spaces them; likewise
         self.lag = 0.0  # seconds by which the loop's turns are later than on an idle machine; likewise
         self.room = 1.0  # the part of their limits that the large tables may use: see `budget.room`
         self.trace: Callable[[Event], object] | None = None  # set if the owner wants a trace of decisions

@@ -54,7 +54,7 @@ class Links:
         """Beyond `most_outgoing`, the oldest link without circuits is closed. Those with circuits stay."""
         self.host = host
         self.testing = testing  # many nodes may share an address
-        self.uplink = Uplink(host, UplinkEstimator(ceiling, self._ask_others))
+        self.uplink = Uplink(host, UplinkEstimator(ceiling, self._ask_others), at_relay=identity is not None)
         self.on_stray: Callable[[Link, Kind, int, bytes, float], None] = self._drop_stray
         self.headings: dict[int, Callable[[Link, bytes, float], None]] = {}
         self.is_relay: Callable[[Address], bool] = lambda address: False

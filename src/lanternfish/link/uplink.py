@@ -34,6 +34,12 @@ MAX_QUEUED_CELLS = budget.QUEUED_CELLS.entries  # beyond it the longest flow que
 MAX_QUEUED_HANDSHAKES = 256  # beyond it new ones are dropped
 
 WAKE_INTERVAL = 0.002  # a backlog is served in batches this far apart, to save wake-ups
+
+# After a late turn the shaper catches up, and that burst waits in the modem. The queue there drains only by
+# the shaper's margin of 2%, so it delays quiet circuits for a hundred turns. A relay therefore catches up on
+# one turn and this much more, and forgoes the rest. journal/pauses.md has what that saves and costs.
+RELAY_CATCH_UP = 0.001
+
 CELLS_PER_TURN = 192  # then the loop gets to read its socket
 
 CENSUS_INTERVAL = 1.0
@@ -142,12 +148,13 @@ class FlowQueue:
 
 
 class Uplink:
-    def __init__(self, host: Host, estimator: UplinkEstimator) -> None:
+    def __init__(self, host: Host, estimator: UplinkEstimator, *, at_relay: bool = False) -> None:
         self.estimator = estimator
         self.sent_cells = 0
         self.queued = 0  # cells
         self.utilisation = 0.0  # the fraction of `rate` that was used lately
         self._host = host
+        self._at_relay = at_relay
         self._most_queued: float = MAX_QUEUED_CELLS
         self._heap: list[tuple[float, int, FlowQueue]] = []
         self._order = itertools.count()
@@ -266,8 +273,11 @@ class Uplink:
                 self._virtual += CREDIT + 1
                 return
             if self._free_at > now:
-                self._timer.set(max(self._free_at, now + WAKE_INTERVAL))
-                self.estimator.held_back(self._timer.due - now + self._host.lag, now)
+                # If a relay's loop spaces its turns, each turn gets a batch. A timer of about the same
+                # length would miss every other turn, and so double the batches.
+                turn = self._host.turn if self._at_relay else 0
+                self._timer.set(max(self._free_at, now + (0 if turn else WAKE_INTERVAL)))
+                self.estimator.held_back(max(self._timer.due - now, turn) + self._host.lag, now)
                 return
             if self._handshakes:
                 self._host.outbox.append(self._handshakes.popleft())
@@ -302,7 +312,9 @@ class Uplink:
 
     def _send(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         estimator = self.estimator
-        start = now - estimator.burst_s - self._host.lag
+        host = self._host
+        catch_up = host.turn + RELAY_CATCH_UP if self._at_relay and host.turn else estimator.burst_s
+        start = now - catch_up - host.lag
         self._free_at = (self._free_at if self._free_at > start else start) + estimator.spacing
         self.sent_cells += 1
         if not flow_queue._recent:

@@ -22,7 +22,7 @@ LATENESS_MEMORY = 128  # wake-ups
 
 
 class LoopPacer:
-    """Sets the length of the loop's turns, and keeps the host's `load` and `lag` up to date."""
+    """Sets the length of the loop's turns, and keeps the host's `load`, `turn` and `lag` up to date."""
 
     def __init__(self, host: Host, now: float) -> None:
         self.turn = 0.0  # the least time from the start of one turn to the start of the next
@@ -42,7 +42,8 @@ class LoopPacer:
         cells_per_s = (moved - self._moved) / 2 / elapsed
         shortage = min(max((self._lateness - LATENESS[0]) / (LATENESS[1] - LATENESS[0]), 0), 1)
         self.turn = _turn_length(cells_per_s, shortage)
-        self._host.lag = self.turn - _turn_length(cells_per_s, 0) + shortage * self._lateness
+        self._host.turn = _turn_length(cells_per_s, 0)
+        self._host.lag = self.turn - self._host.turn + shortage * self._lateness
         self._host.load += (min(1, self.busy / elapsed) - self._host.load) / 2
         self._reviewed_at, self.review_at, self._moved, self.busy = now, now + PERIOD, moved, 0.0
 
