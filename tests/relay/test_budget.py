@@ -146,6 +146,14 @@ def thresholds(monkeypatch):
     return settings
 
 
+def test_a_small_relay_collects_its_young_objects_before_they_are_many(thresholds, monkeypatch):
+    world, generations = World(1, relays=1), []
+    monkeypatch.setattr(gc, "collect", generations.append)
+    memory_usage.keep_weighing(world.relays[0].node, world.sim.now, lambda: 100 * MIB)
+    world.sim.run(0.9)
+    assert generations == [1] * 4
+
+
 def test_only_a_large_relay_stops_for_full_collections(thresholds):
     world, size = World(1, relays=1), [100 * MIB]
     memory_usage.keep_weighing(world.relays[0].node, world.sim.now, lambda: size[0])

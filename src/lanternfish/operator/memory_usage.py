@@ -11,7 +11,7 @@ from lanternfish.system import resident_bytes
 
 log = logging.getLogger(__name__)
 
-WEIGH_EVERY = 0.5
+WEIGH_EVERY = 0.25
 
 # A full garbage collection stops every circuit, for up to 200 ms. Closed circuits and links are freed without
 # one, so a relay smaller than this has none. Above it they resume, in case an attacker has found a way to
@@ -25,8 +25,7 @@ def keep_weighing(node: RelayNode, now: float, weigh: Callable[[], int] = reside
         timer.set(now + WEIGH_EVERY)
         before, resident = node.host.room, weigh()
         node.weighed(resident, now)
-        young, middle, old = GC_THRESHOLDS
-        gc.set_threshold(young, middle, old if resident > FULL_COLLECTIONS_ABOVE else NEVER)
+        _keep_collections_short(resident)
         if node.host.room < before:
             log.warning(
                 "This relay has grown to %d MiB, so it is shedding load to stay within %d MiB.",
@@ -36,3 +35,13 @@ def keep_weighing(node: RelayNode, now: float, weigh: Callable[[], int] = reside
             node.host.timer(lambda now: gc.collect(), now)  # garbage may be what has made it grow
 
     timer = node.host.timer(look, now)
+
+
+def _keep_collections_short(resident: int) -> None:
+    if resident > FULL_COLLECTIONS_ABOVE:
+        gc.set_threshold(*GC_THRESHOLDS)
+        return
+    gc.set_threshold(*GC_THRESHOLDS[:2], NEVER)
+    # The collector's own trigger counts allocations less deallocations. In a steady relay those cancel, so by
+    # the time that it fires, every queued cell and every recent circuit is still young and must be examined.
+    gc.collect(1)

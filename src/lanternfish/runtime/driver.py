@@ -35,8 +35,8 @@ SAVE_RETRY_AFTER = 30
 # call, and so for each datagram.
 SWITCH_INTERVAL = 0.0002
 
-# Collections of the two young generations look at no more than about 8,000 new objects, which takes a few
-# milliseconds. A full collection comes after about 250,000.
+# The two young generations are collected by the time that the number of objects has grown by about 8,000, and
+# everything once it has grown by about 250,000. Relays have more rules, in operator/memory_usage.py.
 GC_THRESHOLDS = (2000, 2, 30)
 
 
