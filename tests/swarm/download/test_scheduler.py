@@ -44,6 +44,13 @@ def test_a_queue_at_a_relay_does_not_prolong_a_connections_youth(connect):
     assert queued.outstanding == old.outstanding
 
 
+def test_a_queue_at_a_relay_does_not_multiply_the_work_that_a_connection_holds(connect):
+    queued, distant = connect(2), connect(2)
+    queued.receiver.rtt, distant.receiver.rtt = 4.0, 2.3
+    wanting(100)[1].assign([queued, distant], NOW)
+    assert queued.outstanding == distant.outstanding
+
+
 def test_a_newcomer_gets_a_chance_when_those_that_hold_all_the_work_have_sent_nothing(connect):
     _, scheduler = wanting(1, chunks=30)
     hoarders = [connect(4, new=True) for _ in range(3)]

@@ -22,6 +22,12 @@ MIN_BITE = 4
 YOUTH_IN_ROUND_TRIPS = 12
 YOUTH_DEPTH = 2.0
 
+# A connection on the longest path needs this many seconds of work in transit. A round trip that calls for
+# more is mostly a queue at a relay, where the rate cannot grow. Work beyond a little over one such round
+# trip would only keep more pieces unfinished.
+LONGEST_PATH_HORIZON = 5.3
+QUEUED_HORIZON_RTTS = 1.25
+
 # In multiples of a connection's horizon: a backlog that is cut back, and a request that is given up.
 OVERLOADED = 3.0
 OVERDUE = 3.0
@@ -143,4 +149,6 @@ def _depth(connection: DownloadConnection, now: float, slack: float = 1) -> floa
     """
     young = now < connection.opened_at + YOUTH_IN_ROUND_TRIPS * connection.circuit.rtt
     in_transit = connection.rate * connection.horizon - CHUNKS_PER_ACK
+    longest = max(LONGEST_PATH_HORIZON, QUEUED_HORIZON_RTTS * connection.receiver.rtt)
+    in_transit = min(in_transit, connection.rate * longest)
     return in_transit * slack * (YOUTH_DEPTH if young else 1) + CHUNKS_PER_ACK
