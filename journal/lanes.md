@@ -39,6 +39,71 @@ of two, as it was when the middle was drawn.
 **What stays.** Downloaders draw a fresh middle for each circuit, so they still need padding, and the count of path bias.
 Seeders use neither.
 
+The listed capacities say nothing of load. A downloader replaces its slowest connections, and a seeder that balanced by count
+put each replacement on the lane that had just been emptied. So a lane's share also goes with the square of the rate that its
+circuits have lately carried. Our first version took the congestion controllers' rates, and forgot a lane's rate with its last
+circuit, which made the worst lane look the best.
+
+## Cost
+
+In the simulator, the 95th percentile of time over ideal time:
+
+    python -m lab simulate yardstick/workloads/storm.json --scale 0.15 --seed N
+
+| | `storm`, mean of seeds 1 to 7 | `peak`, seeds 1 and 2 | `swarm`, seed 1 |
+|---|---|---|---|
+| eight middles and padding (c5145e2) | 0.90 | 3.52, 3.20 | 1.24 |
+| lanes, spread by listed capacity (as at fdc1087) | 0.94 | 3.99, 3.76 | |
+| and by measured rates (as at be47775) | 0.90 | | 1.69 |
+
+On `peak` and `swarm` the fastest relays stood half idle. A lane gives a relay only as much as its partner can carry, but the weights
+still expected it to do duty in proportion to the square of its capacity, and so kept other circuits away from it.
+
+## Becoming the guard
+
+    python -m tests.attackers.becoming_a_guard --seeders 8000 [--stable-after-days 0 4 14]
+
+The part of hidden seeders that use one relay of 150 Mbit/s as a guard within 30 days. The relay never leaves.
+
+| rules | half of the capacity leaves at 0.1% an hour, half at 9.9% | all at 5% an hour, for good |
+|---|---|---|
+| any relay may be a guard | 7.8% | 52% |
+| after four days of service | 7.5% | 100% |
+| after fourteen | 10.3% | |
+| **after four, unless such relays hold under a tenth of the capacity; and one address counts for 80 Mbit/s at most** | **4.8%** | **40%** |
+| the same, with no service needed | 4.9% | |
+| the same, after fourteen days | 5.7% | |
+
+The first three rows are from fdc1087, and the others from 1072316. Each has an error of 0.2 to 1.2 points.
+
+We expected long service to be the main defence, and it is none against this attacker. It spares a seeder some draws, but it
+also removes honest rivals from each draw, while the attacker's relay qualifies as soon as anybody's. Where no honest relay
+lasts, it hands the attacker every seeder. We keep four days, because that makes an attacker wait and spares users guards that
+vanish. We added no higher rank.
+
+The limit for one address is what moved the figure, and it is a price, not a barrier: two addresses with 75 Mbit/s each get
+about as much as the one relay did before. It costs little, since a lane is seldom faster than that.
+
+A stand-in for an absent middle adds about one guard to the five that a seeder uses in a month. Running on two lanes meanwhile
+would save that, but would let a peer take a third of a seeder's capacity by flooding one relay.
+
+### Vouching for guards
+
+A federation of archives knows its members, as Tor does not. Its authorities could flag the relays that a member vouches for, and
+seeders could draw only those.
+
+| for | against |
+|---|---|
+| It is the only rule that keeps a patient stranger out, since service and bandwidth can be bought | A few dozen guards are a short list of machines to watch or seize, and to flood in turn: `choke` would take seconds |
+| Members' relays last, so there would be few draws | A member that is hostile or broken into gets a far larger share than any one relay does now |
+| It needs only a flag, which old releases ignore | Every byte from a hidden seeder crosses a guard, so members would need a fifth of the network's capacity |
+| | The people who vouch are the ones whom a seeder may be hiding from, and they can be compelled |
+| | Seeders who opt in can be told from the others by their guards |
+
+We did not build it. It pays only where members can run a few hundred guards between them, and then it should be the
+federation's choice for all seeders, and not each seeder's. Until then, a federation does most for its seeders by running
+many relays that last, which dilutes an attacker in every draw.
+
 ## Drawing again when capacity has returned
 
 If the fast relays die and come back under new keys, users keep the slow guards that they took meanwhile, for months. So a

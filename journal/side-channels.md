@@ -7,6 +7,9 @@ was there for speed: links that stay open, and the round trip and the load that 
 A seeder can do the same to a downloader, by choosing its own relay as an introduction point. Fresh middles
 are no protection: each one is a new measurement of the same three guards.
 
+Seeders have since moved to [lanes](lanes.md), because the fixes below did not hold against adapted attacks. Downloaders
+still rely on them.
+
 The attacks are in `tests/attackers/side_channels`, and their results in
 [the threat model](../docs/threat-model.md#a-peer-who-also-runs-a-relay).
 
