@@ -2,6 +2,7 @@
 
 import tempfile
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -22,7 +23,7 @@ from lanternfish.client.tasks.mirror import AT_ONCE, CatalogueMirror
 from lanternfish.client.tasks.subscriber import Subscriber
 from lanternfish.library.database import Database
 from lanternfish.library.subscriptions import Subscriptions
-from lanternfish.manifest import ShareUri
+from lanternfish.manifest import PIECE, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.runtime import Home
 from lanternfish.store import SharedPath, StoreError
@@ -49,14 +50,14 @@ def new_subscriptions() -> Subscriptions:
     return subscriptions
 
 
-def issue(signer, catalogue, subscriptions, unix_time) -> tuple[Pointer, SharedPath]:
+def issue(signer, catalogue, subscriptions, unix_time) -> tuple[Pointer, signing.EditionFile]:
     known = subscriptions.get(signer.uri)
-    issued = signing.issue(signer, catalogue.encode(), known and known.newest, HOME, unix_time, MemoryDisk())
-    subscriptions.see(issued[0], catalogue)
-    return issued
+    pointer = signing.issue(signer, catalogue.encode(), known and known.newest, unix_time)
+    subscriptions.see(pointer, catalogue)
+    return pointer, signing.EditionFile(catalogue.encode())
 
 
-def signed(version: int, catalogue: Catalogue, secret: bytes = SECRET) -> tuple[Pointer, SharedPath]:
+def signed(version: int, catalogue: Catalogue, secret: bytes = SECRET) -> tuple[Pointer, signing.EditionFile]:
     return issue(Signer.lasting(secret), catalogue, new_subscriptions(), version)
 
 
@@ -175,6 +176,15 @@ def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
 
     Person(world).announce(*issue(new, listing(MAPS), new_subscriptions(), 100))
     assert reader.read().catalogue == Person(world).read().catalogue == listing(MAPS)
+
+
+@pytest.mark.parametrize("size", [1, PIECE - 1, PIECE, PIECE + 1, 3 * PIECE])
+def test_an_edition_in_memory_is_the_collection_that_its_file_would_be(size):
+    disk, document = MemoryDisk(), Random(size).randbytes(size)
+    disk.put(HOME, {documents.FILE_NAME: document})
+    on_disk, in_memory = SharedPath.open(HOME / documents.FILE_NAME, disk=disk), signing.EditionFile(document)
+    assert (in_memory.manifest.uri, in_memory.pieces()) == (on_disk.manifest.uri, on_disk.pieces())
+    assert all(in_memory.read(piece) == on_disk.read(piece) for piece in on_disk.pieces())
 
 
 def test_every_byte_of_a_deed_is_signed():

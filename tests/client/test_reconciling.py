@@ -1,5 +1,7 @@
 """What a daemon serves follows from what it has committed, whatever happens in between."""
 
+import shutil
+
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
@@ -176,3 +178,12 @@ def test_a_folder_and_one_inside_it_can_change_their_exclusions_together(owner, 
     owner.do("publish", paths=paths, title="Harbour", exclude=["*.csv"])
     owner.do("publish", paths=paths, exclude=[""])
     assert "names.csv" in served(owner)
+
+
+def test_a_catalogue_stays_online_when_the_folders_in_its_home_are_deleted(world, owner, voices, tmp_path):
+    link = owner.do("publish", paths=[voices], title="Harbour")["link"]
+    for name in "hashes", "edition":
+        shutil.rmtree(owner.home / name, ignore_errors=True)
+    reader = SimulatedDaemon(world, tmp_path / "reader")
+    reader.stream("update_catalogues", links=[link], patience=60)
+    reader.do("get", link=reader.call("search")["collections"][0]["link"], to=str(reader.folder))

@@ -26,7 +26,6 @@ MAY_DELETE = {
     "archive/fixity.py": "baselines in the home",
     "client/tasks/subscriber.py": "a scratch folder in the home",
     "library/database.py": "the home's database, once a copy has been set aside",
-    "library/editions.py": "the home's copies of its own catalogue",
     "library/keys.py": "the home's copy of a key, once the other copy is verified and synced",
     "library/migration.py": "an earlier release's records in the home, once the database holds them",
     "library/roles.py": "locks in the home",
@@ -42,7 +41,6 @@ MAY_OVERWRITE = MAY_DELETE | {
     "store/hashes.py": "the cache in the home",
     "archive/copies.py": "a mirror's marks",
     "archive/editions.py": "a mirror's notes",
-    "archive/publisher.py": "the home's copy of its catalogue",
     "cli/desktop.py": "the daemon's log",
 }
 

@@ -1,33 +1,41 @@
-"""Signs an edition of a catalogue. Every call blocks."""
-
-from pathlib import Path
+"""Signs an edition of a catalogue, and serves its one file from memory."""
 
 from lanternfish.archive.catalogue import FILE_NAME, MAX_CATALOGUE
 from lanternfish.archive.pointer import Pointer, generation_of
 from lanternfish.archive.signer import Signer
-from lanternfish.store import LOCAL, Disk, SharedPath, StoreError
-from lanternfish.store.source import read_or_nothing
+from lanternfish.manifest import PIECE, File, Manifest, Tree, merkle, verified_parcel
+from lanternfish.store import Damaged, StoreError
 
 
-def issue(
-    signer: Signer, document: bytes, last: Pointer | None, folder: Path, unix_time: float, disk: Disk = LOCAL
-) -> tuple[Pointer, SharedPath]:
-    """The pointer and the file to share. The pointer is the `last` one again if nothing has changed."""
+class EditionFile:
+    """An edition as a collection that can be seeded. It is on no disk, so no damage takes it offline."""
+
+    def __init__(self, document: bytes) -> None:
+        size = len(document)
+        self._pieces = [document[at : at + PIECE] for at in range(0, size, PIECE)]
+        self._tree = Tree(b"".join(merkle.top(merkle.leaves(piece), size) for piece in self._pieces))
+        self.manifest = Manifest.build(
+            FILE_NAME, [File((FILE_NAME,), size, self._tree.root)], is_folder=False
+        )
+
+    def pieces(self) -> set[int]:
+        return set(range(len(self._pieces)))
+
+    def read(self, piece: int) -> bytes:
+        proof = self._tree.proof(piece) if len(self._pieces) > 1 else b""
+        if (parcel := verified_parcel(self.manifest, piece, proof, [self._pieces[piece]])) is None:
+            raise Damaged([piece])
+        return parcel
+
+
+def issue(signer: Signer, document: bytes, last: Pointer | None, unix_time: float) -> Pointer:
+    """The pointer to an edition, which is the `last` one again if nothing has changed."""
     if len(document) > MAX_CATALOGUE:
         raise StoreError(f"a catalogue may have {MAX_CATALOGUE >> 20} MiB at most; split this one in two")
-    shared_path = write_document(document, folder, disk)
-    if last and last.edition == shared_path.manifest.uri and last.version >= signer.first_version:
-        return last, shared_path
+    edition = EditionFile(document).manifest.uri
+    if last and last.edition == edition and last.version >= signer.first_version:
+        return last
     version = max(signer.first_version + int(unix_time), last.version + 1 if last else 0)
     if generation_of(version) != signer.generation:
         raise StoreError("this home's key can sign no newer edition; run `lanternfish catalogue rekey`")
-    return signer.sign(version, shared_path.manifest.uri), shared_path
-
-
-def write_document(document: bytes, folder: Path, disk: Disk = LOCAL) -> SharedPath:
-    """Puts an edition in a folder, unless it is there already, and opens it to be shared."""
-    if not disk.stat(folder):
-        disk.make_folder(folder)
-    if read_or_nothing(disk, folder / FILE_NAME, 0, len(document) + 1) != document:
-        disk.write(folder / FILE_NAME, 0, document, len(document))
-    return SharedPath.open(folder / FILE_NAME, disk=disk)
+    return signer.sign(version, edition)

@@ -1,16 +1,10 @@
 """Signs a new edition of the home's own catalogue. Its links and the edition are committed together."""
 
-import contextlib
-import shutil
-from pathlib import Path
-
-from lanternfish import system
 from lanternfish.archive import bags
 from lanternfish.archive.catalogue import MAX_NAMES, MAX_NAMES_EACH, Catalogue, Item
-from lanternfish.archive.publisher import issue, write_document
+from lanternfish.archive.publisher import EditionFile, issue
 from lanternfish.library import links
 from lanternfish.library.choices import LATEST, Edition, Listing, Transfer
-from lanternfish.library.database import digest_of
 from lanternfish.library.keys import has_key, signer_of
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish
@@ -40,9 +34,7 @@ def answer_publish(
     known = subscriptions.get(signer.uri)
     catalogue = _catalogue(request, readings, known.catalogue if known else None, library)
     content = catalogue.encode()
-    pointer, _ = issue(
-        signer, content, known.newest if known else None, _folder(library, digest_of(content)), unix_time
-    )
+    pointer = issue(signer, content, known.newest if known else None, unix_time)
     with links.answering(library, id, transfer, *readings.values()) as draft:
         listings = tuple(
             Listing(path, reading.root, links.issue(library, draft, id, reading))
@@ -56,21 +48,10 @@ def answer_publish(
         subscriptions.see_in(draft, pointer, catalogue)
 
 
-def open_edition(library: Library, edition: Edition) -> tuple[SharedPath, Catalogue]:
-    """The edition's own file, to be served. It is written again from the database, and others are removed."""
+def open_edition(library: Library, edition: Edition) -> tuple[EditionFile, Catalogue]:
     if not (content := library.database.document(edition.document)):
         raise Refused("The home's record of its last edition is damaged. Publish it again.")
-    folder = _folder(library, edition.document)
-    for other in folder.parent.glob("signed-*"):
-        if other != folder:
-            shutil.rmtree(system.native(other), ignore_errors=True)
-    with contextlib.suppress(OSError):
-        (folder.parent / "catalogue.json").unlink()  # where earlier releases kept it
-    return write_document(content, folder), Catalogue.decode(content)
-
-
-def _folder(library: Library, digest: str) -> Path:
-    return library.home.folder("edition") / f"signed-{digest[:16]}"
+    return EditionFile(content), Catalogue.decode(content)
 
 
 def _catalogue(

@@ -54,7 +54,14 @@ from lanternfish.store import AS_BEFORE, LOCAL, Part, Rules, SharedPath
 from lanternfish.store.hashes import load
 from lanternfish.wire import Malformed
 
-OLD_FILES = "library.json", "progress.json", "checks.json", "catalogues.db", "catalogues.db-wal"
+OLD_FILES = (
+    "library.json",
+    "progress.json",
+    "checks.json",
+    "catalogues.db",
+    "catalogues.db-wal",
+    "edition/catalogue.json",
+)
 OLD_RECORD = re.compile(r"([0-9a-f]{32})(\.rules|\.links)?")
 
 

@@ -12,7 +12,8 @@ disk-*                      one for each mount point that has been saved to, nam
 daemon.log                  what the daemon has said since `open` last started it
 hashes/                     hashes of shared files, so that they need not be read again; it may be deleted
 fixity/, fixity.log         what each of one's own collections held at its first check, and the checks since
-catalogue.key, edition/     a publisher's signing key, and the edition that it shares
+edition/                    editions of catalogues, while they are being fetched
+catalogue.key               a publisher's signing key
 catalogue-working.key       takes the place of catalogue.key, once that has been moved elsewhere
 NAME.damaged-N              a file that was found damaged, and set aside
 run/                        a control socket for each running command, and locks
