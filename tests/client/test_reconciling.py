@@ -165,7 +165,7 @@ def test_a_check_whose_command_has_gone_still_says_what_it_found(owner, voices):
 def test_a_daemon_whose_library_is_deleted_keeps_its_transfers_and_serves_nothing(owner, voices):
     owner.do("share", path=voices, exclude=["*.csv"])
     (owner.home / "library.db").unlink()
-    assert settle(owner) == set()
+    assert settle(owner) == set() and "was damaged" in owner.call("list")["warnings"][0]
     owner.start()
     assert settle(owner) == set()
     assert "exclusions has been lost" in owner.call("summary", id="voices")["error"]
@@ -187,3 +187,15 @@ def test_a_catalogue_stays_online_when_the_folders_in_its_home_are_deleted(world
     reader = SimulatedDaemon(world, tmp_path / "reader")
     reader.stream("update_catalogues", links=[link], patience=60)
     reader.do("get", link=reader.call("search")["collections"][0]["link"], to=str(reader.folder))
+
+
+def test_a_home_that_is_away_for_a_while_is_not_begun_afresh(owner, voices):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    owner.home.rename(owner.folder / "away")
+    assert settle(owner) == {"tape", "notes"}
+    with pytest.raises(Refused, match="home has gone"):
+        owner.call("share", path=voices)
+    shutil.rmtree(owner.home, ignore_errors=True)
+    (owner.folder / "away").rename(owner.home)
+    owner.do("share", path=voices)
+    assert served(owner) == {"tape", "notes"}

@@ -92,7 +92,7 @@ class Views:
         relays = client.user.directory_client.current
         return {
             "upgrade": client.user.directory_client.advice.warning,
-            "warnings": [*self._warnings],
+            "warnings": [*filter(None, [*self._warnings, client.library.database.warning])],
             "relays": len(relays.relays) if relays else None,
             "download_rate": self._down.mean(3),
             "upload_rate": self._up.mean(3),

@@ -56,8 +56,10 @@ class Database:
         self.for_daemon = for_daemon
         self.path = home.path / NAME
         self.choices = Choices()  # as last read or committed. Any thread may look at it
+        self.warning: str | None = None  # of damage that this process has found
         self._lock = threading.RLock()
         self._checksums: dict[str, dict[str, int]] | None = None  # of the rows behind `choices`
+        self._was_read = False
         self._documents: dict[str, bytes] = {}  # that the current transaction has added
 
     @property
@@ -116,6 +118,8 @@ class Database:
         was_made = self.home.check_format() == FORMAT
         if was_made and self._checksums is not None:
             return True
+        if self._was_read and not (was_made or self.path.exists()):  # a new one would lack the exclusions
+            raise OSError(errno.ENODEV, "the home has gone. Reconnect its disk", str(self.home.path))
         from lanternfish.library import migration  # not above, where every download would wait for it
 
         if not (was_made or self.path.exists()):
@@ -166,6 +170,7 @@ class Database:
             if not sound:
                 raise _Damaged("a record is damaged")
         self.choices, self._checksums = replace(self.choices, **tables), checksums
+        self._was_read = True
 
     @contextlib.contextmanager
     def _connect(self, path: Path) -> Iterator[sqlite3.Connection]:
@@ -207,21 +212,30 @@ class Database:
         finally:
             draft.unlink(missing_ok=True)
 
-    def _salvage(self) -> None:
-        """Puts a new database in the damaged one's place. If this is interrupted, it is done again."""
-        with self.home.exclusive("salvage"):
-            choices, documents, whole = Choices(), {}, set()
-            with contextlib.suppress(*DATABASE_ERRORS), self._connect(self.path) as connection:
+    def _read_what_is_sound(self) -> tuple[Choices, dict[str, bytes], set[str]]:
+        """Returns the sound records and documents, and the names of the tables that are provably whole."""
+        choices, documents, whole = Choices(), {}, set()
+        try:
+            with self._connect(self.path) as connection:
                 for table in TABLES:
                     records, _, sound = _read_table(connection, table)
                     getattr(choices, table).update(records)
                     whole |= {table} if sound else set()
                 documents = {one: text for one in choices.documents() if (text := _document(connection, one))}
+        except DATABASE_ERRORS as error:
+            if not is_damage(error):  # what cannot be read just now must not be given up
+                raise self._trouble(error) from None
+        return choices, documents, whole
+
+    def _salvage(self) -> None:
+        """Puts a new database in the damaged one's place. If this is interrupted, it is done again."""
+        with self.home.exclusive("salvage"):
+            choices, documents, whole = self._read_what_is_sound()
             # A record that no table leads to may be out of date, which is no harm in these tables only.
             for table in (table for table in DAEMON_TABLES if table not in whole and self.path.exists()):
                 for key, record in _scavenge(self.path.read_bytes(), table):
                     getattr(choices, table).setdefault(key, record)
-            if self.for_daemon and self.choices.transfers:  # nobody else writes these, so ours are the latest
+            if self.for_daemon and self._was_read:  # nobody else writes these, so ours are the latest
                 choices = replace(choices, **{table: getattr(self.choices, table) for table in DAEMON_TABLES})
             if "paths" not in whole:
                 self.home.write(EXCLUSIONS_LOST, "Delete this once you have stated your exclusions again.\n")
@@ -231,6 +245,7 @@ class Database:
                 self.path.with_name(f"{NAME}-journal").unlink(missing_ok=True)
                 system.replace(draft, self.path)
             system.sync(self.home.path.resolve())
+        self.warning = f"{self.path} was damaged, and what was sound in it has been kept. {advice}"
         self._checksums = None
 
 
