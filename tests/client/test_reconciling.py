@@ -1,6 +1,8 @@
 """What a daemon serves follows from what it has committed, whatever happens in between."""
 
+import contextlib
 import shutil
+import sqlite3
 
 import pytest
 
@@ -199,3 +201,12 @@ def test_a_home_that_is_away_for_a_while_is_not_begun_afresh(owner, voices):
     (owner.folder / "away").rename(owner.home)
     owner.do("share", path=voices)
     assert served(owner) == {"tape", "notes"}
+
+
+def test_a_link_whose_record_has_rotted_is_reported_and_sharing_again_mends_it(owner, voices):
+    link = owner.do("share", path=voices)["link"]
+    with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
+        database.execute("UPDATE documents SET content = x'00'")
+    owner.start()
+    assert settle(owner) == set() and "is damaged" in owner.call("summary", id=link)["error"]
+    assert owner.do("share", path=voices)["link"] == link

@@ -108,6 +108,12 @@ class Seeds:
                 self._seeds[key] = Seed(self._client, offer)
                 self.notify(offer.root)
 
+    def retry(self, root: str, link: str, now: float) -> None:
+        """Tries a refused link again at once."""
+        if (seed := self.get(root, link)) and seed.refusal:
+            seed.coroutine.cancel(now)
+            self._seeds[root, link] = Seed(self._client, seed.offer)
+
     def hear(self, link: str) -> bool:
         """Is told that the node has reported on a link. Returns whether that is one of ours."""
         for root in self._roots.get(link, ()):

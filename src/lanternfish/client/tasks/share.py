@@ -71,6 +71,8 @@ class OfferingTask(TransferTask):
             reading = partial(links.read, self.client.library, self.id, transfer, path)
             readings[path] = await host.job("hashing", reading)  # one queue, as a disk reads fastest in order
         await self.client.commit(partial(self._issue, transfer, readings, host.unix_time(host.now)))
+        for root, link in self._main_links():  # issuing a link again mends its record
+            self.client.seeds.retry(root, link, host.now)
         self._remarks = _joined([reading.notice for reading in readings.values()])
 
     async def _give_up_round(self, refusal: str) -> None:
