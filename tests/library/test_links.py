@@ -138,3 +138,13 @@ def test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link(folder, ho
         shutil.copystat(folder / "a", other)
     other.replace(folder / "a")
     assert SharedPath.open(folder, home / "hashes").manifest.uri == SharedPath.open(folder).manifest.uri
+
+
+def test_the_owner_is_told_of_each_older_link_that_ends(folder, home):
+    for number in range(MAX_LINKS):
+        (folder / f"added {number}").touch()
+        assert "no longer" not in (sharing.offer(folder, home).notice or "")
+    (folder / "one too many").touch()
+    assert "1 of the older links to tapes is no longer served" in sharing.offer(folder, home).notice
+    (folder / "a").unlink()
+    assert f"{MAX_LINKS - 1} of the older links to tapes are" in sharing.offer(folder, home).notice

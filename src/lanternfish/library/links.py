@@ -91,6 +91,13 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     if links and links[0].link != str(manifest.uri):
         fate = "still" if links[0].link in served else "no longer"
         remarks.insert(0, f"{manifest.name} has changed, so it has a new link. The old one is {fate} served.")
+    ended = [
+        one for one in links[1:] if one.whole and one.link not in served and one.link != str(manifest.uri)
+    ]
+    if count := len(ended) + max(0, len({*served, str(manifest.uri)}) - MAX_LINKS):
+        remarks.append(
+            f"{count} of the older links to {manifest.name} {'are' if count > 1 else 'is'} no longer served."
+        )
     if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
     return Reading(root, shared_path, rules, is_new, whole, excluded, " ".join(remarks) or None)
