@@ -210,3 +210,11 @@ def test_a_link_whose_record_has_rotted_is_reported_and_sharing_again_mends_it(o
     owner.start()
     assert settle(owner) == set() and "is damaged" in owner.call("summary", id=link)["error"]
     assert owner.do("share", path=voices)["link"] == link
+
+
+def test_a_request_that_is_committed_while_the_daemon_stops_is_confirmed(owner, voices):
+    owner.client.stop(owner.sim.now)
+    id = owner.call("share", path=voices)["id"]
+    assert settle(owner) == set()
+    owner.start()
+    owner.follow(id)

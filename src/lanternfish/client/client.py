@@ -237,10 +237,10 @@ class Client:
 
     def reconcile(self, now: float) -> None:
         """Starts the tasks and seeds that should be running, and stops the others."""
-        if self._closed:
-            return
         self.host.now = now
         self._adopt(now)
+        if self._closed:
+            return
         self.seeds.match({} if self._suspension else self.choices.offers, now)
         ready = [task for task in self.transfers.values() if not (task.failure or task.finished)]
         ready = [task for task in ready if not self._hold_on(task, now)]
