@@ -38,3 +38,17 @@ def test_the_index_is_built_at_the_start_and_for_each_edition_without_waiting_fo
     subscriptions.see(Pointer.sign(os.urandom(32), 5, URI))  # news, but no edition
     assert daemon.call("search", words="talks")["matches"] == 1
     assert built == [{"maps"}, {"maps", "talks"}]
+
+
+def test_a_catalogue_that_cannot_be_indexed_does_not_end_the_daemon(tmp_path, monkeypatch):
+    def index(editions):
+        if editions:
+            raise MemoryError
+        return Index(editions)
+
+    monkeypatch.setattr(catalogues, "Index", index)
+    pointer = Pointer.sign(os.urandom(32), 5, URI)
+    Subscriptions(Database(Home(tmp_path / "home"))).see(pointer, Catalogue("Talks", "", ()))
+    daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
+    daemon.sim.run(1)
+    assert daemon.call("list")["transfers"] == []

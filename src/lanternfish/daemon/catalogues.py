@@ -124,7 +124,7 @@ class Catalogues:
         """A large index takes a second or two to build, so that is not left to the first search."""
         while True:
             seen = self._client.choices.catalogues
-            with contextlib.suppress(OSError, Refused):  # whoever asks for the list is told what is wrong
+            with contextlib.suppress(Exception):  # whoever asks for the list is told what is wrong
                 await self._host.job(INDEX_QUEUE, self._refresh)
             await self._client.news.until(partial(lambda seen: self._client.choices.catalogues != seen, seen))
 

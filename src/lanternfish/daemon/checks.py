@@ -104,7 +104,9 @@ def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
     for path in paths:
         with contextlib.suppress(OSError):
             for entry in Log(path).entries():
-                with contextlib.suppress(KeyError, TypeError, ValueError):  # a line that has rotted
+                with contextlib.suppress(
+                    KeyError, TypeError, ValueError, OverflowError
+                ):  # a line that has rotted
                     due_at(entry["time"], 0, 0)
                     _note(results, entry)
     return results

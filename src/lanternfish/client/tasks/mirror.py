@@ -126,14 +126,14 @@ class CatalogueMirror:
                 self._curator and not self._curator.has_chosen
             )
 
-        self.title = catalogue.title
+        self.title = catalogue.title[:MAX_TITLE]
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
         self.links = frozenset(map(str, self._items))
         if self._curator:
             self._curator.offer(self._items, reserved=len(catalogue.encode()))
         else:
             self.hold(self._items)
-        message = f"Following {catalogue.title}, which lists {len(self._items)} in all."
+        message = f"Following {self.title}, which lists {len(self._items)} in all."
         self._report(NewEdition(self._link, time_of(version), message))
         await self._news.until(lambda: is_replaced() or is_complete())
         if not is_replaced():
