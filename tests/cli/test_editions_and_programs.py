@@ -111,3 +111,12 @@ def test_a_program_is_told_why_it_gets_nothing(reader, network_file):
                 call(nowhere)
         with pytest.raises(Refused, match="keys"):
             node.share(reader.folder)
+
+
+def test_getting_again_does_not_end_the_seeding_that_a_program_asked_for(archivist, reader, network_file):
+    link = archivist.offer("seeded", {"tape": b"side A, for a program"})
+    with Lanternfish(reader.home, network_file) as node:
+        node.get(link, reader.folder, seed=True)
+        node.get(link, reader.folder)
+        archivist.close()
+        archivist.ask("get", link, "--to", "back")

@@ -14,7 +14,7 @@ from lanternfish.client.client import Limits
 from lanternfish.client.events import Event, Progress, Saved, Sharing, Waiting
 from lanternfish.client.task import TransferTask
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Get, Remove, Share
+from lanternfish.library.requests import Get, Remove, Share, visibility_of
 from lanternfish.library.validation import share_link
 from lanternfish.runtime import Driver, Home, Refused, Udp
 from lanternfish.runtime.bridge import Bridge
@@ -111,9 +111,9 @@ class Lanternfish:
     def _perform(self, request: Get | Share, progress: Callable[[Progress], object] | None) -> Event:
         """Returns the transfer's outcome."""
         task = self._bridge.run(self._client.add(request))
-        seeds, told = isinstance(request, Share) or request.seed, None
+        seeds, told = visibility_of(task.transfer.request) is not None, None
         # A call that fails must not end the seeding that an earlier call began.
-        keep = isinstance(request, Share) and task.transfer.round > 1
+        keep = seeds and task.transfer.round > 1
         try:
             while isinstance(found := self._bridge.run(self._news(task, told)), Progress):
                 told = found
