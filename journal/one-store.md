@@ -51,5 +51,6 @@ Paths are keyed by a hash of their name only because earlier releases recorded n
 
 ## What it does not do
 
-- On a full disk every change is refused, even `pause` and `remove`, since nothing is acted on that has not been committed.
+- On a full disk a change is refused, since nothing is acted on that has not been committed. The daemon keeps 128 KiB in reserve for
+  `pause` and `remove`, which are how a person makes room. Another program may take that room in the moment when it is free.
 - Rules are found by a folder's path, so a folder that is moved starts without any.

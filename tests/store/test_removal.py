@@ -27,6 +27,7 @@ MAY_DELETE = {
     "client/tasks/subscriber.py": "a scratch folder in the home",
     "library/database.py": "the home's database, once a copy has been set aside",
     "library/keys.py": "the home's copy of a key, once the other copy is verified and synced",
+    "library/library.py": "the file that reserves room in the home",
     "library/migration.py": "an earlier release's records in the home, once the database holds them",
     "library/roles.py": "locks in the home",
 }

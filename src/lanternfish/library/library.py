@@ -7,7 +7,7 @@ to a draft of the choices, inside one transaction. So a refusal at either step h
 import contextlib
 import dataclasses
 import os
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -64,6 +64,10 @@ from lanternfish.store.selection import select
 
 NO_SUCH_TRANSFER = "There is no such collection. Give an id or name that `list` shows."
 
+# A download may fill the home's disk. This file then makes room for the request that pauses or discards it.
+RESERVE = "reserve"
+RESERVE_SIZE = 128 << 10
+
 
 def new_id(taken: Collection[str]) -> str:
     """An id that is short enough to type."""
@@ -86,6 +90,7 @@ class Library:
         self.roles = Roles(home)
         # By transfer. Tasks write here as they go, and `save_resume_data` catches up with them.
         self.resume_data = dict(self.database.read().resume_data) if for_daemon else {}
+        self._make_reserve()
 
     def add(self, *requests: TransferRequest) -> list[str]:
         """Adds transfers, all or none, and returns their ids. Asking again for one resumes and widens it."""
@@ -102,7 +107,7 @@ class Library:
         known = self.database.choices.transfers.get(request.id)
         get = known.request if known and isinstance(request, Resume) else None
         staged = not isinstance(get, Get) or is_staged(get)
-        with refusing(), self.database.transaction(transfers_only=True) as draft:
+        with refusing(), self._using_reserve(), self.database.transaction(transfers_only=True) as draft:
             if (transfer := draft.transfers.get(request.id)) is None:
                 raise Refused(NO_SUCH_TRANSFER)
             match request, transfer.request:
@@ -338,6 +343,21 @@ class Library:
                 draft.paths[key_of(root)] = replace(
                     path, links=tuple(one for one in path.links if one.listed)
                 )
+
+    @contextlib.contextmanager
+    def _using_reserve(self) -> Iterator[None]:
+        if self.database.for_daemon:
+            (self.home.path / RESERVE).unlink(missing_ok=True)
+        try:
+            yield
+        finally:
+            self._make_reserve()
+
+    def _make_reserve(self) -> None:
+        if self.database.for_daemon:
+            with contextlib.suppress(OSError):
+                system.touch_private(self.home.path / RESERVE)
+                system.write(self.home.path / RESERVE, 0, os.urandom(RESERVE_SIZE), RESERVE_SIZE)
 
     def _is_saved(self, id: str) -> bool:
         return bool((resume_data := self.resume_data.get(id)) and resume_data.saved)
