@@ -48,7 +48,7 @@ def test_a_relay_sends_a_batch_in_every_turn_even_if_the_turn_is_a_little_early(
 
 
 def test_a_relay_does_not_make_up_for_a_late_turn_by_filling_its_modem():
-    assert batches([0, 2, 12])[-1] == pytest.approx(3, abs=0.25)
+    assert batches([0, 2, 12])[-1] == pytest.approx(4, abs=0.25)
 
 
 def test_a_flood_gets_no_more_than_a_bulk_flow_queue_and_weights_count():

@@ -38,7 +38,7 @@ WAKE_INTERVAL = 0.002  # a backlog is served in batches this far apart, to save 
 # After a late turn the shaper catches up, and that burst waits in the modem. The queue there drains only by
 # the shaper's margin of 2%, so it delays quiet circuits for a hundred turns. A relay therefore catches up on
 # one turn and this much more, and forgoes the rest. journal/pauses.md has what that saves and costs.
-RELAY_CATCH_UP = 0.001
+RELAY_CATCH_UP = 0.002
 
 CELLS_PER_TURN = 192  # then the loop gets to read its socket
 
