@@ -1,5 +1,7 @@
 """Where the multipath controller puts a download's connections, on whole networks."""
 
+from itertools import chain, islice
+
 import pytest
 
 from lab import MBIT, Weather
@@ -95,4 +97,7 @@ def test_a_swarm_of_peers_on_thin_lines_is_used_widely():
     seeders = [world.seeder(FILM, up=0.6 * MBIT).machine for _ in range(16)]
     world.settle()
     world.downloader(FILM)
-    assert any(sum(mbit > 0.3 for mbit in sent(world, seeders, 5)) >= 13 for _ in range(20))
+    in_use = (sum(mbit > 0.3 for mbit in sent(world, seeders, 5)) for _ in range(20))  # every five seconds
+    first_minute = list(islice(in_use, 12))
+    assert max(first_minute) >= 11
+    assert any(count >= 13 for count in chain(first_minute, in_use))
