@@ -44,12 +44,14 @@ def measure(seed: int, circuits: int = 96) -> dict[str, float]:
         sim.run(PHASE_TIME)
         echoes = [e["rtt_ms"] for pinger in pingers for e in pinger.reported("pong") if e["at"] > began]
         connections = [connection for user in users for connection in user.download.fetch.pool.connections]
-        # The ends of the phase count, or a circuit that stalled for good would show no gap.
+        # The ends of the phase count, or a circuit that stalled for good would show no gap. So a
+        # connection that replaced another shows a gap since the phase began; `replaced` counts those.
         gaps = [b - a for f in connections for a, b in pairwise([began, *arrivals[f.receiver], sim.now])]
         figures = {"echo_p99_ms": percentile(echoes, 99), "echoes": len(echoes)}
         if users:
             figures |= {"gap_p99_ms": 1000 * percentile(gaps, 99), "longest_gap_ms": 1000 * max(gaps)}
             figures["gap_p95_ms"] = 1000 * percentile(gaps, 95)
+            figures["replaced"] = sum(connection.opened_at > began for connection in connections)
             figures["cells_each"] = len(gaps) / len(users)
         return {f"{name}_{key}": round(value) for key, value in figures.items()}
 
