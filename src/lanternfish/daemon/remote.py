@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from lanternfish.runtime import Home, Refused, ask
 from lanternfish.runtime.control_socket import daemon_socket, listen
+from lanternfish.runtime.home import FORMAT
 
 if TYPE_CHECKING:
     from lanternfish.client.events import Event
@@ -40,7 +41,15 @@ class Remote:
 
     def send(self, request: "Request") -> Any:
         method, params = _encoded(request)
-        return self.call(method, **params)
+        try:
+            return self.call(method, **params)
+        except Refused as refusal:
+            if self._home.check_format() == FORMAT or self.network() is None:  # a daemon of ours stamps it
+                raise
+            raise Refused(
+                f"The daemon is of an earlier release, and said: {refusal} Restart it, with"
+                " `lanternfish stop` and `lanternfish open`, and try again."
+            ) from None
 
     def follow(self, id: str) -> Iterator["Event"]:
         """A transfer's events, until it has done what was asked. Raises Refused if it fails."""
