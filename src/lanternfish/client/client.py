@@ -97,9 +97,14 @@ class Client:
     # Requests.
 
     async def add(self, request: requests.TransferRequest) -> TransferTask:
-        queue = "validating"
-        if isinstance(request, requests.Get):  # one that was just removed lets go of its folder on this queue
-            queue = store_queue(ShareUri.parse(share_link(request.link)))
+        # Validating reads the disk. The queues are apart, so that a hung disk holds up no other path.
+        match request:
+            case requests.Get():  # one that was just removed lets go of its folder on this queue
+                queue = store_queue(ShareUri.parse(share_link(request.link)))
+            case requests.Share():
+                queue = f"validating {request.path}"
+            case _:
+                queue = f"validating {type(request).__name__}"
         [id] = await self.host.job(queue, partial(self.library.add, request))
         return self._try_again(id)
 
