@@ -262,6 +262,19 @@ def test_a_file_that_only_shares_a_root_does_not_stand_in_for_the_earlier_one():
     assert disk.contents(forgery.store.replaced) == {"tape": tape}
 
 
+def test_a_plain_download_does_not_finish_an_abandoned_update():
+    disk = MemoryDisk()
+    FIRST.get(disk)
+    with contextlib.closing(Destination(SECOND.manifest.uri, OUT, disk=disk, replace="maps")) as destination:
+        store = destination.open(SECOND.manifest)
+        store.commit({piece: SECOND.source.read(piece) for piece in store.wanted()})
+    with pytest.raises(StoreError, match="--update"):
+        SECOND.get(disk)
+    assert disk.contents(FINAL) == FIRST.files
+    assert SECOND.get(disk, "maps") == []
+    assert disk.contents(FINAL) == SECOND.files
+
+
 @pytest.mark.parametrize("abandoned", [True, False])
 def test_permission_to_replace_one_edition_does_not_extend_to_a_later_one(abandoned):
     disk, third = MemoryDisk(), Edition(SAME | {"new": b"newer"})

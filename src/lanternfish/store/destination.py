@@ -126,7 +126,7 @@ class Destination:
                 if error.errno not in _NOT_OURS_TO_SYNC:
                     raise
         places = Places(disk, manifest, self._staging / "draft", below(self.directory, manifest.name))
-        update = Update.under_way(disk, manifest, self._staging)
+        update = Update.under_way(disk, manifest, self._staging, wanted=bool(self.replace))
         if self.replace and not update:
             update = Update.begin(disk, manifest, self._staging)
         if files is not None and not update:

@@ -49,12 +49,16 @@ class Update:
         self._aside = staging.with_name(REPLACED) / f"{staging.name[:8]}-earlier-{number}" / self._final.name
 
     @classmethod
-    def under_way(cls, disk: Disk, manifest: Manifest, staging: Path) -> "Update | None":
-        """The update that an earlier run began, unless another edition has been saved in its place since."""
+    def under_way(cls, disk: Disk, manifest: Manifest, staging: Path, *, wanted: bool) -> "Update | None":
+        """The update that an earlier run began, unless another edition has been saved in its place since.
+
+        An update that is no longer `wanted` goes on only if the earlier edition has already made way.
+        """
         for name in disk.names(staging):
             if marker := re.fullmatch(f"{_MARKER}([0-9]+)", name):
                 update = cls(disk, manifest, staging, int(marker[1]))
-                if update._may_replace(update._occupant()):
+                occupant = update._occupant()
+                if update._may_replace(occupant) and (wanted or not occupant):
                     return update
                 discard(disk, update._marker)
         return None
