@@ -313,6 +313,7 @@ class Library:
                     return old
                 files, only = _union(before.files, again.files), before.only + again.only
                 merged = replace(again, files=files, only=only, seed=before.seed or again.seed)
+                merged = replace(merged, replace=again.replace or before.replace)
                 if not staged or self._is_saved(id):  # and a new round checks again whatever was saved
                     return replace(old, request=merged, round=old.round + 1)
                 return _widened(old, merged)
