@@ -69,10 +69,16 @@ class Catalogues:
         self._begin_update(link)
 
     async def unsubscribe(self, request: Unsubscribe) -> None:
-        self._end_update(catalogue_link(request.link))
-        await self._client.commit(
-            partial(self._client.library.follow, request), QUEUE
-        )  # behind its last write
+        link = catalogue_link(request.link)
+        was_updating = link in self._unfinished_updates()
+        self._end_update(link)
+        try:
+            # On the update's own queue, so that its last write cannot bring the catalogue back.
+            await self._client.commit(partial(self._client.library.follow, request), QUEUE)
+        except Refused:
+            if was_updating:
+                self._begin_update(link)
+            raise
 
     async def search(
         self, query: str, within: str | None, scarce: bool, offset: int, limit: int
