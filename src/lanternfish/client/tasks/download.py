@@ -21,6 +21,7 @@ from lanternfish.runtime.disks import missing_disk, remember_disk
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     Destination,
+    Part,
     PieceSet,
     PieceStore,
     StoreError,
@@ -61,6 +62,7 @@ class DownloadTask(TransferTask):
         self._looked = False
         self._visit = _Visit(self._uri)
         self._visit_timer = self.host.timer(self._end_visit)
+        self._look_for_replaced_editions()
 
     async def run(self) -> None:
         with await self.client.claim(*roles_of(self.request)):
@@ -186,6 +188,24 @@ class DownloadTask(TransferTask):
         super().stop(now)
         self._download = self._absence = None
         self._end_visit(now)
+        self._look_for_replaced_editions()
+
+    def _look_for_replaced_editions(self) -> None:
+        """If an update is stopped just after its swap, the earlier edition must not be shown as saved."""
+
+        def find() -> list[DownloadTask]:
+            return [task for task in earlier if is_staged(self.request) and not is_staged(task.request)]
+
+        def found(replaced: list[DownloadTask], now: float) -> None:
+            for task in replaced:
+                if self.client.transfers.get(task.id) is task:
+                    task.note(saved=None)
+                    self.client.reconcile(now)
+
+        others = self.client.transfers.values() if self.request.replace else ()
+        downloads = (task for task in others if isinstance(task, DownloadTask) and task is not self)
+        if earlier := [task for task in downloads if task.resume_data.saved and self.replaces(task)]:
+            self.host.run(self._queue, find, found, ignore)
 
     async def discard(self) -> None:
         """Once it has been removed: deletes the unfinished data."""
@@ -293,11 +313,11 @@ class DownloadTask(TransferTask):
     def look_inside(self, now: float) -> None:
         """Finds the files and pieces of a download that has not run since the daemon started."""
 
-        def found(contents: tuple[Manifest, PieceSet], now: float) -> None:
-            self._manifest, self._held = contents
-            known, files = self.resume_data, self.request.files
-            if known.saved and files and not known.part:  # earlier releases did not record that
-                self.note(part=part_of(self._manifest, files))
+        def found(contents: tuple[Manifest, PieceSet, Part | None], now: float) -> None:
+            self._manifest, self._held, part = contents
+            known = self.resume_data
+            if known.saved and part and not known.part:  # earlier releases did not record that
+                self.note(part=part)
 
         if self._may_visit and not (self._looked or self._manifest):
             self._looked = True
@@ -337,9 +357,12 @@ class _Visit:
     def is_open(self) -> bool:
         return self._destination is not None
 
-    def contents(self, request: Get) -> tuple[Manifest, PieceSet]:
+    def contents(self, request: Get) -> tuple[Manifest, PieceSet, Part | None]:
+        """An earlier request may have saved more files than this one chose, so the record is asked."""
         store = self._open(request)
-        return store.manifest, store.pieces()
+        saved = saved_at(store.path)
+        files = saved.files if saved and saved.manifest.uri == self._uri else store.chosen
+        return store.manifest, store.pieces(), part_of(store.manifest, files)
 
     def read(self, request: Get, piece: int) -> bytes:
         return self._open(request).read(piece)
