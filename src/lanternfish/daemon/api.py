@@ -202,7 +202,7 @@ class Api:
                 await self._host.job("validating", partial(open_log, library.home, request))
             except OSError as error:
                 raise Refused(f"Cannot write the log: {explain(error)}.") from None
-        await self._client.commit(partial(library.schedule, request))
+        await self._checks.schedule(request)
 
     # Queries.
 

@@ -9,13 +9,15 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from lanternfish.archive.fixity import Log
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Fixity
 from lanternfish.client.task import Errand
 from lanternfish.client.tasks.verify import LOG, QUEUE, Entry, due_at, inspect
 from lanternfish.library.choices import Schedule
-from lanternfish.library.requests import VerifyOptions
+from lanternfish.library.requests import Verify, VerifyOptions
 from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import some
 
@@ -34,8 +36,19 @@ class Checks:
         self._results: dict[str, dict[str, Any]] = {}  # by path
         self._checked_at: dict[str, float] = {}  # by path, in Unix time, for those checked since the start
         self._paths: dict[Errand, str] = {}  # of the checks that are waiting or running
+        self._insisted_on: set[str] = set()  # the paths whose next single check may undo changes
         client.listeners.append(self._hear)
         client.host.spawn(self._run())
+
+    async def schedule(self, request: Verify) -> None:
+        """Consent to undo changes once is not stored, since a check that is repeated would undo new work."""
+        is_single = request.every is None
+        stored = replace(request, insist=False) if is_single else request
+        await self._host.job("library", partial(self._client.library.schedule, stored))
+        self._insisted_on.difference_update(request.paths)
+        if is_single and request.insist:
+            self._insisted_on.update(request.paths)
+        self._client.reconcile(self._host.now)
 
     def begin(self, path: str, options: VerifyOptions) -> Errand:
         errand = self._client.begin(partial(inspect, Path(path), options), None)
@@ -72,7 +85,11 @@ class Checks:
                 await self._check(path, schedules[path])
 
     async def _check(self, path: str, schedule: Schedule) -> None:
-        client, errand = self._client, self.begin(path, schedule.at_once or schedule.options)
+        options = schedule.at_once or schedule.options
+        if schedule.at_once and path in self._insisted_on:
+            self._insisted_on.remove(path)
+            options = replace(options, insist=True)
+        client, errand = self._client, self.begin(path, options)
         await client.news.until(lambda: errand.finished or errand.error)
         client.end(errand, self._host.now)
         self._checked_at[path] = unix_time = self._host.unix_time(self._host.now)
