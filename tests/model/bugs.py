@@ -1,0 +1,309 @@
+"""Defects that earlier releases had, as patches to today's code. The model must find each of them.
+
+Each comes with the shortest run that shows it, so that CI can check the patch without searching.
+"""
+
+import contextlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from unittest.mock import call, patch
+
+from msgspec.structs import replace
+
+from lanternfish.archive.copies import Copies
+from lanternfish.archive.fixity import is_known
+from lanternfish.client.tasks import verify
+from lanternfish.library import library
+from lanternfish.library.choices import key_of
+from lanternfish.library.database import Database
+from lanternfish.library.library import Library
+from lanternfish.library.requests import Publish, Share
+from lanternfish.node.user import UserNode
+from lanternfish.store import pieces
+from lanternfish.store.update import Update
+from lanternfish.swarm.download import Witness
+from tests.model.mirroring import AMPLE, TOO_SMALL
+from tests.model.sharing import COMPLETED
+from tests.promises.bugs import around
+
+
+@dataclass(frozen=True)
+class Bug:
+    """A planted bug. `steps` are calls of the scene's rules, and must end in the `complaint`."""
+
+    scene: str
+    complaint: str
+    steps: tuple
+    patches: Callable[[], list]
+
+    @contextlib.contextmanager
+    def plant(self):
+        with contextlib.ExitStack() as stack:
+            for one in self.patches():
+                stack.enter_context(one)
+            yield
+
+
+BUGS: dict[str, Bug] = {}
+
+
+def bug(scene: str, complaint: str, *steps: tuple):
+    def register(patches):
+        BUGS[patches.__name__] = Bug(scene, complaint, steps, patches)
+
+    return register
+
+
+def at_each_start(change):
+    """Lets `change` alter a draft of the choices whenever a daemon starts."""
+
+    def start(real, self, *arguments, **options):
+        real(self, *arguments, **options)
+        with self.database.transaction() as draft:
+            change(draft)
+
+    return around(Library, "__init__", start)
+
+
+# Files are destroyed.
+
+
+@bug(
+    "reading",
+    "a file is lost",
+    call.get(which=0, only=None, fault=None),
+    call.an_edition_appears("twins", which=0),
+    call.update(which=0, only=None, fault=None),
+)
+def update_erases_earlier_edition():
+    """An earlier file is deleted if the new edition has one with the same root, whatever its size."""
+
+    def sort_out(real, update, earlier, in_view):
+        roots = {file.root for file in update._manifest.files}
+        for index, file in enumerate(earlier.manifest.files):
+            if file.root in roots and file not in update._manifest.files:
+                earlier.path_of(index).unlink(missing_ok=True)
+        real(update, earlier, in_view)
+
+    return [around(Update, "_sort_out", sort_out)]
+
+
+@bug(
+    "mirroring",
+    "a file is lost",
+    call.mirror("harbour", disk=AMPLE, fault=None),
+    call.mirror("union", disk=None, fault=None),
+    call.a_publisher_leaves_or_returns(which=0),
+    call.a_publisher_leaves_or_returns(which=1),
+    call.mirror("harbour", disk=TOO_SMALL, fault=None),
+    call.wait(20),
+)
+def mirror_is_its_own_witness():
+    """A mirror ignores the other mirror in its folder, and takes that one's seeding for a second copy."""
+    withdraw = Copies.withdraw
+
+    def own_marks(real, copies):
+        marks = real(copies).items()
+        return {place: [one for one in paths if one.name.startswith(copies.name)] for place, paths in marks}
+
+    def erase(real, copies, uri):
+        withdraw(copies, uri)
+        real(copies, uri)
+
+    return [
+        around(Copies, "_marks_by_place", own_marks),
+        patch.object(Copies, "withdraw", lambda copies, uri: copies._manifest(copies.place(uri))),
+        around(Copies, "erase", erase),
+        patch.object(UserNode, "_is_own_key", lambda *_: False),
+    ]
+
+
+@bug(
+    "mirroring",
+    "a file is lost",
+    call.mirror("harbour", disk=AMPLE, fault=None),
+    call.a_publisher_loses_a_file(which=0, rot=False),
+    call.mirror("harbour", disk=TOO_SMALL, fault=None),
+    call.wait(20),
+)
+def mirror_deletes_last_whole_copy():
+    """A mirror believes a seeder that claims the pieces which it has not been asked for."""
+
+    def choose_seeder(real, witness, now):
+        real(witness, now)
+        if witness._seeder:
+            witness._missing = 0
+
+    return [
+        around(Witness, "_choose_seeder", choose_seeder),
+        patch.object(Witness, "_claims_everything", lambda _, peer: peer.has),
+    ]
+
+
+@bug(
+    "sharing",
+    "without asking",
+    call.share("voices", exclude=None, hidden=None, fault=None),
+    call.change_a_file("voices", which=1, how="rewrite"),
+    call.verify("voices", terms={}, fault=None),
+)
+def repair_reverts_an_edit():
+    """Every difference is taken for rot."""
+    return [patch.object(verify, "deliberate_changes", lambda *_: [])]
+
+
+# Private files are published.
+
+
+@bug("sharing", "a file is leaked", call.share("voices", exclude=[COMPLETED], hidden=None, fault=None))
+def exclude_matches_nothing():
+    """A pattern is taken as it was typed, even if it is an absolute path."""
+    return [
+        patch.object(
+            library, "resolve_exclusions", lambda roots, typed, **_: dict.fromkeys(roots, tuple(typed))
+        )
+    ]
+
+
+@bug(
+    "sharing",
+    "a choice is lost|leaked",
+    call.share("voices", exclude=["*.tmp"], hidden=None, fault=None),
+    call.publish({"voices": ["*.tmp", "informants.csv"]}, fault=None),
+    call.kill(),
+)
+def exclusion_undone_by_restart():
+    """A share's own copy of its exclusions overwrites later ones."""
+
+    def restore_old_rules(draft):
+        for transfer in draft.transfers.values():
+            if isinstance(request := transfer.request, Share) and request.exclude and not transfer.unanswered:
+                key = key_of(transfer.roots[request.path])
+                path = draft.paths[key]
+                draft.paths[key] = replace(path, rules=request.rules.over(path.rules or request.rules))
+
+    return [at_each_start(restore_old_rules)]
+
+
+@bug(
+    "sharing",
+    "a choice is lost|leaked",
+    call.share("voices", exclude=None, hidden=None, fault=None),
+    call.share("voices", exclude=["informants.csv"], hidden=None, fault=0),
+)
+def exclusion_lost_in_crash():
+    """New exclusions become durable only once the folder has been hashed."""
+    earlier = {}
+
+    def propose(real, self, draft, id, root, asked):
+        earlier[key_of(root)] = draft.paths.get(key_of(root))
+        real(self, draft, id, root, asked)
+
+    def forget_proposals(draft):
+        for key, path in draft.paths.items():
+            if path.proposal and earlier.get(key):
+                draft.paths[key] = earlier[key]
+
+    return [around(Library, "_propose", propose), at_each_start(forget_proposals)]
+
+
+@bug(
+    "sharing",
+    "leaked",
+    call.share("voices", exclude=["informants.csv"], hidden=None, fault=None),
+    call.damage_the_database("voices", really=1, where=0, aimed=True),
+    call.share("voices", exclude=None, hidden=None, fault=None),
+)
+def exclusion_forgotten_silently():
+    """A damaged record of exclusions is treated as no record."""
+    return [patch.object(Database, "exclusions_lost", False)]
+
+
+# Published links die.
+
+
+@bug(
+    "sharing",
+    "a link is dead",
+    call.publish({"voices": None}, fault=None),
+    call.publish_an_invalid_bag("voices", fault=None),
+)
+def refused_publish_takes_archive_down():
+    """A request to publish replaces the signed edition before its paths have been read."""
+
+    def asked_again(real, *arguments):
+        transfer = real(*arguments)
+        return replace(transfer, answered=0) if isinstance(transfer.request, Publish) else transfer
+
+    return [around(Library, "_asked_again", asked_again)]
+
+
+@bug(
+    "sharing",
+    "a link is dead",
+    call.share("voices", exclude=None, hidden=None, fault=None),
+    call.publish({"voices": None}, fault=None),
+    call.remove(which=1, discard=False, fault=None),
+)
+def removed_share_kills_catalogue_link():
+    """Removing a share forgets all the links of its folder."""
+
+    def remove(real, self, draft, id, *arguments):
+        transfer = draft.transfers[id]
+        real(self, draft, id, *arguments)
+        for key in map(key_of, transfer.roots.values() if isinstance(transfer.request, Share) else ()):
+            draft.paths[key] = replace(draft.paths[key], links=())
+
+    return [around(Library, "_remove", remove)]
+
+
+# Wrong answers.
+
+
+@bug(
+    "reading",
+    "replaced without an update",
+    call.get(which=0, only=None, fault=None),
+    call.an_edition_appears("rewrite", which=1),
+    call.an_edition_appears("rewrite", which=1),
+    call.abandon_an_update(which=1, jobs=7),
+    call.update(which=0, only=None, fault=None),
+    call.get(which=1, only=None, fault=None),
+)
+def abandoned_update_undoes_later():
+    """An update's marker lets it replace any edition, for ever."""
+    under_way = Update.under_way
+    return [
+        patch.object(Update, "_may_replace", lambda *_: True),
+        patch.object(Update, "under_way", lambda *arguments, wanted: under_way(*arguments, wanted=True)),
+    ]
+
+
+@bug(
+    "sharing",
+    "intact, although",
+    call.share("voices", exclude=None, hidden=None, fault=None),
+    call.verify("voices", terms={}, fault=None),
+    call.add_a_file("voices", "tape2.wav"),
+    call.share("voices", exclude=None, hidden=None, fault=None),
+    call.change_a_file("voices", which=5, how="rot"),
+    call.verify("voices", terms={}, fault=None),
+)
+def verify_ignores_later_files():
+    """After the first check, the files that have been published since are not looked at."""
+
+    def expected_at(real, path, baselines, *arguments, shared, **options):
+        return real(
+            path, baselines, *arguments, shared=None if is_known(path, baselines) else shared, **options
+        )
+
+    return [around(verify, "expected_at", expected_at)]
+
+
+@bug("reading", "a partial copy is shown as saved", call.get(which=0, only=0, fault=None))
+def partial_copy_is_shown_as_saved():
+    """A download of some files does not say that there are others."""
+    return [
+        patch.object(pieces, "part_of", lambda *_: None),
+        patch("lanternfish.client.tasks.download.part_of", lambda *_: None),
+    ]

@@ -1,0 +1,83 @@
+"""A brief run of the model-based test, its planted bugs, and the defects that it has found."""
+
+from unittest.mock import call
+
+import pytest
+
+from tests.model.base import FULL_BEFORE, Violation
+from tests.model.bugs import BUGS
+from tests.model.machine import SCENES, explore, play
+from tests.model.sharing import Sharing
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")  # by a killed daemon
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("scene", SCENES)
+def test_the_invariants_hold_after_every_step(scene):
+    explore(SCENES[scene], runs=10, number=0)
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_the_model_notices_a_planted_bug(name):
+    bug = BUGS[name]
+    play(bug.scene, *bug.steps)
+    with bug.plant(), pytest.raises(Violation, match=bug.complaint):
+        play(bug.scene, *bug.steps)
+
+
+def test_a_refused_unsubscription_leaves_an_awaited_catalogue_listed():
+    play(
+        "mirroring",
+        call.subscribe_or_unsubscribe("harbour", fault=None),
+        call.subscribe_or_unsubscribe("harbour", fault=FULL_BEFORE),
+    )
+
+
+def test_a_whole_copy_is_not_called_partial_after_a_restart():
+    play(
+        "reading",
+        call.get(which=0, only=None, fault=None),
+        call.remove(which=0, discard=False, fault=None),
+        call.get(which=0, only=1, fault=None),
+        call.kill(),
+        call.wait(6),
+    )
+
+
+def test_asking_again_for_an_edition_leaves_its_update_an_update():
+    play(
+        "reading",
+        call.get(which=0, only=None, fault=None),
+        call.an_edition_appears("rewrite", which=1),
+        call.the_seeder_leaves_or_returns(),
+        call.update(which=0, only=None, fault=None),
+        call.get(which=1, only=None, fault=None),
+        call.the_seeder_leaves_or_returns(),
+        call.wait(60),
+    )
+
+
+@pytest.mark.parametrize("jobs", range(6, 16))
+def test_an_update_that_is_abandoned_at_any_point_leaves_no_false_claim(jobs):
+    play(
+        "reading",
+        call.get(which=0, only=None, fault=None),
+        call.an_edition_appears("rewrite", which=1),
+        call.abandon_an_update(which=0, jobs=jobs),
+        call.get(which=1, only=None, fault=None),
+    )
+
+
+def test_consent_to_one_repair_does_not_cover_edits_made_while_the_daemon_was_down():
+    run = Sharing()
+    try:
+        folder = run.folders["voices"]
+        run.share("voices", exclude=None, hidden=None, fault=None)
+        run._let_a_friend_seed("voices", folder.latest)
+        run.owner.call("verify", paths=[str(folder.path)], insist=True)
+        run.kill_and_start(lambda: run.change_a_file("voices", which=1, how="rewrite"))
+        run.wait(20)
+        run.after_every_step()
+    finally:
+        run.teardown()
