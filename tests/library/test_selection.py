@@ -38,7 +38,7 @@ def test_hidden_and_system_files_stay_at_home_unless_asked_for(folder):
 
 
 @pytest.mark.parametrize("pattern", ["drafts", "tapes/drafts/", "./tapes/drafts", "B.*", "*/drafts/*"])
-def test_an_exclusion_lasts_until_it_is_replaced(folder, pattern):
+def test_an_exclusion_lasts_until_it_is_lifted(folder, pattern):
     assert names(offer(folder, exclude=(pattern,))) == PUBLIC[:2]
     assert names(offer(folder)) == PUBLIC[:2]
     assert names(offer(folder, exclude=("",))) == PUBLIC

@@ -355,7 +355,8 @@ class Sharing(Scene):
     @staticmethod
     def _rules(folder: Folder, exclude: list[str] | None, hidden: bool | None) -> dict:
         if exclude is not None:
-            exclude = [str(folder.path / "private") if one == COMPLETED else one for one in exclude] or [""]
+            exclude = [str(folder.path / "private") if one == COMPLETED else one for one in exclude]
+            exclude.insert(0, "")  # so that these replace the earlier ones
         return {"exclude": exclude, "hidden": hidden}
 
     def _rules_shown(self, name: str) -> set[str] | None:

@@ -170,8 +170,8 @@ def rules(function: Function) -> Function:
         "--exclude",
         metavar="PATTERN",
         multiple=True,
-        help="A name, path or wildcard to leave out, which must match something. Repeatable. Remembered"
-        " until replaced; '' is none.",
+        help="A name, path or wildcard to leave out, which must match something. Repeatable. Remembered,"
+        " and added to earlier ones; '' ends those.",
     )
     @click.option(
         "--skip-bad-names/--no-skip-bad-names",

@@ -190,7 +190,7 @@ class Library:
         """The rules that a request would give a path. Raises Refused if they depend on lost ones."""
         path = choices.paths.get(key_of(root))
         known = path.rules if path else None if self.database.exclusions_lost else AS_BEFORE
-        if known is None and asked.exclude is None:
+        if known is None and not asked.exclude:
             way_out = "" if path else f". To end this caution, delete {self.home.path / EXCLUSIONS_LOST}"
             raise Refused(
                 f"The record of what is excluded from {shown(root)} may have been lost to damage, so nothing"

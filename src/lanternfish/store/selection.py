@@ -1,7 +1,7 @@
 """Which of a folder's files go into its collection. Every call blocks."""
 
 from collections.abc import Sequence
-from dataclasses import astuple, dataclass, field
+from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from pathlib import Path
 
@@ -29,9 +29,18 @@ class Rules:
     exclude: tuple[str, ...] | None = None
     skip_bad_names: bool | None = None
 
+    @property
+    def lifts_exclusions(self) -> bool:
+        """An empty pattern ends the earlier exclusions. Any other pattern is added to them."""
+        return "" in (self.exclude or ())
+
     def over(self, earlier: "Rules") -> "Rules":
-        pairs = zip(astuple(self), astuple(earlier), strict=True)
-        return Rules(*(old if new is None else new for new, old in pairs))
+        exclude = self.exclude
+        if not self.lifts_exclusions:
+            exclude = tuple(dict.fromkeys((*(earlier.exclude or ()), *(exclude or ())))) or None
+        hidden = earlier.hidden if self.hidden is None else self.hidden
+        skip_bad_names = earlier.skip_bad_names if self.skip_bad_names is None else self.skip_bad_names
+        return Rules(hidden, exclude, skip_bad_names)
 
     def excludes(self, parts: Parts) -> bool:
         """Whether a pattern matches, ignoring case, any name in the path or the path to any of them."""

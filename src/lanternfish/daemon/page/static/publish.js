@@ -55,7 +55,9 @@ function makeDraft(draft) {
   [part("exclude").value, part("description").value] = [rules.exclude.join(", "), draft.description];
   part("description").oninput = ({ target }) => Object.assign(draft, { description: target.value, described: true });
   part("take-hidden").onchange = part("skip").onchange = part("exclude").oninput = () => {
-    const exclude = part("exclude").value.split(",").map((pattern) => pattern.trim());
+    const typed = part("exclude").value.split(",").map((pattern) => pattern.trim()).filter(Boolean);
+    // Patterns are added to those that the daemon has. An empty one ends those, so it is sent only for a removal.
+    const exclude = rules.exclude.every((pattern) => typed.includes(pattern)) ? typed : ["", ...typed];
     const asked = (draft.asked = { hidden: part("take-hidden").checked, skip_bad_names: part("skip").checked, exclude });
     $("go").disabled = true; // until what is shown is what was asked for
     act(async () => {
@@ -108,11 +110,11 @@ async function publish() {
       title: $("title").value.trim(),
       publisher: $("publisher").value.trim(),
       descriptions: Object.fromEntries(drafts.filter((draft) => draft.described).map((draft) => [draft.path, draft.description])),
-      choices: Object.fromEntries(drafts.map(({ path, preview }) => [path, preview.rules])),
+      choices: Object.fromEntries(drafts.map((draft) => [draft.path, draft.asked ?? {}])),
       public: public_,
     });
   } else {
-    for (const { path, preview } of drafts) added = await call("share", { path, ...preview.rules, public: public_ });
+    for (const { path, asked } of drafts) added = await call("share", { path, ...asked, public: public_ });
   }
   drafts = [];
   $("as-links").checked = true;
