@@ -30,11 +30,11 @@ before the request is confirmed. No other code needs to remember to stop anythin
 | question | options | chosen, and why |
 |---|---|---|
 | When is `share` confirmed, if hashing takes hours? | After hashing; or at once | At once. New exclusions hold from then on. Exclusions that the request *lifts* wait as a proposal until its link is issued, so a request that fails halfway has made nothing more public. |
-| Does an exclusion belong to a share or to the files? | Either | To the files. It also holds when a folder above or inside is shared, unless the excluded folder itself is named. Otherwise `share holdings` would give out what `share holdings/voices --exclude names.csv` had kept in. |
+| Does an exclusion belong to a share or to the files? | Either | To the files. It also holds when a folder above or inside is shared. Naming an excluded folder does not lift that, since a shell's `*` names it too; only `--exclude ''` does. Otherwise `share holdings` would give out what `share holdings/voices --exclude names.csv` had kept in. |
 | Who writes? | Only the daemon; or any command | Any command, through the one class and SQLite's lock. Commands work without a daemon, and the Python interface beside one. A node that shares looks at the database every second, which bounds how long another command's exclusion takes to reach it. |
 | Columns, or a record in each row? | Either | Records: the same `msgspec` structs as the API takes. Nothing queries across rows, and a record is easy to give a checksum. |
 | Trust SQLite with damage? | Yes; or checksums | SQLite does not notice a flipped bit inside a value, or a row that a damaged page no longer counts. So each row has a checksum and each table a sum of them. `tests/library/test_damage.py` flips bits in every byte that is in use. |
-| After damage that may have cost rules | Refuse to start; start afresh; or salvage | Salvage, and share no path that has no rules until its owner states them. Downloads go on. |
+| After damage that may have cost rules | Refuse to start; start afresh; or salvage | Salvage, and share no path until its owner states its exclusions, since the lost row may have been a folder above or inside it. Downloads go on. |
 | WAL, or a rollback journal? | Either | The journal. WAL needs shared memory, which NFS lacks, or an exclusive lock, which was the cause of "database is locked". |
 | asyncio? | Yes or no | No. It has a clock of its own, so the simulator could not run it, and its cancellation arrives a turn late. |
 

@@ -1,6 +1,16 @@
 """An exclusion ends only when its owner says so in as many words, which is with an empty pattern."""
 
+import re
+
+import pytest
+
+from lanternfish.library.choices import key_of
+from lanternfish.runtime import Refused
+from lanternfish.store import LOCAL, Rules
+from lanternfish.store.hashes import record_of, save
 from tests.client.test_reconciling import owner, served, settle, voices, world  # noqa: F401
+from tests.library.rig import offer
+from tests.store.rig import put
 
 # ruff: noqa: F811
 
@@ -14,3 +24,51 @@ def test_a_new_exclusion_is_added_to_the_others(owner, voices):
     assert served(owner) == {"tape"}
     owner.do("share", path=voices, exclude=["", "*.csv"])
     assert served(owner) == PUBLIC
+
+
+@pytest.mark.parametrize("inner", ["interviews", "interviews/names.csv"])
+def test_what_an_outer_folder_excludes_is_shared_only_when_that_is_expressly_asked(owner, voices, inner):
+    path = f"{voices}/{inner}"
+    id = owner.do("share", path=path)["id"]
+    owner.do("share", path=voices, exclude=["interviews"])
+    assert served(owner) == {"tape"} and "excluded" in owner.call("summary", id=id)["error"]
+    with pytest.raises(Refused, match="--exclude ''"):
+        owner.call("publish", paths=[f"{voices}/tape", path], title="Harbour")
+    owner.do("share", path=path, exclude=[""])
+    owner.start()
+    assert "names.csv" in settle(owner)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    assert "names.csv" not in served(owner)
+
+
+def test_a_lost_row_stops_every_share_until_its_exclusions_are_stated(owner, voices):
+    outer = str(owner.folder / "holdings")
+    owner.do("share", path=outer)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    owner.kill()
+    content = (database := owner.home / "library.db").read_bytes()
+    row = re.escape(f'"paths", "{key_of(voices)}"'.encode())
+    database.write_bytes(re.sub(row, lambda found: found[0].upper(), content))
+    owner.start()
+    assert settle(owner) == set()
+    with pytest.raises(Refused, match="lost to damage"):
+        owner.call("share", path=outer)
+    owner.do("share", path=outer, exclude=["*.csv"])
+    assert served(owner) == PUBLIC
+
+
+@pytest.mark.parametrize("record", ["sound", "damaged"])
+@pytest.mark.parametrize("shared", ["holdings", "holdings/voices/interviews"])
+def test_an_earlier_releases_exclusion_holds_above_and_below(tmp_path, shared, record):
+    files = {"map": b"1", "voices/interviews/notes": b"2", "voices/interviews/names.csv": b"3"}
+    put(tmp_path / "holdings", files)
+    rules_file = record_of(tmp_path / "home" / "hashes", tmp_path / "holdings" / "voices", ".rules")
+    save(LOCAL, rules_file, Rules(exclude=("*.csv",)))
+    if record == "damaged":
+        rules_file.write_bytes(b"rot")
+    try:
+        manifest = offer(tmp_path / shared, tmp_path / "home").shared_path.manifest
+    except Refused:
+        assert record == "damaged" and shared != "holdings"
+    else:
+        assert "names.csv" not in {file.path[-1] for file in manifest.files}

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.archive import bags
-from lanternfish.library.library import Library
+from lanternfish.library.library import Library, refuse_if_barred
 from lanternfish.library.validation import refusing
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused, explain
@@ -58,13 +58,13 @@ def preview(library: Library, path: Path, asked: Rules) -> dict[str, Any]:
     except Refused as refusal:
         trouble = str(refusal)
     with refusing():
-        choices = library.database.read()
-        rules = choices.in_force(str(root), library.rules_for(choices, str(root), asked))
+        rules = library.rules_if_asked(str(root), asked)
         selection = select(LOCAL, root, rules)
     try:
+        refuse_if_barred(str(root), rules)
         selection.require_usable(root, Rules(skip_bad_names=True))
         bags.require_whole(root, selection)
-    except StoreError as error:
+    except (StoreError, Refused) as error:
         trouble = trouble or str(error)
 
     def listed(paths: list[Parts]) -> dict[str, Any]:

@@ -11,6 +11,7 @@ from pathlib import Path, PurePath
 from typing import NamedTuple, Self
 
 import msgspec
+from msgspec.structs import replace
 
 from lanternfish.library.requests import Publish, Share, TransferRequest, VerifyOptions
 from lanternfish.manifest.names import likeness
@@ -18,6 +19,8 @@ from lanternfish.store import AS_BEFORE, Part, Rules, named
 from lanternfish.store.selection import Parts
 
 LATEST = "latest"  # the only key of `Choices.editions`
+
+Waiver = tuple[str, str]  # an outer folder, and a pattern of its that excludes a path which is shared anyway
 
 
 class Record(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -74,6 +77,7 @@ class Proposal(Record, frozen=True):
 
     transfer: str
     rules: Rules
+    waived: tuple[Waiver, ...] = ()
 
 
 class OwnPath(Record, frozen=True):
@@ -81,12 +85,16 @@ class OwnPath(Record, frozen=True):
 
     root: str | None = None  # earlier releases recorded only its hash, which is the key
     rules: Rules | None = AS_BEFORE  # None if they were lost to damage
+    waived: tuple[Waiver, ...] = ()
+    doubted: bool = False  # since damage that may have cost the exclusions of a folder above or inside it
     proposal: Proposal | None = None
     links: tuple[IssuedLink, ...] = ()  # the latest first
     has_early_link: bool = False  # see `links.early_link`
 
-    def rules_with(self, proposer: str | None) -> Rules | None:
-        return self.proposal.rules if self.proposal and self.proposal.transfer == proposer else self.rules
+    def as_proposed_by(self, transfer: str | None) -> "OwnPath":
+        if self.proposal and self.proposal.transfer == transfer:
+            return replace(self, rules=self.proposal.rules, waived=self.proposal.waived, proposal=None)
+        return self
 
 
 class Listing(Record, frozen=True):
@@ -135,6 +143,9 @@ class RulesInForce(Rules):
 
     top: Parts = ()
     others: tuple[tuple[Parts, Rules], ...] = ()
+    barred_by: tuple[
+        Waiver, ...
+    ] = ()  # outer folders' patterns that exclude the whole path, and are not waived
 
     def excludes(self, parts: Parts) -> bool:
         whole = self.top + tuple(map(likeness, parts)) if self.others else ()
@@ -182,16 +193,32 @@ class Choices:
         return path.links if path else ()
 
     def in_force(self, root: str, own: Rules, proposer: str | None = None) -> RulesInForce:
-        """With `proposer`, the other paths' rules are taken to be as that transfer has proposed them."""
-        top, others = _folded(root), []
+        """With `proposer`, all paths are taken to be as that transfer has proposed."""
+        top, others, barred_by = _folded(root), [], []
+        waived = self.paths.get(key_of(root), OwnPath()).as_proposed_by(proposer).waived
+        for other_root, path in self._related_to(root).items():
+            rules, other, patterns = path.as_proposed_by(proposer).rules, _folded(other_root), []
+            for pattern in (
+                filter(None, rules.exclude or ()) if rules else ["*"]
+            ):  # lost rules may say anything
+                if not Rules(exclude=(pattern,)).excludes(top[len(other) :]):
+                    patterns.append(pattern)
+                elif (other_root, pattern) not in waived:
+                    barred_by.append((other_root, pattern))
+            if patterns:
+                others.append((other, Rules(exclude=tuple(patterns))))
+        return RulesInForce(own.hidden, own.exclude, own.skip_bad_names, top, tuple(others), tuple(barred_by))
+
+    def _related_to(self, root: str) -> dict[str, OwnPath]:
+        """The other known paths that lie above a root or inside it, by their own roots."""
+        top, above = _folded(root), map(str, PurePath(root).parents)
+        related = {parent: self.paths[key] for parent in above if (key := key_of(parent)) in self.paths}
         for path in self.paths.values():
-            theirs = path.rules_with(proposer)
-            if path.root and path.root != root and theirs and any(theirs.exclude or ()):
-                other, rules = _folded(path.root), Rules(exclude=theirs.exclude)
-                # Somebody who shares an excluded folder by its own name means to give it out.
-                if top[: len(other)] == other[: len(top)] and not rules.excludes(top[len(other) :]):
-                    others.append((other, rules))
-        return RulesInForce(own.hidden, own.exclude, own.skip_bad_names, top, tuple(others))
+            if path.root and path.root != root and not (path.rules and not path.rules.exclude):
+                other = _folded(path.root)
+                if top[: len(other)] == other[: len(top)]:
+                    related[path.root] = path
+        return related
 
     def main_links(self, transfer: Transfer) -> list[tuple[str, str]]:
         """The roots and links that a share or a publication stands for."""
@@ -215,8 +242,8 @@ class Choices:
 
     def why_not_offered(self, root: str, link: str) -> str:
         """Explains why one of a transfer's own links is not among the `offers`."""
-        if (path := self.paths.get(key_of(root))) is None or path.rules is None:
-            return "the record of its exclusions has been lost to damage"
+        if (path := self.paths.get(key_of(root))) is None or path.rules is None or path.doubted:
+            return "a record of exclusions has been lost to damage"
         if any(one.link == link and not one.public for one in path.links):
             return "its link was last given out as a hidden one"
         return "its link has been ended by an exclusion or a removal"
@@ -231,7 +258,7 @@ class Choices:
                 continue
             for root, link in self.main_links(transfer):
                 path = self.paths.get(key_of(root))
-                if path is None or path.rules is None:
+                if path is None or path.rules is None or path.doubted:
                     continue
                 exclusions = self.in_force(root, Rules(exclude=path.rules.exclude))
                 # Those who hold a hidden link must not learn the address from a public seeder of it.
@@ -252,6 +279,7 @@ def _folded(root: str) -> Parts:
     return tuple(map(likeness, named(PurePath(root).parts)))
 
 
+@lru_cache(maxsize=1 << 16)
 def key_of(root: str | Path) -> str:
     return hashlib.sha256(os.fsencode(root)).hexdigest()[:32]
 

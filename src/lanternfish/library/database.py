@@ -6,7 +6,7 @@ checksum, and `seals` holds the sum of each table's checksums. `documents` holds
 memory, under its SHA-256.
 
 A damaged file is set aside, and what is sound in it is kept. If rules may have been lost with it, the file
-`exclusions-lost` says so, and no path without rules is shared until its owner states them again.
+`exclusions-lost` says so, and no path is shared until its owner states its exclusions again.
 """
 
 import contextlib
@@ -238,6 +238,8 @@ class Database:
             if self.for_daemon and self._was_read:  # nobody else writes these, so ours are the latest
                 choices = replace(choices, **{table: getattr(self.choices, table) for table in DAEMON_TABLES})
             if "paths" not in whole:
+                for key, path in choices.paths.items():
+                    choices.paths[key] = msgspec.structs.replace(path, doubted=True)
                 self.home.write(EXCLUSIONS_LOST, "Delete this once you have stated your exclusions again.\n")
             with self._new_file(choices, documents) as draft:
                 advice = "Ask again for whatever `list` and `catalogue list` now lack. No file was touched."

@@ -19,6 +19,7 @@ from lanternfish.library.choices import (
     OwnPath,
     Proposal,
     ResumeData,
+    RulesInForce,
     Schedule,
     Transfer,
     key_of,
@@ -79,6 +80,14 @@ def new_id(taken: Collection[str]) -> str:
 def is_staged(request: Get) -> bool:
     """Whether a download's staging folder is where it should be."""
     return system.native(Path(request.to, STAGING, staging_name(ShareUri.parse(request.link)))).exists()
+
+
+def refuse_if_barred(root: str, rules: RulesInForce) -> None:
+    for outer, pattern in rules.barred_by:
+        raise Refused(
+            f"{shown(root)} is excluded from {shown(outer)}, by '{shown(pattern)}'. Leave it off the list of"
+            " paths. To give it out all the same, share it with --exclude ''"
+        )
 
 
 class Library:
@@ -189,15 +198,37 @@ class Library:
     def rules_for(self, choices: Choices, root: str, asked: Rules = AS_BEFORE) -> Rules:
         """The rules that a request would give a path. Raises Refused if they depend on lost ones."""
         path = choices.paths.get(key_of(root))
-        known = path.rules if path else None if self.database.exclusions_lost else AS_BEFORE
-        if known is None and not asked.exclude:
-            way_out = "" if path else f". To end this caution, delete {self.home.path / EXCLUSIONS_LOST}"
+        known = path.rules if path else AS_BEFORE
+        is_doubted = (path is None or path.doubted) and self.database.exclusions_lost
+        if (known is None or is_doubted) and not asked.exclude:
+            way_out = f". To end this caution, delete {self.home.path / EXCLUSIONS_LOST}" if known else ""
             raise Refused(
                 f"The record of what is excluded from {shown(root)} may have been lost to damage, so nothing"
                 f" in it is shared. Share it with every --exclude that it needs, or --exclude '' for"
                 f" none{way_out}"
             )
         return asked.over(known or AS_BEFORE)
+
+    def rules_if_asked(self, root: str, asked: Rules) -> RulesInForce:
+        """The rules by which a request would have a path read."""
+        self._locate_inner_paths(root)
+        choices = self.database.read()
+        rules = choices.in_force(root, self.rules_for(choices, root, asked))
+        return dataclasses.replace(rules, barred_by=()) if asked.lifts_exclusions else rules
+
+    def _locate_inner_paths(self, root: str) -> None:
+        """Earlier releases recorded only a hash of each path. This finds those that lie inside a folder."""
+        known = self.database.read().paths
+        if keys := {
+            key for key, one in known.items() if not (one.root or (one.rules and not one.rules.exclude))
+        }:
+            folders = (folder for folder, _, _ in os.walk(root))
+            if found := [folder for folder in folders if key_of(folder) in keys]:
+                with self.database.transaction() as draft:
+                    for folder in found:
+                        draft.paths[key_of(folder)] = replace(
+                            draft.paths.get(key_of(folder), OwnPath()), root=folder
+                        )
 
     def resolve(self, paths: Sequence[str], asked: Rules, cwd: Path | None = None) -> dict[str, Rules]:
         """Each path's rules, with typed exclusions made into patterns. Refuses one that matches nothing."""
@@ -270,7 +301,8 @@ class Library:
             require_title(self)
         for path, asked in rules_by_path(request).items():
             root = roots[path]
-            rules = choices.in_force(root, self.rules_for(choices, root, asked))
+            rules = self.rules_if_asked(root, asked)
+            refuse_if_barred(root, rules)
             try:
                 selection = select(LOCAL, Path(root), rules)
                 # A path that has a link can go on being shared as it was, in spite of what has been added.
@@ -323,10 +355,11 @@ class Library:
     def _propose(self, draft: Choices, id: str, root: str, asked: Rules) -> None:
         """New exclusions hold at once. Those that are lifted hold until the request has been carried out."""
         wanted = self.rules_for(draft, root, asked)
-        path = replace(draft.paths.get(key_of(root), OwnPath()), root=root, proposal=None)
-        if wanted != path.rules:
+        path = replace(draft.paths.get(key_of(root), OwnPath()), root=root, proposal=None, doubted=False)
+        waived = path.waived + (draft.in_force(root, wanted).barred_by if asked.lifts_exclusions else ())
+        if (wanted, waived) != (path.rules, path.waived):
             rules = stricter(wanted, path.rules or AS_BEFORE)
-            path = replace(path, rules=rules, proposal=Proposal(id, wanted))
+            path = replace(path, rules=rules, proposal=Proposal(id, wanted, waived))
         draft.paths[key_of(root)] = path
 
     def _remove(self, draft: Choices, id: str, places: Collection[str]) -> None:

@@ -25,7 +25,7 @@ from lanternfish.library.choices import (
     key_of,
 )
 from lanternfish.library.database import Database
-from lanternfish.library.library import Library
+from lanternfish.library.library import Library, refuse_if_barred
 from lanternfish.library.requests import Get, Mirror, Share
 from lanternfish.manifest import Manifest, shown
 from lanternfish.manifest.names import likeness
@@ -65,6 +65,7 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     _adopt_early_link(library, path)
     choices = library.database.read()
     rules = _rules_of(library, choices, id, root)
+    refuse_if_barred(root, rules)
     links = choices.links_of(root)
     earlier = {one.link: found for one in links if (found := _load(library.database, root, one.document))}
     excluded = frozenset(link for link, one in earlier.items() if _excluded_from(one.manifest, rules))
@@ -120,7 +121,7 @@ def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
     kept = [one for place, one in enumerate(others, 1) if place < MAX_LINKS or one.link in signed]
     path = replace(path, links=(replace(new, listed=was_listed or not isinstance(request, Share)), *kept))
     if path.proposal and path.proposal.transfer == id:
-        path = replace(path, rules=path.proposal.rules if reading.is_new else path.rules, proposal=None)
+        path = path.as_proposed_by(id) if reading.is_new else replace(path, proposal=None)
     draft.paths[key_of(reading.root)] = path
     return new.link
 
@@ -157,6 +158,8 @@ def answer_with_refusal(library: Library, id: str, transfer: Transfer, refusal: 
 
 def open_offer(database: Database, offer: Offer) -> SharedPath:
     """What to serve for an offer. Every link that is served from its owner's files has passed this check."""
+    for outer, _ in offer.exclusions.barred_by:
+        raise Refused(f"you have excluded all of it from {shown(outer)}")
     shared_path = _load(database, offer.root, offer.document)
     if shared_path is None:
         raise Refused("the home's record of its link is damaged")
@@ -199,8 +202,8 @@ def _adopt_early_link(library: Library, path: str) -> None:
 
 
 def _rules_of(library: Library, choices: Choices, id: str, root: str) -> RulesInForce:
-    path = choices.paths.get(key_of(root))
-    return choices.in_force(root, (path and path.rules_with(id)) or library.rules_for(choices, root), id)
+    own, path = library.rules_for(choices, root), choices.paths.get(key_of(root))
+    return choices.in_force(root, (path and path.as_proposed_by(id).rules) or own, id)
 
 
 def _load(database: Database, root: str, digest: str) -> SharedPath | None:
