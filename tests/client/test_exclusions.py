@@ -5,12 +5,13 @@ import re
 import pytest
 
 from lanternfish.library.choices import key_of
-from lanternfish.runtime import Refused
+from lanternfish.library.library import Library
+from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL, Rules
 from lanternfish.store.hashes import record_of, save
 from tests.client.test_reconciling import owner, served, settle, voices, world  # noqa: F401
 from tests.library.rig import offer
-from tests.store.rig import put
+from tests.store.rig import link, put
 
 # ruff: noqa: F811
 
@@ -72,3 +73,39 @@ def test_an_earlier_releases_exclusion_holds_above_and_below(tmp_path, shared, r
         assert record == "damaged" and shared != "holdings"
     else:
         assert "names.csv" not in {file.path[-1] for file in manifest.files}
+
+
+@pytest.mark.parametrize(
+    "change", ["collection renamed", "inner folder renamed", "moved, with a link behind"]
+)
+def test_a_file_that_was_kept_out_is_recognised_in_its_new_place(owner, voices, change):
+    owner.do("share", path=voices, exclude=[f"{voices}/interviews/names.csv"])
+    path = old = owner.folder / "holdings" / "voices"
+    if change == "collection renamed":
+        path = old.rename(old.with_name("harbour"))
+    elif change == "inner folder renamed":
+        (old / "interviews").rename(old / "1974")
+    else:
+        link(old, old.rename(owner.folder / "larger disk"))
+    with pytest.raises(Refused, match=r"names\.csv"):
+        owner.call("publish", paths=[str(path)], title="Harbour")
+    assert "names.csv" in owner.call("preview", path=str(path))["trouble"]
+    owner.do("publish", paths=[str(path)], title="Harbour", exclude=["names.csv"])
+    assert served(owner) == PUBLIC
+    owner.do("publish", paths=[str(path)], exclude=[""])
+    owner.do("publish", paths=[str(path)])
+    assert "names.csv" in served(owner)
+
+
+def test_a_file_that_is_given_out_beside_its_excluded_twin_is_not_refused_later(owner, voices):
+    put(owner.folder / "holdings" / "voices", {"drafts/tape": b"public"})
+    for _ in range(2):
+        owner.do("share", path=voices, exclude=["drafts"])
+
+
+@pytest.mark.parametrize("paths", [["voices", "voices/b.csv"], ["voices/tape", "voices/b.csv"]])
+def test_a_wildcard_that_the_shell_has_expanded_is_refused(tmp_path, paths):
+    put(tmp_path / "voices", dict.fromkeys(["tape", "a.csv", "b.csv"], b"x"))
+    library, rules = Library(Home(tmp_path / "home")), Rules(exclude=("voices/a.csv",))
+    with pytest.raises(Refused, match="in quotes"):
+        library.resolve([str(tmp_path / path) for path in paths], rules, tmp_path)

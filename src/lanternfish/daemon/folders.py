@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish.archive import bags
+from lanternfish.library import withheld
 from lanternfish.library.library import Library, refuse_if_barred
 from lanternfish.library.validation import refusing
 from lanternfish.manifest import shown
@@ -50,7 +51,7 @@ def browse(folder: Path) -> dict[str, Any]:
 
 
 def preview(library: Library, path: Path, asked: Rules) -> dict[str, Any]:
-    """What sharing it would take and leave. No file is read, and nothing is changed."""
+    """What sharing it would take and leave. Nothing is hashed, and no choice is changed."""
     library.home.refuse_to_share(path)
     root, trouble = LOCAL.resolve(path), None
     try:
@@ -60,6 +61,11 @@ def preview(library: Library, path: Path, asked: Rules) -> dict[str, Any]:
     with refusing():
         rules = library.rules_if_asked(str(root), asked)
         selection = select(LOCAL, root, rules)
+        moved = withheld.recognised(
+            root, selection, withheld.recall(library.database, library.database.choices)
+        )
+    if moved and not asked.lifts_exclusions:
+        trouble = withheld.complaint(moved.values())
     try:
         refuse_if_barred(str(root), rules)
         selection.require_usable(root, Rules(skip_bad_names=True))

@@ -18,7 +18,7 @@ from lanternfish.manifest.names import likeness
 from lanternfish.store import AS_BEFORE, Part, Rules, named
 from lanternfish.store.selection import Parts
 
-LATEST = "latest"  # the only key of `Choices.editions`
+LATEST = "latest"  # the only key of the tables that have one row
 
 Waiver = tuple[str, str]  # an outer folder, and a pattern of its that excludes a path which is shared anyway
 
@@ -116,6 +116,12 @@ class Edition(Record, frozen=True):
     listings: tuple[Listing, ...]
 
 
+class Withheld(Record, frozen=True):
+    """The files that exclusions have kept out: see `withheld.py`."""
+
+    document: str
+
+
 class Followed(Record, frozen=True):
     """A catalogue that the home follows. Until an edition is held, a daemon looks for one at each start."""
 
@@ -173,6 +179,7 @@ class Choices:
     schedules: dict[str, Schedule] = field(default_factory=dict)  # by path
     paths: dict[str, OwnPath] = field(default_factory=dict)  # by `key_of` its root
     editions: dict[str, Edition] = field(default_factory=dict)
+    withheld: dict[str, Withheld] = field(default_factory=dict)
     catalogues: dict[str, Followed] = field(default_factory=dict)  # by link
 
     def copy(self) -> Self:
@@ -184,7 +191,11 @@ class Choices:
 
     def documents(self) -> set[str]:
         """The documents that are still needed."""
-        holders: list[IssuedLink | Edition | Followed] = [*self.editions.values(), *self.catalogues.values()]
+        holders: list[IssuedLink | Edition | Followed | Withheld] = [
+            *self.editions.values(),
+            *self.catalogues.values(),
+        ]
+        holders += self.withheld.values()
         holders += [link for path in self.paths.values() for link in path.links]
         return {holder.document for holder in holders if holder.document}
 

@@ -13,6 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lanternfish import system
+from lanternfish.library import withheld
 from lanternfish.library.choices import (
     Choices,
     Followed,
@@ -105,10 +106,13 @@ class Library:
         """Adds transfers, all or none, and returns their ids. Asking again for one resumes and widens it."""
         with refusing(), contextlib.ExitStack() as stack:
             validated = [self._validated(request) for request in requests]
+            kept_out, released = self._require_shareable(validated)
             stack.callback(self.roles.claim(*(role for one in validated for role in roles_of(one.request))))
             staged = [not isinstance(one.request, Get) or is_staged(one.request) for one in validated]
             transfers_only = not any(one.roots for one in validated)
             with self.database.transaction(transfers_only=transfers_only) as draft:
+                if kept_out or released:
+                    withheld.remember(self.database, draft, kept_out, released)
                 return [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
 
     def change(self, request: TransferChange, places: Collection[str] = ()) -> None:
@@ -234,6 +238,8 @@ class Library:
         """Each path's rules, with typed exclusions made into patterns. Refuses one that matches nothing."""
         if not asked.exclude:
             return dict.fromkeys(paths, asked)
+        if cwd:
+            _refuse_expanded_wildcard([*map(Path, paths)], asked.exclude, cwd)
         with refusing():
             known = (self.database.read().paths.get(key_of(LOCAL.resolve(Path(path)))) for path in paths)
             remembered = {one for path in known if path and path.rules for one in path.rules.exclude or ()}
@@ -255,8 +261,9 @@ class Library:
                     request = replace(request, exclude=rules.exclude)
             case Publish():
                 request = self._validated_publish(request)
+        for path in rules_by_path(request):
+            self.home.refuse_to_share(Path(path))
         roots = {path: str(LOCAL.resolve(Path(path))) for path in rules_by_path(request)}
-        self._require_shareable(request, roots)
         return Transfer(request, roots=roots)
 
     def _validated_get(self, request: Get) -> Get:
@@ -288,30 +295,46 @@ class Library:
             path: WithRules(**dataclasses.asdict(own.get(path, AS_BEFORE).over(rules[path])))
             for path in paths
         }
-        return Publish(paths, request.title, request.publisher, descriptions, choices, request.public)
-
-    def _require_shareable(self, request: Share | Publish, roots: dict[str, str]) -> None:
-        """Finds the faults that need no file to be read, and names those of all the paths together."""
-        for path in roots:
-            self.home.refuse_to_share(Path(path))
-        choices, faults = self.database.read(), []
-        if isinstance(request, Publish) and not request.title:
+        if not request.title:
             from lanternfish.library.editions import require_title  # not above, for every download's sake
 
             require_title(self)
-        for path, asked in rules_by_path(request).items():
-            root = roots[path]
-            rules = self.rules_if_asked(root, asked)
-            refuse_if_barred(root, rules)
+        return Publish(paths, request.title, request.publisher, descriptions, choices, request.public)
+
+    def _require_shareable(
+        self, transfers: Sequence[Transfer]
+    ) -> tuple[list[withheld.Fingerprint], set[withheld.Fingerprint]]:
+        """Finds the faults that need no hashing, and names those of all the paths together.
+
+        Returns the files that the requests keep out, and those that must no longer count as kept out.
+        """
+        asked = {
+            transfer.roots[path]: rules
+            for transfer in transfers
+            if isinstance(transfer.request, Share | Publish)
+            for path, rules in rules_by_path(transfer.request).items()
+        }
+        selections, faults = {}, []
+        for root in asked:
+            refuse_if_barred(root, rules := self.rules_if_asked(root, asked[root]))
             try:
-                selection = select(LOCAL, Path(root), rules)
+                selections[Path(root)] = selection = select(LOCAL, Path(root), rules)
                 # A path that has a link can go on being shared as it was, in spite of what has been added.
-                if not (selection.files and choices.links_of(root)):
+                if not (selection.files and self.database.choices.links_of(root)):
                     selection.require_usable(Path(root), rules)
             except StoreError as error:
                 faults.append(str(error))
+        known = withheld.recall(self.database, self.database.choices) if asked else []
+        kept_out = [one for pair in selections.items() for one in withheld.left_out(*pair)]
+        released: set[withheld.Fingerprint] = set()
+        for folder, selection in selections.items():
+            found = withheld.recognised(folder, selection, known)
+            if found and not asked[str(folder)].lifts_exclusions:
+                faults.append(withheld.complaint(found.values()))
+            released |= found.keys() | withheld.recognised(folder, selection, kept_out).keys()
         if faults:
             raise Refused(". ".join(faults))
+        return kept_out, released
 
     # Applying.
 
@@ -395,6 +418,21 @@ class Library:
 
     def _is_saved(self, id: str) -> bool:
         return bool((resume_data := self.resume_data.get(id)) and resume_data.saved)
+
+
+def _refuse_expanded_wildcard(paths: Sequence[Path], typed: Sequence[str], cwd: Path) -> None:
+    """Without quotes, a shell gives `--exclude` a wildcard's first match, and the rest as paths to share."""
+    for excluded in (
+        Path(os.path.normpath(cwd / pattern)) for pattern in typed if pattern and "\0" not in pattern
+    ):
+        for path in paths if os.path.lexists(excluded) else ():
+            is_inner = any(other in path.parents for other in paths)
+            is_alike = path.suffix and (path.parent, path.suffix) == (excluded.parent, excluded.suffix)
+            if path != excluded and (is_inner or is_alike):
+                raise Refused(
+                    f"{shown(path)} would be shared, and may have been meant for --exclude. Put a wildcard in"
+                    " quotes, or give each path its own --exclude. Otherwise share it by itself."
+                )
 
 
 def _same_as(choices: Choices, request: TransferRequest) -> str | None:

@@ -1,0 +1,99 @@
+"""Recognises a file that an exclusion has kept out, after the file or a folder above it has been moved.
+
+Exclusions are patterns of paths, so a rename is enough to slip past one. Each request therefore notes the
+files that it leaves out. A later one that would give out any of them is refused, unless it lifts exclusions.
+"""
+
+import contextlib
+import hashlib
+import itertools
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from lanternfish.library.choices import LATEST, Choices, Withheld
+from lanternfish.library.database import Database
+from lanternfish.manifest import shown
+from lanternfish.store import LOCAL, Kind, below, walk
+from lanternfish.store.disk import Stat
+from lanternfish.store.selection import Selection, some
+
+MAX_FOR_A_PATH = 1000  # each is read at every request; a larger folder is recognised by the first of them
+MAX_REMEMBERED = 20_000  # those that were noted longest ago are forgotten
+SAMPLE = 4096  # bytes from each end of a file
+
+
+class Fingerprint(NamedTuple):
+    """A file is taken for this one if it has the same size and sample, and the same name or date."""
+
+    name: str
+    modified: int
+    size: int
+    sample: bytes
+
+
+def left_out(root: Path, selection: Selection) -> list[Fingerprint]:
+    """The fingerprints of the files that a selection excludes."""
+
+    def files() -> Iterator[tuple[Path, Stat]]:
+        for top in (below(root, *parts) for parts in selection.excluded):
+            with contextlib.suppress(OSError):  # a private folder need not be readable
+                for parts, entry in walk(LOCAL, top):
+                    if entry.kind is Kind.FILE and entry.size:
+                        yield top.joinpath(*parts), entry
+
+    first = itertools.islice(files(), MAX_FOR_A_PATH)
+    return [
+        Fingerprint(shown(path.name), one.modified, one.size, _sample(path, one.size)) for path, one in first
+    ]
+
+
+def recognised(root: Path, selection: Selection, known: Iterable[Fingerprint]) -> dict[Fingerprint, Path]:
+    """Those of the known files that a selection would give out. Only likely files are read."""
+    likely: dict[tuple[int, str | int], list[Fingerprint]] = {}
+    for one in known:
+        likely.setdefault((one.size, one.name), []).append(one)
+        likely.setdefault((one.size, one.modified), []).append(one)
+    sizes = {size for size, _ in likely}
+    found: dict[Fingerprint, Path] = {}
+    for parts, entry in selection.files.items():
+        if entry.size in sizes:
+            path = below(root, *parts)
+            if alike := likely.get((entry.size, shown(path.name)), []) + likely.get(
+                (entry.size, entry.modified), []
+            ):
+                sample = _sample(path, entry.size)
+                found |= {one: path for one in alike if one.sample == sample}
+    return found
+
+
+def complaint(paths: Iterable[Path]) -> str:
+    names = some(sorted({*map(shown, paths)}), 3)
+    return (
+        f"This would give out what you had excluded, in another place: {names}."
+        " Add an --exclude for it. To give it out, state all the exclusions anew, beginning with --exclude ''"
+    )
+
+
+def recall(database: Database, choices: Choices) -> list[Fingerprint]:
+    record = choices.withheld.get(LATEST)
+    content = record and database.document(record.document)
+    return msgspec.msgpack.decode(content, type=list[Fingerprint]) if content else []
+
+
+def remember(
+    database: Database, draft: Choices, new: Iterable[Fingerprint], released: set[Fingerprint]
+) -> None:
+    known = recall(database, draft)
+    kept = [one for one in dict.fromkeys([*known, *new]) if one not in released][-MAX_REMEMBERED:]
+    if kept != known:
+        draft.withheld[LATEST] = Withheld(database.add_document(msgspec.msgpack.encode(kept)))
+
+
+def _sample(path: Path, size: int) -> bytes:
+    with contextlib.suppress(OSError):
+        ends = LOCAL.read(path, 0, SAMPLE) + LOCAL.read(path, max(0, size - SAMPLE), SAMPLE)
+        return hashlib.sha256(ends).digest()[:16]
+    return b""
