@@ -148,3 +148,10 @@ def test_the_owner_is_told_of_each_older_link_that_ends(folder, home):
     assert "1 of the older links to tapes is no longer served" in sharing.offer(folder, home).notice
     (folder / "a").unlink()
     assert f"{MAX_LINKS - 1} of the older links to tapes are" in sharing.offer(folder, home).notice
+
+
+def test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted(folder, home):
+    before = links(sharing.offer(folder, home))
+    shutil.rmtree(home / "hashes")
+    rot(folder / "reel/tape")
+    assert links(sharing.offer(folder, home)) == before

@@ -31,7 +31,7 @@ from lanternfish.manifest import Manifest, shown
 from lanternfish.manifest.names import likeness
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import AS_BEFORE, LOCAL, Changes, Rules, SharedPath, StoreError, named
-from lanternfish.store.hashes import Hashes, load, record_of
+from lanternfish.store.hashes import Hashes, load, recall, record_of, save
 from lanternfish.store.selection import is_hidden, select, some
 
 # Of one path. Beyond it, links that cannot be served are forgotten first, and then the oldest.
@@ -63,6 +63,7 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     assert not isinstance(transfer.request, Get | Mirror)
     root, public = transfer.roots[path], transfer.request.public
     _adopt_early_link(library, path)
+    _restore_cache(library, root)
     choices = library.database.read()
     rules = _rules_of(library, choices, id, root)
     refuse_if_barred(root, rules)
@@ -174,6 +175,7 @@ def last_shared(library: Library, path: Path) -> tuple[Manifest | None, Rules | 
     choices, root = library.database.read(), str(LOCAL.resolve(path))
     if not (known := choices.paths.get(key_of(root))):
         return None, None
+    _restore_cache(library, root)
     shared_path = _load(library.database, root, known.links[0].document) if known.links else None
     return shared_path.manifest if shared_path else None, choices.in_force(root, known.rules or AS_BEFORE)
 
@@ -199,6 +201,18 @@ def _adopt_early_link(library: Library, path: str) -> None:
         if (known := draft.paths.get(key_of(shared_path.path))) and known.has_early_link:
             link = record_of_link(shared_path, False, library.database.add_document)
             draft.paths[key_of(shared_path.path)] = replace(known, links=(link,), has_early_link=False)
+
+
+def _restore_cache(library: Library, root: str) -> None:
+    """Only a file's earlier date tells rot from an edit. If the cache has lost that, the link has it."""
+    cache, links = library.home.path / "hashes", library.database.read().links_of(root)
+    if (
+        links
+        and not recall(LOCAL, cache, Path(root))
+        and (content := library.database.document(links[0].document))
+    ):
+        _, hashes = msgspec.msgpack.decode(content, type=Document)
+        save(LOCAL, record_of(library.home.folder("hashes"), Path(root), ".files"), hashes)
 
 
 def _rules_of(library: Library, choices: Choices, id: str, root: str) -> RulesInForce:
