@@ -218,3 +218,15 @@ def test_a_request_that_is_committed_while_the_daemon_stops_is_confirmed(owner, 
     assert settle(owner) == set()
     owner.start()
     owner.follow(id)
+
+
+def test_an_earlier_link_that_cannot_be_served_is_reported(owner, voices):
+    owner.do("share", path=voices)
+    [earlier] = owner.client.choices.links_of(voices)
+    put(owner.folder / "holdings" / "voices", {"more": b"public"})
+    owner.do("share", path=voices)
+    with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
+        database.execute("UPDATE documents SET content = x'00' WHERE digest = ?", [earlier.document])
+    owner.start()
+    settle(owner)
+    assert "An earlier link to voices is not served" in owner.call("summary", id="voices")["notice"]

@@ -85,6 +85,7 @@ class Seeds:
         self._client = client
         self._seeds: dict[tuple[str, str], Seed] = {}
         self._roots: dict[str, list[str]] = {}  # by link
+        self._links: dict[str, list[str]] = {}  # by root
         self._offers: Mapping[tuple[str, str], Offer] = {}
         self.watchers: dict[str, list[Signal]] = {}  # by root
 
@@ -94,6 +95,10 @@ class Seeds:
     def get(self, root: str, link: str) -> Seed | None:
         return self._seeds.get((root, link))
 
+    def beside(self, root: str, link: str) -> list[Seed]:
+        """The seeds of a path's other links."""
+        return [self._seeds[root, other] for other in self._links.get(root, ()) if other != link]
+
     def match(self, offers: Mapping[tuple[str, str], Offer], now: float) -> None:
         if offers is self._offers:
             return
@@ -102,8 +107,10 @@ class Seeds:
             self._seeds.pop(key).coroutine.cancel(now)
             self.notify(key[0])
         self._roots = {}
+        self._links = {}
         for key, offer in offers.items():
             self._roots.setdefault(offer.link, []).append(offer.root)
+            self._links.setdefault(offer.root, []).append(offer.link)
             if key not in self._seeds:
                 self._seeds[key] = Seed(self._client, offer)
                 self.notify(offer.root)

@@ -88,7 +88,8 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
         shared_path, is_new = last, False
         remarks = [f"It is shared as it was before, since {error}."]
     manifest = shared_path.manifest
-    whole = {link: link not in excluded and _lives_on(one, manifest) for link, one in earlier.items()}
+    whole = {one.link: False for one in links}
+    whole |= {link: link not in excluded and _lives_on(one, manifest) for link, one in earlier.items()}
     served = [one.link for one in links if whole.get(one.link) and one.public >= public]
     if links and links[0].link != str(manifest.uri):
         fate = "still" if links[0].link in served else "no longer"

@@ -17,6 +17,7 @@ from lanternfish.library import links
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.roles import roles_of
 from lanternfish.manifest import Manifest, shown
+from lanternfish.store.selection import some
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
@@ -139,13 +140,22 @@ class OfferingTask(TransferTask):
             return seed.refusal
         return self.client.choices.why_not_offered(root, link) if self.running else None
 
+    def _earlier_links_lost(self) -> str | None:
+        if self.transfer.unanswered:  # the reading will say what becomes of them
+            return None
+        others = (seed for key in self._main_links() for seed in self.client.seeds.beside(*key))
+        if not (refused := [seed for seed in others if seed.refusal]):
+            return None
+        names = some(sorted({shown(PurePath(seed.offer.root).name) for seed in refused}), links.NAMES_SHOWN)
+        return f"An earlier link to {names} is not served, since {refused[0].refusal}."
+
     def _notice(self) -> str | None:
         refused = (
             self.transfer.refusal
             and f"The last request failed, and changed no link: {self.transfer.refusal}."
         )
         troubles = _joined([seed.trouble for seed in self._seeds()])
-        return _joined([refused, self._unserved(), troubles or self._remarks])
+        return _joined([refused, self._unserved(), self._earlier_links_lost(), troubles or self._remarks])
 
     @property
     def outcome(self) -> Event | None:
