@@ -230,3 +230,10 @@ def test_an_earlier_link_that_cannot_be_served_is_reported(owner, voices):
     owner.start()
     settle(owner)
     assert "An earlier link to voices is not served" in owner.call("summary", id="voices")["notice"]
+
+
+def test_a_new_edition_raises_no_false_alarm(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour")
+    put(owner.folder / "holdings" / "voices", {"more": b"public"})
+    owner.do("publish", paths=[voices])
+    assert not [event for event in owner.events if "not served" in event.get("message", "")]

@@ -33,7 +33,7 @@ class PublishTask(OfferingTask):
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._announced: tuple[Pointer, PointerAnnouncer, Seeding] | None = None
-        self._catalogue: Catalogue | None = None
+        self._opened: tuple[Edition, Catalogue] | None = None
 
     async def run(self) -> None:
         client = self.client
@@ -72,7 +72,9 @@ class PublishTask(OfferingTask):
         followed = self.client.choices.catalogues.get(edition.link)
         heard = [own, *([Pointer.decode(uri, followed.newest)] if followed and followed.newest else [])]
         opening = partial(editions.open_edition, self.client.library, edition)
-        document, self._catalogue = await host.job("library", opening)
+        document, catalogue = await host.job("library", opening)
+        self._opened = edition, catalogue
+        self.news.notify()
         with closing(host, user.share(document, host.now, public=self.request.public)) as seeding:
             with closing(
                 host, look_up(user, uri, Side.SEED, lambda pointer, _: heard.append(pointer))
@@ -112,12 +114,15 @@ class PublishTask(OfferingTask):
         return isinstance(event, Published)
 
     def _unserved(self) -> str | None:
-        if not (self._catalogue and self.running) or self.transfer.unanswered:
+        if (
+            not (self._opened and self._opened[0] == self._edition and self.running)
+            or self.transfer.unanswered
+        ):
             return None
         causes = {link: self._why_not_served(root, link) for root, link in self._main_links()}
         unserved = [
             f"{shown(item.name)}, since {cause}"
-            for item in self._catalogue.collections
+            for item in self._opened[1].collections
             if (cause := causes.get(item.link, "this home does not know its path"))
         ]
         if not unserved:
