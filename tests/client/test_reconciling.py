@@ -237,3 +237,13 @@ def test_a_new_edition_raises_no_false_alarm(owner, voices):
     put(owner.folder / "holdings" / "voices", {"more": b"public"})
     owner.do("publish", paths=[voices])
     assert not [event for event in owner.events if "not served" in event.get("message", "")]
+
+
+def test_a_folder_is_checked_until_its_last_transfer_is_removed(owner, voices):
+    owner.do("share", path=voices)
+    owner.do("publish", paths=[voices], title="Harbour")
+    owner.call("verify", id="Harbour", every=86400)
+    owner.call("remove", id="voices")
+    assert owner.call("summary", id="Harbour")["fixity"]["every_s"] == 86400
+    owner.call("remove", id="Harbour")
+    assert not owner.client.choices.schedules

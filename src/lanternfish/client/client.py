@@ -120,7 +120,12 @@ class Client:
             if request.files and max(request.files) >= len(task.manifest.files):
                 raise Refused("There is no file with that index. Choose from what `files` lists.")
         resume_data = task.resume_data
-        await self.host.job("library", partial(self.library.change, request, task.places))
+        places = set(task.places if isinstance(request, requests.Remove) else ())
+        if places & self.choices.schedules.keys():  # a folder that another transfer has goes on being checked
+            places.difference_update(
+                *(other.places for other in self.transfers.values() if other is not task)
+            )
+        await self.host.job("library", partial(self.library.change, request, places))
         if not isinstance(request, requests.Remove):
             return self._try_again(request.id)
         self.reconcile(self.host.now)
