@@ -69,3 +69,11 @@ def test_verify_does_not_undo_an_edit_that_has_been_published(archivist):
     assert "nothing was undone" in archivist.run("verify", folder, "--patience", "1s").stdout
     assert "not repaired" in archivist.run("verify", folder, "--patience", "1s", "--repair").stdout
     assert archivist.ask("verify", folder, "--accept")["intact"]
+
+
+def test_beside_a_daemon_a_refused_share_of_two_paths_shares_neither(archivist):
+    good, empty = put(archivist.folder / "good", FILES), archivist.folder / "empty"
+    empty.mkdir()
+    archivist.daemon()
+    assert "holds no files" in archivist.refusal("share", good, empty)
+    assert archivist.ask("list")["transfers"] == []

@@ -53,7 +53,11 @@ def perform(
     """
     if (daemon := daemon_of(common)) is None:
         return perform_here(common, command, limits, show, requests=requests)
-    ids = [daemon.send(request)["id"] for request in requests]
+    from lanternfish.library.requests import Share, ShareAll
+
+    shares = [request for request in requests if isinstance(request, Share)]
+    added = daemon.send(ShareAll(shares)) if shares[1:] else map(daemon.send, requests)
+    ids = [summary["id"] for summary in added]
     for id in [] if common.json else ids:
         remark(f"The daemon has this, as {id}. It carries on until you say `lanternfish remove`.")
     return _show_all(itertools.chain.from_iterable(map(daemon.follow, ids)), show)

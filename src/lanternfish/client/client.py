@@ -97,6 +97,11 @@ class Client:
     # Requests.
 
     async def add(self, request: requests.TransferRequest) -> TransferTask:
+        return (await self.add_all(request))[0]
+
+    async def add_all(
+        self, request: requests.TransferRequest, *more: requests.TransferRequest
+    ) -> list[TransferTask]:
         # Validating reads the disk. The queues are apart, so that a hung disk holds up no other path.
         match request:
             case requests.Get():  # one that was just removed lets go of its folder on this queue
@@ -105,8 +110,7 @@ class Client:
                 queue = f"validating {request.path}"
             case _:
                 queue = f"validating {type(request).__name__}"
-        [id] = await self.host.job(queue, partial(self.library.add, request))
-        return self._try_again(id)
+        return self._try_again(*await self.host.job(queue, partial(self.library.add, request, *more)))
 
     async def change(self, request: requests.TransferChange) -> TransferTask:
         if (task := self.transfers.get(request.id)) is None:
@@ -127,7 +131,7 @@ class Client:
             )
         await self.host.job("library", partial(self.library.change, request, places))
         if not isinstance(request, requests.Remove):
-            return self._try_again(request.id)
+            return self._try_again(request.id)[0]
         self.reconcile(self.host.now)
         if discards and isinstance(task, DownloadTask) and not resume_data.saved:
             await task.discard()
@@ -150,13 +154,13 @@ class Client:
             errand.stop(now)
         self._timer.set_by(now)
 
-    def _try_again(self, id: str) -> TransferTask:
-        if task := self.transfers.get(id):
+    def _try_again(self, *ids: str) -> list[TransferTask]:
+        for task in filter(None, map(self.transfers.get, ids)):
             task.failure = None
         self.reconcile(self.host.now)
-        if id not in self.transfers:
+        if not all(id in self.transfers for id in ids):
             raise Refused("Another request has removed it meanwhile.")
-        return self.transfers[id]
+        return [self.transfers[id] for id in ids]
 
     # What tasks need of the home.
 

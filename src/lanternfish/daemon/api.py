@@ -120,6 +120,7 @@ class Api:
         self._checks = Checks(client)
         self._methods: dict[str, tuple[type[Request], Callable[[Any], Awaitable[Any]]]] = {}
         self.offer(self._add, requests.Get, requests.Share, requests.Publish, requests.Mirror)
+        self.offer(self._share_all, requests.ShareAll)
         self.offer(self._change, requests.Choose, requests.Pause, requests.Resume, requests.Remove)
         self.offer(self._verify, requests.Verify)
         self.offer(catalogues.subscribe, requests.Subscribe)
@@ -179,6 +180,9 @@ class Api:
 
     async def _add(self, request: requests.TransferRequest) -> dict[str, Any]:
         return await self._summary(await self._client.add(request))
+
+    async def _share_all(self, request: requests.ShareAll) -> list[dict[str, Any]]:
+        return [self._describe(task) for task in await self._client.add_all(*request.shares)]
 
     async def _change(self, request: requests.TransferChange) -> dict[str, Any]:
         task = self._find(request.id)

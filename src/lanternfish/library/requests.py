@@ -100,6 +100,12 @@ class Mirror(Request, tag="mirror", frozen=True):
     disk: Annotated[int, msgspec.Meta(ge=1, le=MAX_SIZE)] | None = None
 
 
+class ShareAll(Request, tag="share_all", frozen=True):
+    """Shares several paths, or none of them if any is refused."""
+
+    shares: Annotated[list[Share], msgspec.Meta(min_length=1)]
+
+
 TransferRequest = Get | Share | Publish | Mirror
 
 
