@@ -247,3 +247,19 @@ def test_a_folder_is_checked_until_its_last_transfer_is_removed(owner, voices):
     assert owner.call("summary", id="Harbour")["fixity"]["every_s"] == 86400
     owner.call("remove", id="Harbour")
     assert not owner.client.choices.schedules
+
+
+def test_a_mistyped_pattern_costs_a_download_none_of_its_choices(world, owner, voices, tmp_path):
+    link, reader = owner.do("share", path=voices)["link"], SimulatedDaemon(world, tmp_path / "reader")
+    get = {"link": link, "to": str(reader.folder), "seed": True}
+    reader.call("get", only=["tape"], **get)
+    with pytest.raises(Refused, match="typo"):
+        reader.do("get", only=["typo"], **get)
+    world.sim.run(20)
+    assert (reader.folder / "voices" / "tape").exists()
+    reader.start()
+    before = reader.client.choices
+    with pytest.raises(Refused, match="another"):
+        reader.call("get", only=["another"], **get)
+    assert reader.client.choices == before
+    assert reader.do("get", only=["tape"], **get)["state"] == "seeding"

@@ -105,7 +105,10 @@ class Client:
         # Validating reads the disk. The queues are apart, so that a hung disk holds up no other path.
         match request:
             case requests.Get():  # one that was just removed lets go of its folder on this queue
-                queue = store_queue(ShareUri.parse(share_link(request.link)))
+                queue = store_queue(ShareUri.parse(link := share_link(request.link)))
+                for task in list(self.transfers.values()) if request.only else ():
+                    if isinstance(task, DownloadTask) and task.link == link:
+                        await task.require_matches(request.only)
             case requests.Share():
                 queue = f"validating {request.path}"
             case _:

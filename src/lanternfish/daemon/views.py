@@ -135,7 +135,7 @@ class Views:
             "left_s": round(((known.total_bytes or 0) - known.verified_bytes) / pace) if pace else None,
             "waiting": activity.get("waiting"),
             "error": transfer.error,
-            "notice": known.notice,
+            "notice": known.notice or transfer.transfer.refusal,
         }
 
     def details(self, transfer: TransferTask, contents: Contents | None, now: float) -> dict[str, Any]:

@@ -37,10 +37,10 @@ class Transfer(Record, frozen=True):
     request: TransferRequest
     paused: bool = False
     round: int = 1  # rises whenever its owner asks for something that makes its task begin again
+    refusal: str | None = None  # why the latest request was not carried out, while earlier ones are
     # The rest is for shares and publications.
     roots: dict[str, str] = {}  # where each of the request's paths led, with symbolic links followed
     answered: int = 0  # the last round that ended, with new links or with a refusal. 0 until there are links
-    refusal: str | None = None  # why that round gave no new links
 
     @property
     def unanswered(self) -> bool:

@@ -137,7 +137,8 @@ class Library:
                 case Remove(), _:
                     self._remove(draft, request.id, places)
                     return
-            draft.transfers[request.id] = transfer
+            is_asked_again = isinstance(transfer.request, Get) and not isinstance(request, Pause)
+            draft.transfers[request.id] = replace(transfer, refusal=None) if is_asked_again else transfer
 
     def schedule(self, request: Verify) -> None:
         """Without `every` the checks are made soon, and keep their schedules."""
@@ -162,13 +163,17 @@ class Library:
 
     # Tasks report these, when a request has been carried as far as to change it.
 
-    def settle_patterns(self, id: str, patterns: Collection[str], files: Sequence[int]) -> None:
-        """Replaces a download's patterns by the files that they match."""
+    def settle_patterns(
+        self, id: str, patterns: Collection[str], files: Sequence[int], refusal: str | None = None
+    ) -> None:
+        """Replaces a download's patterns by the files that they match. `refusal` names one that has none."""
         with self.database.transaction(transfers_only=True) as draft:
             if (transfer := draft.transfers.get(id)) and isinstance(get := transfer.request, Get):
                 only = [pattern for pattern in get.only if pattern not in patterns]
                 draft.transfers[id] = replace(
-                    transfer, request=replace(get, files=_union(get.files, files), only=only)
+                    transfer,
+                    request=replace(get, files=_union(get.files, files), only=only),
+                    refusal=refusal or transfer.refusal,
                 )
 
     def settle_update(self, id: str, round: int, superseded: Collection[str]) -> None:
@@ -350,7 +355,7 @@ class Library:
             draft.transfers[id] = new
         else:
             draft.transfers[id] = replace(
-                self._asked_again(id, draft.transfers[id], new, staged), paused=False
+                self._asked_again(id, draft.transfers[id], new, staged), paused=False, refusal=None
             )
         if isinstance(request, Share | Publish):
             for path, asked in rules_by_path(request).items():

@@ -20,6 +20,8 @@ from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.runtime.disks import missing_disk, remember_disk
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
+    LOCAL,
+    STAGING,
     Destination,
     Part,
     PieceSet,
@@ -29,7 +31,9 @@ from lanternfish.store import (
     mount_point,
     part_of,
     saved_at,
+    staging_name,
 )
+from lanternfish.store.saved import Record
 from lanternfish.swarm.download import Download, store_queue
 
 if TYPE_CHECKING:
@@ -151,11 +155,15 @@ class DownloadTask(TransferTask):
         """Turns the request's patterns into files, or waits for its owner to choose some."""
         if patterns := self.request.only:
             matches = await self.host.job(self._queue, partial(_match, manifest, patterns))
-            unmatched = [pattern for pattern, files in matches.items() if not files]
-            files = [] if unmatched else [file for files in matches.values() for file in files]
-            await self.client.commit(partial(self.client.library.settle_patterns, self.id, patterns, files))
-            if unmatched:
-                raise Refused(f"no file of {manifest.name} matches {unmatched[0]!r}; list them with `files`")
+            files, refusal = (
+                [file for files in matches.values() for file in files],
+                _unmatched(manifest, matches),
+            )
+            await self.client.commit(
+                partial(self.client.library.settle_patterns, self.id, patterns, files, refusal)
+            )
+            if refusal and self.request.files == []:
+                raise Refused(refusal)
         if self.request.files == []:
             self.note(total_bytes=manifest.total_bytes)
             self.client.changed()
@@ -207,6 +215,17 @@ class DownloadTask(TransferTask):
         if earlier := [task for task in downloads if task.resume_data.saved and self.replaces(task)]:
             self.host.run(self._queue, find, found, ignore)
 
+    async def require_matches(self, patterns: list[str]) -> None:
+        """Refuses patterns before they are committed, if the list of files is known by then."""
+
+        def unmatched() -> str | None:
+            staging = Path(self.path, STAGING, staging_name(self._uri))
+            manifest = self._manifest or Record(LOCAL, staging, None).manifest()
+            return _unmatched(manifest, _match(manifest, patterns)) if manifest else None
+
+        if refusal := await self.host.job(self._queue, unmatched):
+            raise Refused(refusal)
+
     async def discard(self) -> None:
         """Once it has been removed: deletes the unfinished data."""
         with contextlib.suppress(StoreError, OSError):  # there may be none
@@ -238,6 +257,10 @@ class DownloadTask(TransferTask):
         if known.saved and known.round == self.transfer.round:
             return events.Saved(self.request.link, known.saved, known.part)
         return None
+
+    @property
+    def refusal(self) -> str | None:
+        return self.error or self.transfer.refusal
 
     def is_outcome(self, event: Event) -> bool:
         return isinstance(event, events.Saved)
@@ -385,6 +408,12 @@ class _Visit:
 def _give_up(found: _Claim | str) -> None:
     if isinstance(found, _Claim):
         found.destination.close()
+
+
+def _unmatched(manifest: Manifest, matches: dict[str, list[int]]) -> str | None:
+    for pattern in (pattern for pattern, files in matches.items() if not files):
+        return f"no file of {manifest.name} matches {pattern!r}; list them with `files`"
+    return None
 
 
 def _match(manifest: Manifest, patterns: list[str]) -> dict[str, list[int]]:
