@@ -60,3 +60,14 @@ def test_a_kill_before_any_change_to_the_disk_costs_no_choice(tmp_path, monkeypa
         assert Home(home).check_format() == FORMAT
         assert not any((home / old).exists() for old in migration.OLD_FILES)
     assert last_step > 5
+
+
+def test_a_command_whose_old_files_another_has_just_migrated_goes_on(tmp_path, monkeypatch):
+    def overtaken(home):
+        monkeypatch.undo()
+        contents(tmp_path)
+        raise FileNotFoundError
+
+    (tmp_path / "library.json").write_text('[{"kind": "share", "path": "/maps", "id": "a"}]')
+    monkeypatch.setattr(migration, "read", overtaken)
+    assert list(contents(tmp_path)[0].transfers) == ["a"]

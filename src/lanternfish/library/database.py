@@ -125,10 +125,13 @@ class Database:
         if not (was_made or self.path.exists()):
             if not (create or migration.is_needed(self.home)):
                 return False
-            with contextlib.suppress(FileExistsError):  # another command got there first
+            try:
                 with self._new_file(*migration.read(self.home)) as draft:
                     system.rename(draft, self.path)
-                system.sync(self.home.path.resolve())
+            except OSError:
+                if not self.path.exists():  # or else another command got there first, and has cleared up
+                    raise
+            system.sync(self.home.path.resolve())
         if not was_made:
             self.home.require_format()  # an earlier release would not see the exclusions
         if self.path.exists():
