@@ -204,6 +204,26 @@ def test_by_keyboard_alone_a_reader_chooses_files_and_seeks_in_a_recording(page,
     expect(page.get_by_text("Nothing here yet")).to_be_visible()
 
 
+def test_photos_that_were_not_chosen_are_paged_through_and_the_next_is_fetched_ahead(page, reader, archivist):
+    dot = bytes.fromhex("47494638396101000100800000000000ffffff2c00000000010001000002024401003b")
+    files = {f"photo{n}.gif": dot + os.urandom(300_000) for n in range(3)} | {"photo1.txt": b"caption"}
+    page.goto(reader.daemon("--page", "--downloads", reader.folder).said("ready")[0]["page"])
+    page.get_by_label("Download a collection").fill(archivist.offer("album", files))
+    page.keyboard.press("Enter")
+    asked = []
+    page.on("request", lambda request: "/content/" in request.url and asked.append(request.url[-1]))
+    with page.expect_request_finished(lambda request: request.url.endswith("/1"), timeout=TIMEOUT_MS):
+        press(page, "button", "View photo0.gif")
+    assert asked == ["0", "1"]
+    press(page, "button", "Next photo")
+    expect(page.get_by_alt_text("photo1.gif")).to_have_js_property("naturalWidth", 1)
+    page.keyboard.press("ArrowRight")
+    expect(page.get_by_alt_text("photo2.gif")).to_have_js_property("naturalWidth", 1)
+    expect(page.get_by_role("button", name="Next photo")).to_be_disabled()
+    assert asked == ["0", "1", "3"]
+    assert not reader.has("album")
+
+
 def test_at_phone_width_a_folder_is_shared(page, reader, archivist):
     folder = archivist.folder / ("a_long_name_" * 8)
     folder.mkdir()

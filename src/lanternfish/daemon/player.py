@@ -39,7 +39,7 @@ class Player:
                 raise Refused("The collection has changed.")
             chosen = task.request.files if isinstance(task, DownloadTask) else None
             if chosen is not None and file not in chosen:
-                parcel = await self._view(link, coming)
+                parcel = await self._view(manifest, coming)
             else:
                 parcel = await task.parcel(coming)
             if parcel is not None:
@@ -48,8 +48,9 @@ class Player:
                 return parcel
             await self._host.sleep(POLL_INTERVAL)
 
-    async def _view(self, link: str, coming: list[int]) -> bytes | None:
-        self._viewers[link] = viewer = self._viewers.pop(link, None) or Viewer(self._client, link)
+    async def _view(self, manifest: Manifest, coming: list[int]) -> bytes | None:
+        link = str(manifest.uri)
+        self._viewers[link] = viewer = self._viewers.pop(link, None) or Viewer(self._client, link, manifest)
         self._close_viewers(MAX_VIEWERS, self._host.now)
         self._timer.set(self._host.now + KEEP_WARM)
         try:

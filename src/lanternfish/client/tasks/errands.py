@@ -87,9 +87,10 @@ async def count_seeders(links: Sequence[str], counts: dict[str, int], errand: Er
 class Viewer:
     """Reads pieces on demand, and stores none. Viewing a file does not choose it for download."""
 
-    def __init__(self, client: Client, link: str) -> None:
+    def __init__(self, client: Client, link: str, manifest: Manifest | None = None) -> None:
         self._client = client
         self._uri = ShareUri.parse(link)
+        self._known_manifest = manifest
         self._pieces: OnDemand | None = None
         self._errand = client.begin(self._run)
 
@@ -121,7 +122,9 @@ class Viewer:
         return parcel
 
     async def _run(self, errand: Errand) -> None:
-        pieces = self._client.user.on_demand(self._uri, errand.host.now, self._client.news.notify)
+        pieces = self._client.user.on_demand(
+            self._uri, errand.host.now, self._client.news.notify, self._known_manifest
+        )
         with closing(errand.host, pieces) as self._pieces:
             await errand.host.forever()
 

@@ -61,7 +61,7 @@ class Playback:
             for at, piece in enumerate(pieces):
                 coming = [*pieces[at : at + READ_AHEAD]]
                 if kind and start == at == 0:
-                    coming.insert(1, pieces[-1])  # many formats keep an index there, which a player needs
+                    coming.insert(2, pieces[-1])  # many formats keep an index there, which a player needs
                 parcel = await asyncio.wrap_future(
                     self._bridge.submit(self._player.parcel(id, manifest, file, coming))
                 )

@@ -11,7 +11,10 @@ let shown = PAGE;
 let listing = null;
 let choice = null; // while choosing: the size of each ticked file by its index, or null for all of them
 let wish = null; // a transfer's id, and the path of a file to be played as soon as it is listed
+let playing = null; // the file that is in the player
+let ahead = null; // the photo that is likely to be asked for next, as an image that is already loading
 
+export const hasWish = () => wish !== null;
 export const playWhenListed = (id, path) => (wish = { id, path });
 
 async function grantWish() {
@@ -38,6 +41,7 @@ export async function showFiles(current) {
   if (current.id !== transfer.id || current.link !== transfer.link) return;
   listing = fresh;
   draw();
+  drawPaging();
   if (wish?.id === transfer.id) await grantWish();
 }
 
@@ -57,13 +61,15 @@ function draw() {
   say($("file-count"), (filtered ? `${listing.matches} of ` : "") + count(transfer.file_count, "file"));
   reconcile($("files"), listing.files, (file) => file.index, makeRow, (row, file) => {
     const [label, , progress, action, add] = row.children;
-    const usable = !choosing && file.wanted && (file.media !== null || file.verified_bytes === file.size);
+    // A recording or a photo that was not chosen can still be viewed. The daemon then stores none of it.
+    const usable = file.media !== null || (!choosing && file.wanted && file.verified_bytes === file.size);
     Object.assign(label.firstChild, { hidden: !choosing, checked: isTicked(file) });
     progress.value = file.size ? file.verified_bytes / file.size : 1;
     progress.style.visibility = file.wanted ? "" : "hidden";
     action.style.visibility = usable ? "" : "hidden";
     add.hidden = choosing || file.wanted;
-    action.hidden = !add.hidden;
+    action.hidden = !add.hidden && !usable;
+    progress.hidden = !add.hidden && usable; // to make room for both buttons
   });
 }
 
@@ -111,15 +117,56 @@ const choose = (files) =>
     $("name").focus();
   });
 
-function play(file) {
-  closePlayer();
+// The nearest photo in the list after the one that is shown, or before it if `step` is -1.
+function neighbour(step) {
+  if (playing?.media !== "image") return undefined;
+  const photos = listing.files.filter((file) => file.media === "image" && (file.index - playing.index) * step > 0);
+  return photos.at(step > 0 ? 0 : -1);
+}
+
+function drawPaging() {
+  for (const [id, step] of [["previous", -1], ["next", 1]]) {
+    $(id).hidden = playing?.media !== "image";
+    $(id).setAttribute("aria-disabled", !neighbour(step));
+  }
+}
+
+function turn(step) {
+  const file = neighbour(step);
+  if (!file) return;
+  const focused = document.activeElement;
+  play(file, step);
+  if (focused.isConnected) focused.focus();
+  if (step > 0 && !neighbour(step)) $("more").click(); // the list may go on
+}
+
+function load(file) {
   const media =
     file.media === "image"
       ? html("img", { alt: file.path, tabindex: -1 })
       : html(file.media, { controls: "", autoplay: "", "aria-label": file.path });
-  media.onerror = () => say($("player-note"), "This cannot be played here. Once it is saved, try another program.");
   media.src = address(file);
+  return media;
+}
+
+// The browser may not cache content, so the image itself is kept. It begins only once the photo before it has
+// arrived, or the two would compete.
+async function loadAhead(media, step) {
+  await media.decode().catch(() => {});
+  const file = media.isConnected && neighbour(step);
+  if (file) ahead = load(file);
+}
+
+function play(file, step = 1) {
+  const isAhead = ahead?.getAttribute("src") === address(file) && !(ahead.complete && !ahead.naturalWidth);
+  const media = isAhead ? ahead : load(file);
+  if (isAhead) ahead = null;
+  closePlayer();
+  playing = file;
+  media.onerror = () => say($("player-note"), "This cannot be played here. Once it is saved, try another program.");
   $("stage").append(media);
+  if (file.media === "image") loadAhead(media, step);
+  drawPaging();
   $("player").hidden = false;
   say($("playing"), file.path);
   say($("player-note"), "Only verified pieces are played. Jump anywhere, and that part is fetched first.");
@@ -130,6 +177,9 @@ export function closePlayer() {
   const media = $("stage").firstChild;
   media?.removeAttribute("src");
   media?.load?.(); // ends its request, and with that the hurry for its pieces
+  ahead?.removeAttribute("src");
+  ahead = null;
+  playing = null;
   $("stage").replaceChildren();
   $("player").hidden = true;
 }
@@ -138,6 +188,12 @@ export function wireFiles(perform) {
   act = perform;
   $("search").oninput = () => act(async () => (shown = PAGE));
   $("more").onclick = () => act(async () => (shown += PAGE));
+  $("previous").onclick = () => turn(-1);
+  $("next").onclick = () => turn(1);
+  $("player").onkeydown = ({ key }) => {
+    const step = { ArrowLeft: -1, ArrowRight: 1 }[key];
+    if (step) turn(step);
+  };
   $("stop").onclick = () => {
     closePlayer();
     $("search").focus();

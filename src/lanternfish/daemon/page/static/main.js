@@ -3,12 +3,14 @@
 import { call, watchAddress } from "./api.js";
 import { drawCircuits, drawPieces, drawSpeed } from "./charts.js";
 import { $, count, duration, html, reconcile, say, size, speed } from "./dom.js";
-import { closePlayer, playWhenListed, showFiles, wireFiles } from "./files.js";
+import { closePlayer, hasWish, playWhenListed, showFiles, wireFiles } from "./files.js";
 import { browse, showLibrary, subscribe, wireLibrary } from "./library.js";
 import { editCatalogue, editShare, wirePublishing } from "./publish.js";
 import { amount, explanation, isStalled, lastCheck, seeders, sentence, stateOf, timeLeft } from "./words.js";
 
 const REFRESH_MS = 1000;
+const HURRIED_REFRESH_MS = 100; // while somebody waits for a file to be listed, so that it can be played
+const HURRY_MS = 10_000;
 const RECOUNT_TURNS = 5; // how often to ask for seeders to be counted; the daemon knows which counts are old
 const PAGE = 50;
 const KINDS = { publish: "Your catalogue", mirror: "Mirror" };
@@ -169,6 +171,9 @@ async function open(link, file) {
   const { id } = here ? known : await call("get", { link, to, seed: $("seed").checked, ...choice });
   if (file?.media) playWhenListed(id, file.path);
   await select(id);
+  for (const until = performance.now() + HURRY_MS; hasWish() && performance.now() < until; await refresh()) {
+    await new Promise((resolve) => setTimeout(resolve, HURRIED_REFRESH_MS));
+  }
 }
 
 // Asking again for what is saved would have all of it read through before anything could be played.
