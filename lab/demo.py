@@ -36,7 +36,7 @@ WORKLOAD = Workload(
 
 
 def demonstrate() -> bool:
-    with tempfile.TemporaryDirectory(prefix="lanternfish-demo-") as scratch, _network(Path(scratch)) as rack:
+    with tempfile.TemporaryDirectory(prefix="lanternfish-demo-") as scratch, network(Path(scratch)) as rack:
         folder = Path(scratch)
         _say("Downloading as a new user, who knows only the link and the network file.")
         download = subprocess.Popen(_get(rack, folder))
@@ -69,7 +69,7 @@ def play(folder: Path) -> None:
         raise click.ClickException(f"{folder} is not empty: remove it, or name another folder.")
     for number in signal.SIGINT, signal.SIGTERM:  # a shell starts background jobs with SIGINT ignored
         signal.signal(number, signal.default_int_handler)
-    with contextlib.suppress(KeyboardInterrupt), _network(folder.absolute()) as rack:
+    with contextlib.suppress(KeyboardInterrupt), network(folder.absolute()) as rack:
         _say("The network runs until you press Ctrl-C. In another terminal, try:")
         click.echo(f"\n  export LANTERNFISH_NETWORK={shlex.quote(str(folder.absolute() / 'network.toml'))}")
         command = shlex.quote(str(Path(sys.executable).with_name("lanternfish")))
@@ -78,7 +78,7 @@ def play(folder: Path) -> None:
 
 
 @contextlib.contextmanager
-def _network(folder: Path) -> Iterator[Rack]:
+def network(folder: Path) -> Iterator[Rack]:
     _say("Starting 3 directories, 12 relays and a hidden seeder, each a process.")
     _say("Every link has a round trip of 80-300 ms, and loses 1-5% of its packets each way.")
     # All of 127/8 is this machine, so an address of our own keeps us clear of other programs' ports.
