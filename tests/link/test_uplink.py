@@ -32,14 +32,15 @@ def batches(turn_times):
     host = Host(Random(1))
     host.turn = 0.002
     shaper = Links(host, identity=PrivateKey(bytes(32)), ceiling=50 * MBIT).uplink
-    flow_queue = uplink.FlowQueue(shaper, Mock(is_open=True), 1)
+    link = Mock(is_open=True)
+    flow_queue = uplink.FlowQueue(shaper, link, 1)
     flow_queue.source = lambda now: b""
     flow_queue.wake(0)
     sizes = []
     for milliseconds in turn_times:
-        before = shaper.sent_bytes
+        link.reset_mock()
         host.timers.expire(milliseconds / 1000)
-        sizes.append(1000 * (shaper.sent_bytes - before) / shaper.rate)
+        sizes.append(1000 * link.transmit.call_count * shaper.estimator.spacing)
     return sizes
 
 

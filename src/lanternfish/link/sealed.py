@@ -149,6 +149,7 @@ class SealedLink(Link):
             self._on_control(kind, cell[_BODY_AT:], now)
 
     def transmit(self, head: int, body: bytes, now: float) -> None:
+        self._uplink.sent_cells += 1
         if head != _PONG:
             if not self._unanswered:
                 self._unanswered_since = now

@@ -150,7 +150,7 @@ class FlowQueue:
 class Uplink:
     def __init__(self, host: Host, estimator: UplinkEstimator, *, at_relay: bool = False) -> None:
         self.estimator = estimator
-        self.sent_cells = 0
+        self.sent_cells = 0  # Links count a cell as it leaves, which is after any delay of its lane.
         self.queued = 0  # cells
         self.utilisation = 0.0  # the fraction of `rate` that was used lately
         self._host = host
@@ -316,7 +316,6 @@ class Uplink:
         catch_up = host.turn + RELAY_CATCH_UP if self._at_relay and host.turn else estimator.burst_s
         start = now - catch_up - host.lag
         self._free_at = (self._free_at if self._free_at > start else start) + estimator.spacing
-        self.sent_cells += 1
         if not flow_queue._recent:
             self._active.append(flow_queue)
             self._census.set_by(now + CENSUS_INTERVAL)
