@@ -71,7 +71,7 @@ RTT_MEMORY = 8.0
 
 # `delivery` is averaged over about this many cells, which gives it to within one percentage point.
 DELIVERY_CELLS = 1000
-TELLING_CELLS = 200
+MIN_DELIVERY_CELLS = 600  # With fewer, it would mostly show the losses of the connection's first burst.
 
 # One number in about this many is skipped, to catch a receiver that acknowledges what it never got.
 SKIP_ONE_IN = 256
@@ -132,7 +132,7 @@ class Sender:
     @property
     def delivery(self) -> float | None:
         """The chance that a cell arrives, once known."""
-        return self._arrived / self._settled if self._settled >= TELLING_CELLS else None
+        return self._arrived / self._settled if self._settled >= MIN_DELIVERY_CELLS else None
 
     def missed_acks(self, now: float) -> float:
         """How many acknowledgements should have come since the last one that did."""
