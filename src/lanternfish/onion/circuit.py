@@ -25,7 +25,7 @@ BUILD_TIMEOUT = 8.0  # hops give up on each other sooner, so only a faulty guard
 # A ping fails one time in four on the worst links, so this many in a row fail once in 50,000.
 PINGS = 8
 MIN_PING_GAP = 0.4
-CONFIRM_PATIENCE = 1.25  # round trips that we wait for a confirmation before we ping again
+FIRST_PING_RTTS = 1.25  # Most pings are answered, so the first is not repeated for this many round trips.
 
 VOUCHES_FOR = 0.6  # a good delay report from the first hop clears it of suspicion for this long
 
@@ -268,8 +268,8 @@ class Circuit:
         self.send(PING, b"", now)
 
     def _ping_gap(self) -> float:
-        if self._on_confirmed is not None:
-            return max(MIN_PING_GAP, CONFIRM_PATIENCE * self.rtt)
+        if self._on_confirmed is not None or self._pings == 1:
+            return max(MIN_PING_GAP, FIRST_PING_RTTS * self.rtt)
         return max(MIN_PING_GAP, self.rtt / 2, self._quiet_allowed / (2 * PINGS))
 
     def _lose_link(self, now: float) -> None:

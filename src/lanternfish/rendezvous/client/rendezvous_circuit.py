@@ -16,7 +16,7 @@ from lanternfish.rendezvous.messages import COOKIE_SIZE, Command, Request
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
 
-WATCH_INTERVAL = 8.0
+WATCH_INTERVAL = 12.0  # longer than an invitation waits, so that only a spare circuit is pinged
 NO_PATH_PAUSE = 0.5  # so that an owner who tries again at once does not spin
 
 # An answer crosses up to twelve links, and usually takes one to two seconds.

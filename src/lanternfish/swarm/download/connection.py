@@ -44,6 +44,8 @@ HORIZON_RTTS, HORIZON_SLACK = 2.2, 0.3  # see `DownloadConnection.horizon`
 SILENCE_SLACK, MAX_RUN_LOST = 0.6, 12
 # An idle connection carries a keepalive every ten seconds, and loses one in three on a bad path.
 IDLE_SILENCE = 45.0
+# The answers to those keepalives show that the circuit works, so it is pinged only when two are missing.
+CIRCUIT_PING_AFTER = 25.0
 
 # A relay whose line has slowed lets a trickle through, so its connections are never silent. They lose more
 # than any sound path does, and fall to a part of their usual rate.
@@ -238,6 +240,7 @@ class DownloadConnection:
         )
         self.circuit.source = self.receiver.poll
         self.circuit.weight = ACKNOWLEDGEMENT_WEIGHT
+        self.circuit.watch(CIRCUIT_PING_AFTER, now)
         established.attach(self.receiver.receive, lambda now: on_close(self, now))
 
     @property
