@@ -167,11 +167,17 @@ class Download:
         self._piece_writer = PieceWriter(
             self._host, self._disk_queue, self._destination, self.store, self.held, self._wanted, self
         )
+        if self.held or not self._wanted:
+            self._start_seeding(now)
+        self._piece_writer.proceed(now)
+
+    def _start_seeding(self, now: float) -> None:
+        """Announcing any sooner than the first piece would only draw connections that bring nothing."""
+        assert self.store and self._piece_writer
         if self._new_seeding:
             self.seeding = self._new_seeding(self.store, bits.of(self.held), now, self._piece_writer.forget)
             if self.fetch:
                 self.fetch.pool.leave_out(self.seeding.key)
-        self._piece_writer.proceed(now)
 
     def _want(self, pieces: Collection[int], now: float) -> None:
         assert self.manifest
@@ -204,6 +210,8 @@ class Download:
         self._progress(self._size(pieces))
         if self.seeding:
             self.seeding.gain(bits.of(pieces), now)
+        else:
+            self._start_seeding(now)
 
     def on_damaged(self, pieces: list[int], now: float) -> None:
         self.held.difference_update(pieces)
