@@ -21,7 +21,10 @@ FLOWING_CHUNKS = 16
 # Three ring relays can name some 200 peers. One that is silent makes way after it has had two invitations.
 SILENT_FOR = 5.0
 MAX_TRIALS = 80
-TRIALS_PER_SECOND = 16  # three circuits each, which the guards allow
+# Most stalls end by themselves, when a broken connection has been replaced. So the search starts with one
+# trial a second, and doubles that at an interval. Each trial takes three circuits.
+TRIALS_DOUBLE_AFTER = 1.0
+MAX_DOUBLINGS = 4
 TRIAL_TIME = 4.0  # for a connection that opens but brings nothing
 FIRST_REST, MAX_REST = 3.0, 60.0
 
@@ -66,8 +69,9 @@ class StallRecovery:
             self._delivered = {connection: connection.delivered for connection in connections}
         if len(peers) < 2:
             self._alone_at = now
-        if now > max(self._flowed_at, self._alone_at) + STALLED_AFTER:
-            self._search(peers, connections, now)
+        stalled_for = now - max(self._flowed_at, self._alone_at) - STALLED_AFTER
+        if stalled_for > 0:
+            self._search(peers, connections, 2 ** min(stalled_for / TRIALS_DOUBLE_AFTER, MAX_DOUBLINGS), now)
         elif self.searching:
             self._call_off(now)
         self.alarmed = now >= self._flowed_at + ALARM_AFTER and self._tried_in_vain(peers, connections, now)
@@ -91,14 +95,20 @@ class StallRecovery:
         in_vain = sum(now > then + TRIAL_TIME for then in self._tried_at.values())
         return in_vain >= min(ENOUGH_TRIED, len(peers) // 2)
 
-    def _search(self, peers: list[PeerState], connections: list[DownloadConnection], now: float) -> None:
+    def _search(
+        self,
+        peers: list[PeerState],
+        connections: list[DownloadConnection],
+        trials_per_second: float,
+        now: float,
+    ) -> None:
         self._invited = [rendezvous for rendezvous in self._invited if rendezvous.is_pending]
         waiting = [peer for peer in peers if not (peer.connections or peer.invitations) and now >= _due(peer)]
         # On crowded relays every peer trickles, and asking the same ones again would only add to the crowd.
         if any(each.delivered and each.state is State.ACTIVE for each in connections):
             waiting = [peer for peer in waiting if peer.tried_at == -math.inf and peer.last_rate is None]
-        waiting.sort(key=lambda peer: peer.tried_at)  # those never tried in the order of finding
-        allowed = int(min(now - self._sent_at, 1) * TRIALS_PER_SECOND)
+        waiting.sort(key=lambda peer: (peer.tried_at, not peer.descriptor.complete))
+        allowed = int(min(now - self._sent_at, 1) * trials_per_second)
         for peer in waiting[:allowed]:
             if self._circuits.wait(now) or self._circuits.budget.strained(now):
                 break
