@@ -39,8 +39,9 @@ def connect(monkeypatch, peer):
             downlink=None,
             slow_start=new,
         )
-        connection.rate = connection.rate_when_heard = connection.usual_rate = rate
+        connection.rate = connection.rate_when_heard = rate
         if not new:
+            connection.usual_rate = rate
             connection.measured_for, connection.delivered = 10, 100
         connection.peer.connections.append(connection)
         return connection

@@ -67,6 +67,20 @@ def test_a_connection_that_crawls_is_suspect_until_it_recovers(rig, connect):
     assert crawler.state is State.ACTIVE
 
 
+def test_an_idle_connection_is_not_suspect_for_missing_one_keepalive(rig, connect):
+    idle = rig.add(connect(50), has_work=False)
+    idle.receiver.heard_at = 0
+    rig.review(5, 20)
+    assert idle.state is State.IDLE
+
+
+def test_a_new_connection_is_not_suspect_for_falling_short_of_our_guess(rig, connect):
+    newcomer = rig.add(connect(50, new=True))
+    newcomer.rate, newcomer.receiver.loss = 10, 0.6
+    rig.review(0)
+    assert newcomer.state is State.ACTIVE
+
+
 def test_a_suspect_connection_is_closed_once_it_has_been_replaced(rig, connect):
     crawler = rig.add(connect(2))
     for _ in range(rig.pool.multipath.size):

@@ -218,7 +218,7 @@ class DownloadConnection:
         self.delivered = 0
         hope = min(hello.fair_rate / 2, HOPEFUL_RATE)
         self.rate: float = max(MIN_RATE, hope)  # chunks a second, while it has work
-        self.usual_rate: float = self.rate  # the same, but slow to fall
+        self.usual_rate = 0.0  # the same, but slow to fall, and only once it has been measured
         self.measured_for: float = 0
         self.state = State.ACTIVE
         self.had_work_at = now  # when its peer last had a piece that we need
@@ -281,7 +281,7 @@ class DownloadConnection:
             return Signal.DEAD
         choked = self.receiver.loss > CHOKED_LOSS and self.rate < CHOKED_RATE * self.usual_rate
         crawling = self.is_measured and self.rate < min_rate
-        if silence > SUSPECT_SILENCE or (self.outstanding and (choked or crawling)):
+        if self.outstanding and (silence > SUSPECT_SILENCE or choked or crawling):
             return Signal.DEGRADED
         drained = not self.takes_requests and not self.outstanding
         return Signal.NO_WORK if drained or now > self.had_work_at + IDLE_AFTER else Signal.HEALTHY
@@ -329,7 +329,8 @@ class DownloadConnection:
         memory = min(max(RATE_WINDOW, RATE_CHUNKS / self.rate), HOPE_WEIGHT + self.measured_for / 2)
         weight = 1 - math.exp(-elapsed / memory)
         self.rate = max(MIN_RATE, self.rate + weight * (arrived / elapsed - self.rate))
-        self.usual_rate = max(self.rate, self.usual_rate * math.exp(-elapsed / USUAL_RATE_LIFE))
+        if self.is_measured:
+            self.usual_rate = max(self.rate, self.usual_rate * math.exp(-elapsed / USUAL_RATE_LIFE))
         if arrived:
             self.rate_when_heard = self.rate
 
