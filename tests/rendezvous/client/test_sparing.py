@@ -15,7 +15,6 @@ from lanternfish.onion import Circuits
 from lanternfish.onion.retry_budget import RetryBudget
 from lanternfish.rendezvous.client import CircuitPool
 from lanternfish.rendezvous.client.introducer import Introducer
-from lanternfish.rendezvous.client.rendezvous_circuit import INTRODUCTION_TIMEOUT
 
 CLEAN = Weather(rtt=0.1)
 FILM = Original.make("film", [5_000_000])
@@ -44,15 +43,15 @@ def test_lookups_leave_once_they_have_found_a_seeder(why, monkeypatch):
     )
 
 
-def test_an_invitation_that_our_own_budget_holds_up_does_not_count_against_the_seeder(monkeypatch):
+def test_an_undelivered_invitation_is_withdrawn_while_relays_refuse_and_its_seeder_is_not_blamed(monkeypatch):
     world = seeded()
     monkeypatch.setattr(Introducer, "send", lambda *_: None)
     pool = world.downloader(FILM).download.fetch.pool
-    world.sim.run_until(lambda: pool._invited)
+    world.sim.run_until(lambda: len(pool._invited) > 2)
+    (seeder,) = set(pool._invited.values())
     strain(monkeypatch)
-    first = next(iter(pool._invited))
-    world.sim.run(1.5 * INTRODUCTION_TIMEOUT)
-    assert first.is_pending
+    world.sim.run(1)
+    assert (len(pool._invited), seeder.invitations, seeder.failures) == (1, 1, 0)
 
 
 def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):

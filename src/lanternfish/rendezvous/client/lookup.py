@@ -282,8 +282,8 @@ class _Reader:
         if wait := circuits.wait(now):
             self._timer.set(now + wait + RETRY_PAUSE)
             return
-        if circuits.budget.strained(now) and not self._roams:
-            self._timer.set(now + HOT_PAUSE)  # one reader is enough while relays are refusing us
+        if lookup._is_sparing(now) and not self._roams:
+            self._timer.set(now + HOT_PAUSE)  # one reader is enough on crowded relays
             return
         self._topic, self._visiting = lookup._topic(now), now < self._hot_until
         for relay in lookup._candidates(self._topic, self._visiting, now):

@@ -23,9 +23,6 @@ NO_PATH_PAUSE = 0.5  # so that an owner who tries again at once does not spin
 RETRY_AFTER = 3.0
 INTRODUCTION_TIMEOUT = 10.0
 
-# While relays refuse to carry the introduction, the seeder is not to blame, so we wait up to this long.
-MAX_HOLD_UP = 90.0
-
 
 @dataclass(frozen=True, slots=True, repr=False)
 class _Invited:
@@ -86,6 +83,11 @@ class RendezvousCircuit:
     def is_pending(self) -> bool:
         """Whether a peer has been invited, and may still come."""
         return self._invited is not None and self._deadline.armed
+
+    @property
+    def is_delivered(self) -> bool:
+        """Whether the invitation has reached one of the peer's introduction points."""
+        return self._invited is not None and self._invited.introducer.reached_a_point
 
     def suits(self, descriptor: SeederDescriptor) -> bool:
         """Whether that peer may be invited here.
@@ -165,9 +167,6 @@ class RendezvousCircuit:
 
     def _send_again(self, now: float) -> None:
         assert self._invited is not None
-        held_up = self._circuits.budget.strained(now) and not self._invited.introducer.reached_a_point
-        if held_up and now < self.invited_at + MAX_HOLD_UP:
-            self._deadline.set(now + INTRODUCTION_TIMEOUT)
         if self._deadline.due > now + 2 * RETRY_AFTER:
             self._retry.set(now + RETRY_AFTER)
         if not self._circuits.wait(now):

@@ -138,6 +138,9 @@ class PeerState:
             self.failures = min(self.failures + 1, MAX_FAILURES)
             self.rest_until = now + self._rest
 
+    def withdrew_invitation(self) -> None:
+        self.invitations -= 1
+
     def answered(self, now: float) -> None:
         self.invitations -= 1
         self.failures, self.rest_until = 0, now

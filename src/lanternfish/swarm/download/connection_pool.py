@@ -148,6 +148,8 @@ class ConnectionPool:
         self._trace.review(self.multipath, self.connections, chunks_left, strained, now)
         for connection in self._surplus(now):
             self._signal(connection, Signal.SURPLUS, now)
+        if strained:
+            self._withdraw_surplus_invitations(now)
         late = self._late_invitations(now)
         for peer in self._peer_list.peers.values():
             peer.count_late(late.count(peer))
@@ -251,6 +253,14 @@ class ConnectionPool:
         self.connections.remove(connection)
         connection.peer.disconnected(connection, now)
         self._owner.on_lost(connection, now)
+
+    def _withdraw_surplus_invitations(self, now: float) -> None:
+        """While relays refuse circuits, invitations that compete for them keep each other from succeeding."""
+        for rendezvous, peer in reversed(list(self._invited.items())):
+            if self._vacancies(now) < 0 and not rendezvous.is_delivered:
+                rendezvous.close(now)
+                del self._invited[rendezvous]
+                peer.withdrew_invitation()
 
     def _late_invitations(self, now: float) -> list[PeerState]:
         """The peer of each invitation that is too late to count on. Such an invitation may still succeed."""
