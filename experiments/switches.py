@@ -21,7 +21,7 @@ SCHEDULER, ENDGAME = "swarm.download.scheduler", "swarm.download.endgame"
 CONNECTION, PICKER = "swarm.download.connection", "swarm.download.picker"
 SEEDING, UPLOAD = "swarm.upload.seeding", "swarm.upload.connection"
 SPARES, LOOKUP = "rendezvous.client.circuit_pool", "rendezvous.client.lookup"
-RENDEZVOUS, PATHS = "rendezvous.client.rendezvous_circuit", "directory.client.path_selection"
+PATHS = "directory.client.path_selection"
 
 
 def constant(module: str, name: str, value: object) -> Switch:
@@ -62,7 +62,6 @@ RULES: dict[str, Switch] = {
     "merits": constant(SEEDING, "CHOOSINESS", 0),
     "missed-acks": constant(SEEDING, "MISSED_ACK", 1),
     "strained-lookups": edit(LOOKUP, "Lookup._is_sparing", "self._circuits.budget.strained(now)", "False"),
-    "held-up": constant(RENDEZVOUS, "MAX_HOLD_UP", 0),
     "sparing-creates": edit("onion.circuits", "Circuits.build", "sparingly=sparingly", "sparingly=False"),
     "spread-middles": edit(PATHS, "PathSelector._draw", "min(1, part) ** 2", "1"),
 }

@@ -1,6 +1,6 @@
 """Plays a workload in the simulator with other values in the `Tuning` of every download's controller.
 
-    python -m experiments.tuning duel-busy --seed 1 age_exponent=0 public_preference=1
+    python -m experiments.tuning duel-busy --seed 1 priority_exponent=0 public_preference=1
     python -m experiments.tuning random-7 --seed 7
 
 journal/ordering.md has the results.

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from lanternfish.swarm.download import peer_ranking
-from lanternfish.swarm.download.multipath import Multipath
+from lanternfish.swarm.download.multipath import Multipath, target_size
 from lanternfish.swarm.download.tuning import DEFAULT_TUNING
 
 FAR = 1_000_000  # chunks
@@ -16,7 +16,7 @@ INITIAL_SIZE = DEFAULT_TUNING.initial_size
 @pytest.fixture
 def rank():
     random = Random(1)
-    return lambda multipath, peers, now: peer_ranking.rank(peers, multipath, random, now)
+    return lambda multipath, peers, now: peer_ranking.rank(peers, False, multipath, random, now)
 
 
 def steer(working, chunks_left=FAR, *, strained=False) -> Multipath:
@@ -37,13 +37,36 @@ def test_a_nearly_finished_download_keeps_more_connections(connect):
     assert steer(working, 12_000).size >= 2 * steer(working, 200_000).size
 
 
+def test_an_old_download_ranks_with_a_shorter_and_younger_one():
+    short, long, long_and_old = (
+        target_size(DEFAULT_TUNING, 100, chunks_left, age)
+        for chunks_left, age in ((20_000, 60), (200_000, 60), (200_000, 600))
+    )
+    assert long < long_and_old == pytest.approx(short)
+
+
+def test_a_download_that_is_refused_from_the_start_expects_little_of_a_connection():
+    assert steer([], strained=True).typical_rate == DEFAULT_TUNING.min_connection_rate
+
+
+def test_peers_that_had_nothing_make_other_unfinished_peers_less_promising(rank, connect, peer):
+    seeder, unfinished = peer(), peer(complete=False)
+    multipath = steer([connect(50, seeder) for _ in range(6)])
+    others = [peer(complete=False) for _ in range(3)]
+    assert rank(multipath, [seeder, unfinished], 10)[0] is unfinished
+    for other in others:
+        other.had_nothing(10)
+    assert rank(multipath, [seeder, unfinished, *others], 11)[0] is seeder
+    assert rank(multipath, [seeder, unfinished, *others], 100)[0] is not seeder
+
+
 def test_no_connection_is_added_for_the_last_seconds(connect):
     working = [connect(200) for _ in range(6)]
     assert steer(working, 5000).size == INITIAL_SIZE < steer(working, 15_000).size
 
 
 def test_no_connection_is_added_for_the_last_few_chunks(connect):
-    working = [connect(40) for _ in range(6)]
+    working = [connect(50) for _ in range(6)]
     assert steer(working, 2500).size == INITIAL_SIZE < steer(working, 10_000).size
 
 

@@ -86,6 +86,7 @@ class PeerState:
     failures: int = 0  # since it last answered
     rest_until: float = 0
     tried_at: float = -math.inf
+    idle_at: float = -math.inf  # when it last turned out to have nothing that we need
     last_rate: float | None = None  # of the last connection to it that closed; zero if that brought nothing
     has_served: bool = False
     banned: bool = False
@@ -176,6 +177,9 @@ class PeerState:
 
     def surveyed(self, has_rarities: bool) -> None:
         self.irreplaceable = has_rarities
+
+    def had_nothing(self, now: float) -> None:
+        self.idle_at = now
 
     def made_way(self, now: float) -> None:
         """It had nothing for us, and its place went to another peer."""

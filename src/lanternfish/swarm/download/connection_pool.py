@@ -245,6 +245,8 @@ class ConnectionPool:
         if signal is Signal.DEGRADED:
             self._penalise_path(connection, now)
             _pass_on_rate(connection, now)
+        if connection.state is State.IDLE:
+            connection.peer.had_nothing(now)
         if connection.state is State.CLOSED:
             self._remove(connection, now)
 
@@ -309,7 +311,7 @@ class ConnectionPool:
 
     def _candidates(self, now: float) -> list[PeerState]:
         stranded = not self.connections and not self._circuits.budget.strained(now)
-        return rank(self._peer_list.available(stranded, now), self.multipath, self._host.random, now)
+        return rank(self._peer_list.peers.values(), stranded, self.multipath, self._host.random, now)
 
     def _invite(self, now: float) -> None:
         if self._directory_client.current is None:

@@ -4,8 +4,9 @@ Relays are fair to circuits, so on full relays a download's share of the network
 Two rules use that:
 
 1. **Size.** The number of connections rises with the download's rate, so everybody opens fewer on a busy
-   network. It also rises as the remaining work shrinks and as the download ages. Short and old downloads
-   therefore go first, although nobody is told any download's size or age.
+   network. It also rises with the download's priority, which is its age divided by its remaining work, as in
+   "highest response ratio next" scheduling. Short and old downloads therefore go first, although nobody is
+   told any download's size or age.
 2. **Resampling.** Every few seconds the connection that is worth least is replaced over a new random path
    (Key, Massoulié and Towsley, "Path selection and multipath congestion control", 2007). Circuits thus stay
    where relays have room, and drift away from where they have none.
@@ -27,7 +28,7 @@ from lanternfish.swarm.download.tuning import Tuning
 TYPICAL_RATE = 200.0  # chunks a second
 TYPICAL_REMAINING = 20_000  # chunks
 TYPICAL_AGE = 60.0
-MIN_AGE, MAX_AGE = 20.0, 600.0
+MIN_AGE = 20.0
 
 HYSTERESIS = 0.75  # connections
 INITIAL_RATE_ESTIMATE = 1200.0  # chunks a second, over all of a download's first connections
@@ -35,11 +36,10 @@ INITIAL_RATE_ESTIMATE = 1200.0  # chunks a second, over all of a download's firs
 
 def target_size(tuning: Tuning, rate: float, chunks_left: int, age: float) -> float:
     """The number of connections for a download of this total rate, remaining work and age."""
-    shortness = TYPICAL_REMAINING / max(tuning.min_remaining, chunks_left)
-    seniority = min(max(age, MIN_AGE), MAX_AGE) / TYPICAL_AGE
-    priority = math.pow(shortness, tuning.remaining_exponent) * math.pow(seniority, tuning.age_exponent)
-    size = tuning.typical_size * priority * math.pow(rate / TYPICAL_RATE, tuning.rate_exponent)
-    size = max(size, tuning.min_size, rate / tuning.max_connection_rate)
+    priority = max(age, MIN_AGE) / max(chunks_left, tuning.min_remaining) * TYPICAL_REMAINING / TYPICAL_AGE
+    size = tuning.typical_size * math.pow(priority, tuning.priority_exponent)
+    size *= math.pow(rate / TYPICAL_RATE, tuning.rate_exponent)
+    size = max(size, rate / tuning.max_connection_rate)
     return min(size, rate / tuning.min_connection_rate)
 
 
@@ -72,6 +72,8 @@ class Multipath:
             self.size = max(1, min(self.size, len(active)))
             self._smoothed_size = min(self._smoothed_size, self.size)
             self._resampled_at = now
+            if not self.has_measured:  # or each new connection would begin by overrunning its path
+                self.typical_rate = tuning.min_connection_rate
         rates = [connection.rate_when_heard for connection in active if connection.is_measured]
         if not rates:
             return

@@ -11,18 +11,14 @@ from dataclasses import dataclass
 class Tuning:
     # How many connections a download keeps: see `multipath.target_size`.
     initial_size: int = 6
-    max_size: int = 32
-    min_size: float = 1
-    typical_size: float = 6.32  # at the typical rate, remaining work and age that `multipath` defines
-    rate_exponent: float = 0.5
-    remaining_exponent: float = 0.3
-    age_exponent: float = 0
-    min_remaining: int = 10_000  # chunks. Less remaining work than this raises the priority no further.
-    min_connection_rate: float = (
-        0.01  # On thinner connections, acknowledgements and keepalives cost too much.
-    )
-    max_connection_rate: float = 250  # Thicker connections show that relays have room for more.
-    size_smoothing: float = 2
+    max_size: int = 24
+    typical_size: float = 7  # at the typical rate, remaining work and age that `multipath` defines
+    rate_exponent: float = 0.75
+    priority_exponent: float = 0.55
+    min_remaining: int = 5000  # chunks. Less remaining work than this raises the priority no further.
+    min_connection_rate: float = 4  # On thinner connections, acknowledgements and keepalives cost too much.
+    max_connection_rate: float = 160  # Thicker connections show that relays have room for more.
+    size_smoothing: float = 3
     typical_rate_memory: float = 6  # A past rate fades by a factor of e in this time.
 
     # Another connection does not repay its set-up with less time left, or fewer chunks for each connection.
@@ -30,9 +26,9 @@ class Tuning:
     min_chunks_per_connection: int = 400
 
     # Resampling replaces the worst connection after this time, and after this many chunks. A new connection
-    # costs the relays as much as about 25 chunks.
-    resample_interval: float = 8
-    resample_chunks: int = 1200
+    # costs the relays as much as about 60 chunks.
+    resample_interval: float = 10
+    resample_chunks: int = 1800
     max_resample_interval: float = 120
     trial_time: float = 2.5  # A connection is measured for this long before it is judged.
 
@@ -49,6 +45,7 @@ class Tuning:
     # Anybody can claim to be public and never full, so a hidden seeder gets an even chance this often.
     hidden_trial_interval: float = 60
     complete_preference: float = 1.5  # for a peer that announces every piece
+    idle_peer_memory: float = 60  # For this long, a peer that had nothing for us counts against its like.
     ranking_noise: float = 0.3  # so that downloaders who know the same peers do not all choose the same one
 
     # Relays have room when a typical connection is faster than this. They are crowded when a whole download
