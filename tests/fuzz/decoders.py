@@ -6,6 +6,7 @@ from functools import partial
 from random import Random
 
 from lab.rigs.directory import NETWORK, consensus_of, made_up, network_of, records_of
+from lanternfish.archive import invitation
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.pointer import CatalogueUri, Pointer
 from lanternfish.archive.search import Index
@@ -118,6 +119,12 @@ def _spans(data: bytes) -> None:
     assert written == data
 
 
+def _invitation(data: bytes) -> None:
+    with suppress(ValueError):
+        link = str(found := invitation.Invitation.decode(data))
+        assert invitation.Invitation.parse(link) == found
+
+
 def _catalogue(data: bytes) -> None:
     catalogue = Catalogue.decode(data)
     Index([catalogue]).search("é")
@@ -161,6 +168,7 @@ swarm_formats = _formats(
 archive_formats = _formats(
     (_catalogue, Catalogue("title", "us", (Item("name", str(URI), 1, 2, "text"),)).encode()),
     (partial(Pointer.decode, PUBLISHER), Pointer.sign(b"p" * 32, 1, URI).encode()),
+    (_invitation, invitation.Invitation.create("us", NETWORK, {PUBLISHER: "title"})._encoded),
 )
 
 

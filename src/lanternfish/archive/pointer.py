@@ -35,6 +35,12 @@ def time_of(version: int) -> int:
     return version % (1 << TIME_BITS)
 
 
+def fingerprint_of(content: bytes) -> str:
+    """Short enough to read out on the telephone, and too long to forge."""
+    letters = base64.b32encode(hashlib.sha256(content).digest()[:15]).decode().lower()
+    return "-".join(letters[at : at + 4] for at in range(0, len(letters), 4))
+
+
 def deed_statement(generation: int, working_key: bytes) -> bytes:
     return b"lanternfish deed" + generation.to_bytes(VERSION_SIZE) + working_key
 
@@ -56,9 +62,7 @@ class CatalogueUri:
 
     @property
     def fingerprint(self) -> str:
-        """Short enough to read out on the telephone, and too long to forge."""
-        letters = base64.b32encode(hashlib.sha256(_CONTEXT + self.key).digest()[:15]).decode().lower()
-        return "-".join(letters[at : at + 4] for at in range(0, len(letters), 4))
+        return fingerprint_of(_CONTEXT + self.key)
 
     @property
     def topic(self) -> ShareUri:
