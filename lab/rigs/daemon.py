@@ -11,6 +11,7 @@ from lanternfish.daemon.api import Api
 from lanternfish.library import database
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
+from lanternfish.runtime.network_file import known_network
 
 _RUNNING: dict[Path, "SimulatedDaemon"] = {}  # by folder
 _lock, _open_database = system.lock, system.open_database
@@ -19,7 +20,8 @@ _lock, _open_database = system.lock, system.open_database
 class SimulatedDaemon:
     """Keep its files below `folder`, so that killing it frees their locks as the end of a process would."""
 
-    def __init__(self, world, folder: Path, *, stand_by: float = 60) -> None:
+    def __init__(self, world, folder: Path, *, stand_by: float = 60, joined: bool = True) -> None:
+        """Unless it is `joined`, it has the network that its home remembers, if any."""
         self.sim = world.sim
         self.folder = folder
         self.home = folder / "home"
@@ -28,7 +30,7 @@ class SimulatedDaemon:
         self.machine = self.sim.machine(
             f"{folder.name} {len(self.sim.machines)}", up=20 * MBIT, down=50 * MBIT
         )
-        self._network = world.network
+        self._network = world.network if joined else None
         self._stand_by = stand_by
         self._closers = []
         system.lock, system.open_database = _tracked_lock, _tracked_database
@@ -38,7 +40,8 @@ class SimulatedDaemon:
 
     def start(self) -> None:
         def make(host, now):
-            self.client = Client(host, self._network, library, Limits(), now, stand_by=self._stand_by)
+            network = self._network or known_network(library.home)
+            self.client = Client(host, network, library, Limits(), now, stand_by=self._stand_by)
             self.client.listeners.append(lambda event, tasks: self.events.append(to_json(event)))
             self.api = Api(self.client, self.folder, now)
             return self.client

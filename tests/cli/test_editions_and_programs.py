@@ -64,6 +64,8 @@ def test_the_example_runs_as_written(reader):
     )
     assert len(example.splitlines()) <= 10
     put(reader.folder / "harbour", OLD)
+    reader.ask("network", "invite", "--name", "Driftwood", "--file", "driftwood.lanternfish")
+    del reader.environment["LANTERNFISH_NETWORK"]
     lines = subprocess.check_output(
         [sys.executable, "-c", example], cwd=reader.folder, env=reader.environment, text=True
     ).splitlines()

@@ -29,7 +29,7 @@ def test_it_starts_one_daemon_however_often_it_is_clicked_and_stop_ends_it(reade
 
 
 def test_what_keeps_the_daemon_from_starting_is_told(reader, newcomer):
-    assert "No network" in newcomer.refusal("open", "--no-browser")
+    assert "missing.toml" in newcomer.refusal("open", "--no-browser", "--network", "missing.toml")
     assert "LANTERNFISH_UPLOAD_LIMIT" in reader.refusal("open", "--no-browser", LANTERNFISH_UPLOAD_LIMIT="x")
 
 

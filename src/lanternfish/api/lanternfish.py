@@ -13,6 +13,7 @@ from lanternfish.api.runner import Runner
 from lanternfish.client.client import Limits
 from lanternfish.client.events import Event, Progress, Saved, Sharing, Waiting
 from lanternfish.client.task import TransferTask
+from lanternfish.library.joining import join, open_invitation
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Get, Remove, Share, visibility_of
 from lanternfish.library.validation import share_link
@@ -33,17 +34,22 @@ class Lanternfish:
         home: StrPath | None = None,
         network: StrPath | None = None,
         *,
+        invitation: StrPath | None = None,
         limits: Limits | None = None,
         patience: float | None = None,
     ) -> None:
         """The home and the network file are by default those that the commands would use.
 
+        `invitation` is a link or a file. It is accepted, unless the home is on another network already.
         A call raises TimeoutError once it has got no further for `patience` seconds. By default it waits.
         """
         home = home or os.environ.get("LANTERNFISH_HOME")
         network = network or os.environ.get("LANTERNFISH_NETWORK")
         library = Library(Home(Path(home) if home else None))
-        joined = read_network(library.home, Path(network) if network else None)
+        named = read_network(library.home, Path(network)) if network else None
+        if invitation:
+            join(library, open_invitation(invitation), named)
+        joined = named or read_network(library.home, None)
         library.home.stamp()
         with contextlib.ExitStack() as undo:
             udp = undo.enter_context(contextlib.closing(Udp(None, None)))

@@ -17,19 +17,25 @@ class Runner:
         self,
         driver: Driver,
         library: Library,
-        network: Network,
+        network: Network | None,
         limits: Limits,
         *,
         metered: bool,
         stand_by: float = 0,
     ) -> None:
         """Traffic is counted if there is a monthly limit, or if `metered` says so."""
+        if library.database.path.exists():  # the limits in the home's settings hold for every command
+            with contextlib.suppress(OSError):
+                library.database.read()
         now = driver.now()
         self.client = Client(driver.host, network, library, limits, now, stand_by=stand_by)
         self.meter: TrafficMeter | None = None
         driver.listeners.append(self.client.hear)
-        if metered or limits.monthly:
-            self.meter = TrafficMeter(driver, library.home, "user", limits.monthly, self._follow_meter)
+        if metered or self.client.limits.monthly:
+            self.meter = TrafficMeter(
+                driver, library.home, "user", self.client.limits.monthly, self._follow_meter
+            )
+            driver.host.spawn(self._follow_settings(self.meter))
             if self.meter.spent:
                 self._follow_meter(now)
 
@@ -40,6 +46,11 @@ class Runner:
         with contextlib.suppress(OSError):  # the downloads will find their figures again
             self.client.library.save_resume_data()
         self.client.library.roles.release_all()
+
+    async def _follow_settings(self, meter: TrafficMeter) -> None:
+        while True:
+            await self.client.news.until(lambda: meter.limit != self.client.limits.monthly)
+            meter.limit = self.client.limits.monthly
 
     def _follow_meter(self, now: float) -> None:
         assert self.meter

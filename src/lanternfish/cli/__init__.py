@@ -19,6 +19,7 @@ from lanternfish.cli import (
     desktop,
     doctor,
     federation,
+    invitation,
     monitor,
     preservation,
     relay,
@@ -35,7 +36,7 @@ INTERRUPTED = 130
 
 # The modules of commands, under the heading that --help shows them.
 SECTIONS = {
-    "Reading and sharing": (desktop, transfers, daemon),
+    "Reading and sharing": (desktop, invitation, transfers, daemon),
     "Keeping an archive": (preservation, catalogue),
     "Running the network": (relay, monitor, federation),
     "For everyone": (status, doctor, completion),

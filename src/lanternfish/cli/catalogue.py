@@ -22,6 +22,8 @@ if TYPE_CHECKING:
     from lanternfish.library.subscriptions import Subscription, Subscriptions
     from lanternfish.store import Rules
 
+NONE_FOLLOWED = "You follow no catalogue yet. Begin with `lanternfish catalogue subscribe LINK`."
+
 
 def _parse_link(text: str) -> "CatalogueUri":
     from lanternfish.archive.pointer import CatalogueUri
@@ -113,7 +115,7 @@ def rekey(common: Common, lasting: Path) -> None:
 @limits
 def subscribe(common: Common, link: "CatalogueUri", limits: "Limits") -> None:
     """Fetch a catalogue's newest edition, and remember the catalogue. Give - to read LINK from stdin."""
-    _refresh(common, [link], None, limits)
+    refresh(common, [link], None, limits)
 
 
 @catalogue.command()
@@ -122,7 +124,12 @@ def subscribe(common: Common, link: "CatalogueUri", limits: "Limits") -> None:
 @limits
 def update(common: Common, patience: float, limits: "Limits") -> None:
     """Fetch the newest edition of each catalogue that you follow."""
-    _refresh(common, [subscription.uri for subscription in _chosen(common, None)], patience, limits)
+    from lanternfish.archive.pointer import CatalogueUri
+    from lanternfish.library.database import Database
+
+    if not (links := Database(common.home).read().catalogues):
+        raise Refused(NONE_FOLLOWED)
+    refresh(common, [*map(CatalogueUri.parse, links)], patience, limits)
 
 
 @catalogue.command("list")
@@ -209,7 +216,7 @@ def mirror(
     perform(common, "mirror", [wanted], limits, emit_event if common.json else narrate)
 
 
-def _refresh(common: Common, links: list["CatalogueUri"], patience: float | None, limits: "Limits") -> None:
+def refresh(common: Common, links: list["CatalogueUri"], patience: float | None, limits: "Limits") -> None:
     from lanternfish.library.requests import UpdateCatalogues
 
     narrate = emit_event if common.json else Narrator()
@@ -244,7 +251,7 @@ def _subscriptions(common: Common) -> "Subscriptions":
 
 def _chosen(common: Common, which: str | None) -> list["Subscription"]:
     if not (known := _subscriptions(common).all()):
-        raise Refused("You follow no catalogue yet. Begin with `lanternfish catalogue subscribe LINK`.")
+        raise Refused(NONE_FOLLOWED)
     if which is None:
         return known
     # A publisher chooses its title, and could put another's link in it.

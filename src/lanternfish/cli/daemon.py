@@ -51,15 +51,14 @@ def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, l
 
     with Process(common, "daemon") as process:
         process.enter_context(common.home.exclusive("daemon"))
-        driver, network = process.driver, process.network
+        driver, network = process.driver, common.known_network
         library = Library(common.home, for_daemon=True)
         runner = Runner(driver, library, network, limits, metered=True, stand_by=STAND_BY)
         process.callback(runner.close)
         client = runner.client
         folder = (downloads or platformdirs.user_downloads_path()).expanduser().absolute()
-        server = Server(
-            Api(client, folder, driver.now(), runner.meter), driver, common.home, network, page_port
-        )
+        api = Api(client, folder, driver.now(), runner.meter, folder_is_fixed=downloads is not None)
+        server = Server(api, driver, common.home, client, page_port)
         process.enter_context(server.keeping_bookmark())
         process.host.report("ready", **({"page": server.page_url()} if page else {}))
         process.show = ignore

@@ -9,8 +9,9 @@ import time
 import click
 
 from lanternfish import system
-from lanternfish.cli.options import LINK, Common, common
+from lanternfish.cli.options import LINK, Common, Parsed, common, link_text
 from lanternfish.cli.output import emit, remark, result
+from lanternfish.cli.work import agree_on_network
 from lanternfish.daemon.remote import ABSENT, Remote
 from lanternfish.runtime import Home, Refused, ask
 from lanternfish.runtime.control_socket import daemon_socket
@@ -20,8 +21,22 @@ PATIENCE = 120  # for the daemon to start or stop; a virus scanner may first rea
 POLL_INTERVAL = 0.1
 
 
+def _parse_target(argument: str) -> object:
+    """A collection's link, an invitation's link, or the path of an invitation file."""
+    from lanternfish.archive.invitation import PREFIX
+    from lanternfish.library.joining import open_invitation
+
+    text = link_text(argument)
+    if not (text.lower().startswith(PREFIX) or os.path.isfile(text)):
+        return LINK.convert(text, None, None)
+    try:
+        return open_invitation(text)
+    except Refused as refusal:
+        raise ValueError(str(refusal)) from None
+
+
 @click.command("open")
-@click.argument("link", type=LINK, required=False)
+@click.argument("link", metavar="[LINK_OR_INVITATION]", type=Parsed("link", _parse_target), required=False)
 @click.option("--browser/--no-browser", default=True, help="Without, only print the page's address.")
 @click.option("--handle-links/--no-handle-links", default=None, help="From now on, open clicked links.")
 @click.option("--at-login/--no-at-login", default=None, help="From now on, start the daemon at login.")
@@ -31,25 +46,29 @@ def open_(
 ) -> None:
     """Open the web page, starting the daemon if need be.
 
-    Given a link, the page asks before anything is fetched.
+    Given a link or an invitation, the page asks before anything is fetched or joined.
     """
+    from lanternfish.library.library import Library
+    from lanternfish.library.requests import Configure
+    from lanternfish.library.settings import command_for, configure
     from lanternfish.system import desktop
 
-    # A stranger writes the link, so it comes after `--`, where nothing can be taken for an option.
-    again = _command("open", common.home)
+    remote = Remote(common.home)
+    network = remote.network()
     if handle_links is not None:
-        desktop.handle_links([*again, "--"] if handle_links else None)
+        # A stranger writes the link, so it comes after `--`, where nothing can be taken for an option.
+        desktop.handle_links([*command_for("open", common.home), "--"] if handle_links else None)
         remark(f"A click on a link {'now opens' if handle_links else 'no longer opens'} Lanternfish.")
     if at_login is not None:
-        desktop.start_at_login([*again, "--no-browser"] if at_login else None)
+        request = Configure(at_login=at_login)
+        configure(Library(common.home), request) if network is None else remote.send(request)
         remark(f"Lanternfish {'now starts' if at_login else 'no longer starts'} when you log in.")
     if {handle_links, at_login} - {None} == {False} and not link:
         return  # somebody who only turns things off is leaving
-    remote = Remote(common.home)
-    if (network := remote.network()) is None:
-        _start_daemon(common, remote)
-    elif common.network_file and common.network().to_toml() != network:
-        raise Refused("The daemon in this home is on another network. Use another home, with --home.")
+    if network is None:
+        _start_daemon(common, remote, command_for("daemon", common.home))
+    elif common.network_file:
+        agree_on_network(common, remote, network)
     url = remote.call("page")["url"] + (f"&{link}" if link else "")
     if common.json:
         emit({"url": url})
@@ -59,19 +78,13 @@ def open_(
         remark("No browser could be started. Open the address that `lanternfish page` prints.")
 
 
-def _command(name: str, home: Home) -> list[str]:
-    """With -P, nothing is imported from whatever folder it is started in."""
-    return [sys.executable, "-P", "-m", "lanternfish", name, "--home", str(home.path)]
-
-
-def _start_daemon(common: Common, remote: Remote) -> None:
-    common.network()  # so that a missing one is refused here, and not in a log
+def _start_daemon(common: Common, remote: Remote, command: list[str]) -> None:
     named = ["--network", str(common.network_file.absolute())] if common.network_file else []
     log = common.home.folder() / LOG
     system.touch_private(log)
     with open(log, "wb") as errors:
         daemon = subprocess.Popen(
-            [*_command("daemon", common.home), "--no-page", *named],
+            [*command, "--no-page", *named],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=errors,

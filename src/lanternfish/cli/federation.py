@@ -1,15 +1,22 @@
 """Commands for the archives that found a network and run its directories."""
 
+from pathlib import Path
+from typing import TYPE_CHECKING
+
 import click
 
 from lanternfish import __version__
+from lanternfish.cli.catalogue import CATALOGUE_LINK
 from lanternfish.cli.options import ADDRESS, RATE, RELEASE, Common, common, setting
-from lanternfish.cli.output import emit, result
+from lanternfish.cli.output import emit, remark, result
 from lanternfish.cli.process import Process
 from lanternfish.directory import Network, public_word
 from lanternfish.directory.versions import Advice, Release
 from lanternfish.runtime import Refused
 from lanternfish.wire import Address
+
+if TYPE_CHECKING:
+    from lanternfish.archive.pointer import CatalogueUri
 
 
 @click.group()
@@ -97,6 +104,39 @@ def create(common: Common, members: tuple[str, ...], testing: bool) -> None:
         emit({"network": text})
     else:
         click.echo(text, nl=False)
+
+
+@network.command()
+@click.argument("links", metavar="[CATALOGUE]...", nargs=-1, type=CATALOGUE_LINK)
+@click.option("--name", required=True, help="Who the invitation is from.")
+@click.option(
+    "--file", type=click.Path(dir_okay=False, path_type=Path), help="Such as federation.lanternfish."
+)
+@common
+def invite(common: Common, links: "tuple[CatalogueUri, ...]", name: str, file: Path | None) -> None:
+    """Print an invitation to this network and to some catalogues, as a link. With --file, save it too.
+
+    It gives the titles of the catalogues that this home publishes or follows.
+    """
+    from lanternfish.archive.invitation import Invitation
+    from lanternfish.library.database import Database
+    from lanternfish.library.subscriptions import Subscriptions
+
+    known = {link: Subscriptions(Database(common.home)).get(link) for link in links}
+    titles = {link: one.catalogue.title if one and one.catalogue else "" for link, one in known.items()}
+    try:
+        invitation = Invitation.create(name, common.network(), titles)
+    except ValueError as error:
+        raise click.UsageError(f"Cannot make that invitation: {error}") from None
+    if file:
+        file.write_text(invitation.to_file(), "utf-8")
+    if common.json:
+        emit({"link": str(invitation), "fingerprint": invitation.fingerprint})
+    else:
+        result(str(invitation))
+        remark(
+            f"Its fingerprint is {invitation.fingerprint}. Make that known where people already trust you."
+        )
 
 
 COMMANDS = (directory, network)

@@ -20,7 +20,7 @@ from lanternfish.cli.output import remark
 from lanternfish.directory import Network, parse_address
 from lanternfish.directory.versions import Release
 from lanternfish.runtime import Home, Refused, units
-from lanternfish.runtime.network_file import NETWORK_FILE, read_network
+from lanternfish.runtime.network_file import NETWORK_FILE, known_network, read_network
 
 if TYPE_CHECKING:
     from lanternfish.manifest import ShareUri
@@ -28,7 +28,7 @@ if TYPE_CHECKING:
 Function = Callable[..., Any]
 
 SETTINGS_FILE = "settings.toml"
-MAX_LINK = 1024
+MAX_LINK = 8192  # an invitation is the longest
 
 TESTING_WARNING = "Warning: this is a --testing network. Do not rely on it to hide anybody."
 
@@ -103,17 +103,17 @@ class Common:
     json: bool
 
     def network(self) -> Network:
-        return self._network
+        return self.known_network or read_network(self.home, None)
 
     @functools.cached_property
-    def _network(self) -> Network:
+    def known_network(self) -> Network | None:
         """Read only once, since the file may be a pipe."""
-        return read_network(self.home, self.network_file)
+        return known_network(self.home, self.network_file)
 
-    def remember(self, network: Network) -> None:
+    def remember_network(self) -> None:
         """Saves naming the network file next time. Blocks."""
-        path, text = self.home.path / NETWORK_FILE, network.to_toml()
-        if not path.exists() or path.read_bytes() != text.encode():
+        path, text = self.home.path / NETWORK_FILE, self.known_network and self.known_network.to_toml()
+        if text and (not path.exists() or path.read_bytes() != text.encode()):
             self.home.write(NETWORK_FILE, text)
 
 

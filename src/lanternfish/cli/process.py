@@ -10,6 +10,7 @@ from typing import Any
 from lanternfish import system
 from lanternfish.cli.options import Common
 from lanternfish.cli.output import Narrator, emit_event
+from lanternfish.directory import Network
 from lanternfish.host import Event, Node, ignore
 from lanternfish.runtime import ControlServer, Driver, Refused, Udp
 from lanternfish.runtime.control_socket import Answerer
@@ -36,7 +37,7 @@ class Process(contextlib.ExitStack):
         super().__init__()
         self._common = common
         self._command = command
-        self.network = common.network()
+        network = common.known_network if command == "daemon" else common.network()  # a daemon can join later
         with contextlib.ExitStack() as undo:
             udp = Udp(listen, listen6)
             undo.callback(udp.close)
@@ -46,11 +47,15 @@ class Process(contextlib.ExitStack):
             undo.callback(self.driver.close)
             self.enter_context(undo.pop_all())
         self.host = self.driver.host
-        self.host.has_ipv4 = reaches_by_ipv4(self.network)
+        self.host.has_ipv4 = network is None or reaches_by_ipv4(network)
         self.show: Callable[[Event, float], object] = emit_event if common.json else Narrator()
         self.driver.listeners.append(lambda event, now: self.show(event, now))
         self.signalled = False
         self._started = self.driver.now()
+
+    @property
+    def network(self) -> Network:
+        return self._common.network()
 
     def run(
         self,
@@ -88,7 +93,7 @@ class Process(contextlib.ExitStack):
         self.callback(ControlServer(self._common.home, name, respond).close)
         self.host.run(
             "memory",
-            lambda: self._common.remember(self.network),
+            self._common.remember_network,
             ignore,
             lambda error, _: log.warning("Cannot remember the network file: %s", error),
         )

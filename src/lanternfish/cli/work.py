@@ -36,12 +36,21 @@ def daemon_of(common: Common) -> Remote | None:
     daemon = Remote(common.home)
     if (network := daemon.network()) is None:
         return None
-    if common.network_file and common.network().to_toml() != network:
-        raise Refused("The daemon in this home is on another network. Use another home, with --home.")
+    agree_on_network(common, daemon, network)
     for name in "upload_limit", "download_limit", "monthly_limit":
         if click.get_current_context().get_parameter_source(name) is ParameterSource.COMMANDLINE:
             raise Refused(f"A daemon is running here. Give --{name.replace('_', '-')} to the daemon instead.")
     return daemon
+
+
+def agree_on_network(common: Common, daemon: Remote, its_network: str) -> None:
+    """A daemon that has no network yet is given this command's."""
+    if not its_network:
+        from lanternfish.archive.invitation import Invitation
+
+        daemon.call("join", text=str(Invitation.create("", common.network(), {})))
+    elif common.network_file and common.network().to_toml() != its_network:
+        raise Refused("The daemon in this home is on another network. Use another home, with --home.")
 
 
 def perform(

@@ -30,6 +30,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.swarm.download import store_queue
+from lanternfish.wire import Address
 
 T = TypeVar("T")
 
@@ -40,6 +41,8 @@ POLL_INTERVAL = 1  # for exclusions that another command in the home has committ
 
 # `reconcile` looks at every transfer, so for each hundred of them, news is gathered for this long first.
 GATHERING_TIME = 0.005
+
+NO_NETWORK = Waiting("network", "no invitation has been accepted yet", None)
 
 Listener = Callable[[Event, Sequence[Task]], object]  # the tasks are those whose news it is, if any
 
@@ -59,20 +62,24 @@ class Client:
     def __init__(
         self,
         host: Host,
-        network: Network,
+        network: Network | None,
         library: Library,
         limits: Limits,
         now: float,
         *,
         stand_by: float = 0,
     ) -> None:
-        """For `stand_by` seconds after a download has been running, circuits are kept ready for the next."""
+        """For `stand_by` seconds after a download has been running, circuits are kept ready for the next.
+
+        Without a network, every transfer waits until `connect` is called. Each of `limits` that is not None
+        outranks the home's setting.
+        """
         self.host = host
         self.library = library
-        self.limits = limits
-        self.user = UserNode(host, network, now)
-        self.user.limit(limits.upload, limits.download)
-        self.receive = self.user.receive
+        self.given_limits = self.limits = limits
+        self.network: Network | None = None
+        self._user: UserNode | None = None
+        self.receive: Callable[[bytes, Address, float], None] = self._receive_once_connected
         self.choices = Choices()  # those that the tasks and seeds were last made to match
         self.transfers: dict[str, TransferTask] = {}  # by id, oldest first
         self.errands: dict[str, Errand] = {}
@@ -85,14 +92,35 @@ class Client:
         self._stand_by_until = -math.inf
         self._downloading = False
         self._closed = False
-        self._suspension: Waiting | None = None
+        self._reason_to_suspend: Waiting | None = None
         self._suspended_at = now
         self._holds: dict[Task, str] = {}  # those that are held back, each with the stage of its wait
         self._queue = DownloadQueue(DownloadTask.is_stuck)
         self._rechecks = DownloadQueue(DownloadTask.is_stuck, MAX_CHECKS_AT_ONCE)
         self._timer = host.timer(self._review, now)
+        if network:
+            self.connect(network, now)
         self._adopt(now)
         host.spawn(self._watch_other_commands())
+
+    def connect(self, network: Network, now: float) -> None:
+        """Gives the client its network. It is called once at most."""
+        assert self._user is None
+        self.network, self._user = network, UserNode(self.host, network, now)
+        self._user.limit(self.limits.upload, self.limits.download)
+        self.receive = self._user.receive
+        self._timer.set_by(now)
+
+    @property
+    def user(self) -> UserNode:
+        if self._user is None:
+            raise Refused(f"That needs a network, and {NO_NETWORK.cause}.")
+        return self._user
+
+    def _receive_once_connected(self, datagram: bytes, source: Address, now: float) -> None:
+        """A loop that began before there was a network goes on calling this."""
+        if self._user:
+            self._user.receive(datagram, source, now)
 
     # Requests.
 
@@ -235,17 +263,21 @@ class Client:
         return task.recap() + ([wait] if wait else [])
 
     def status(self, now: float) -> dict[str, Any]:
-        return self.user.status(now)
+        return self._user.status(now) if self._user else {"role": "user"}
 
     # The reconciler.
 
     def suspend(self, reason: Waiting | None, now: float) -> None:
         """Nothing uses the network until this is called with None. Errands that need it fail."""
-        self._suspension = reason
+        self._reason_to_suspend = reason
         self._suspended_at = now
         if reason:
             self.host.report("waiting", stage=reason.stage, cause=reason.cause, retry_s=reason.retry_s)
         self._timer.set_by(now)
+
+    @property
+    def _suspension(self) -> Waiting | None:
+        return self._reason_to_suspend if self._user else NO_NETWORK
 
     def changed(self) -> None:
         """Notes that a task has reached a new state, which may give another its turn."""
@@ -285,7 +317,8 @@ class Client:
                 self._holds[task] = wait.stage
                 if holds.get(task) != wait.stage:
                     task.report(wait)
-        self._choose_sides(bool(fetching), now)
+        if self._user:
+            self._choose_sides(bool(fetching), now)
         self.news.notify()
 
     def held_back(self, task: Task, now: float) -> Waiting | None:
@@ -303,7 +336,8 @@ class Client:
 
     def stop(self, now: float) -> None:
         self._closed = True
-        self.user.stand_by(False, now)
+        if self._user:
+            self._user.stand_by(False, now)
         self.seeds.match({}, now)
         for task in *self.transfers.values(), *self.errands.values():
             task.stop(now)
@@ -311,6 +345,8 @@ class Client:
     def _adopt(self, now: float) -> None:
         """Makes one task for each transfer in the latest choices."""
         before, self.choices = self.choices, self.library.database.choices
+        if before.settings != self.choices.settings:
+            self._adopt_limits()
         if before.transfers == self.choices.transfers:
             return
         for id in [id for id in self.transfers if id not in self.choices.transfers]:
@@ -322,11 +358,22 @@ class Client:
                     self.library.resume_data.setdefault(id, self.choices.resume_data[id])
                 self.transfers[id] = self._new_task(id, transfer)
             elif task.transfer is not transfer:
-                if task.transfer.round != transfer.round:
+                seeded, seeds = (requests.visibility_of(one.request) for one in (task.transfer, transfer))
+                if task.transfer.round != transfer.round or (seeded and not seeds):
                     task.stop(now)
                     task.failure = None
                 task.transfer = transfer
                 task.news.notify()
+
+    def _adopt_limits(self) -> None:
+        given, stored = self.given_limits, self.choices.current_settings
+        self.limits = Limits(
+            given.upload or stored.upload_limit,
+            given.download or stored.download_limit,
+            given.monthly or stored.monthly_limit,
+        )
+        if self._user:
+            self._user.limit(self.limits.upload, self.limits.download)
 
     def _new_task(self, id: str, transfer: Transfer) -> TransferTask:
         if isinstance(transfer.request, requests.Get):

@@ -22,6 +22,7 @@ from lanternfish.daemon.catalogues import Catalogues
 from lanternfish.daemon.checks import Checks
 from lanternfish.daemon.followers import Follower
 from lanternfish.daemon.player import Player
+from lanternfish.daemon.setup import Setup
 from lanternfish.daemon.views import Views, list_files, map_pieces
 from lanternfish.library import requests
 from lanternfish.library.library import NO_SUCH_TRANSFER
@@ -98,6 +99,16 @@ class Preview(requests.WithRules, tag="preview", frozen=True):
     path: str
 
 
+class ReadInvitation(Request, tag="invitation", frozen=True):
+    """Asks what the invitation in a text says."""
+
+    text: str
+
+
+class ShowSettings(Request, tag="settings", frozen=True):
+    """Asks for the settings."""
+
+
 STREAMS = Follow, requests.ListFiles, requests.FetchCopies, requests.UpdateCatalogues, requests.Inspect
 _STREAMS_BY_METHOD = {str(kind.__struct_config__.tag): kind for kind in STREAMS}
 
@@ -109,15 +120,23 @@ def is_stream(method: str) -> bool:
 class Api:
     """Answers requests. It needs no real clock or socket, so it runs in the simulator too."""
 
-    def __init__(self, client: Client, folder: Path, now: float, meter: TrafficMeter | None = None) -> None:
-        """`folder` is where the page proposes to save things."""
+    def __init__(
+        self,
+        client: Client,
+        folder: Path,
+        now: float,
+        meter: TrafficMeter | None = None,
+        *,
+        folder_is_fixed: bool = False,
+    ) -> None:
+        """`folder` is where the page proposes to save things. Unless it is fixed, a setting outranks it."""
         self.player = Player(client, self._find)
         self._client = client
         self._host = host = client.host
-        self._folder = folder
         self._views = Views(client, meter, now)
         self._catalogues = catalogues = Catalogues(client)
         self._checks = Checks(client)
+        self._setup = setup = Setup(client, catalogues, folder, folder_is_fixed)
         self._methods: dict[str, tuple[type[Request], Callable[[Any], Awaitable[Any]]]] = {}
         self.offer(self._add, requests.Get, requests.Share, requests.Publish, requests.Mirror)
         self.offer(self._share_all, requests.ShareAll)
@@ -125,6 +144,10 @@ class Api:
         self.offer(self._verify, requests.Verify)
         self.offer(catalogues.subscribe, requests.Subscribe)
         self.offer(catalogues.unsubscribe, requests.Unsubscribe)
+        self.offer(setup.join, requests.Join)
+        self.offer(setup.configure, requests.Configure)
+        self.offer(lambda asked: setup.invitation(asked.text), ReadInvitation)
+        self.offer(lambda _: setup.settings(), ShowSettings)
         self.offer(self._list, List)
         self.offer(lambda asked: self._summary(self._find(asked.id)), Summary)
         self.offer(self._show, Show)
@@ -220,7 +243,7 @@ class Api:
             "transfers": [self._describe(task) for task in shown],
             "matches": len(found),
             "total": len(everything),
-            "folder": str(self._folder),
+            **self._setup.overview(),
         }
         await self._client.save_resume_data()
         return overview

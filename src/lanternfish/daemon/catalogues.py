@@ -43,9 +43,7 @@ class Catalogues:
         self._indexed: dict[str, Followed] = {}
         self._known: list[Subscription] = []
         self._index = Index([])
-        awaited = [link for link, followed in client.choices.catalogues.items() if followed.awaited]
-        for link in awaited[:MAX_UPDATES]:
-            self._begin_update(link)
+        self.look_for([])
         client.host.spawn(self._keep_indexed())
 
     async def describe(self) -> Sequence[dict[str, Any]]:
@@ -63,10 +61,19 @@ class Catalogues:
 
     async def subscribe(self, request: Subscribe) -> None:
         link = catalogue_link(request.link)
-        if len(self._unfinished_updates().keys() - {link}) >= MAX_UPDATES:
-            raise Refused("Too many catalogues are being looked for. Remove those that were not found.")
+        self.require_room([link])
         await self._client.commit(partial(self._client.library.follow, request))
         self._begin_update(link)
+
+    def require_room(self, links: Sequence[str]) -> None:
+        if len(self._unfinished_updates().keys() | links) > MAX_UPDATES:
+            raise Refused("Too many catalogues are being looked for. Remove those that were not found.")
+
+    def look_for(self, links: Sequence[str]) -> None:
+        """Looks for the newest edition of these catalogues, and of those that have never arrived."""
+        awaited = [link for link, followed in self._client.choices.catalogues.items() if followed.awaited]
+        for link in list(dict.fromkeys([*links, *awaited]))[:MAX_UPDATES]:
+            self._begin_update(link)
 
     async def unsubscribe(self, request: Unsubscribe) -> None:
         link = catalogue_link(request.link)

@@ -25,7 +25,7 @@ class Remote:
         self._path = daemon_socket(home)
 
     def network(self) -> str | None:
-        """The daemon's network file, or None if no daemon is running."""
+        """The daemon's network file, which is empty until it has joined one. None if no daemon is running."""
         with contextlib.suppress(*ABSENT):
             return str(ask(self._path, "network"))
         return None

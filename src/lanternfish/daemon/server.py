@@ -6,9 +6,9 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
+from lanternfish.client.client import Client
 from lanternfish.daemon import bookmark
 from lanternfish.daemon.api import Api, is_stream
-from lanternfish.directory import Network
 from lanternfish.library.requests import Request
 from lanternfish.runtime import Driver, Home, Refused
 from lanternfish.runtime.bridge import Bridge
@@ -31,9 +31,9 @@ class NetworkFile(Request, tag="network", frozen=True):
 class Server:
     """Answers for the daemon on any thread but the loop's."""
 
-    def __init__(self, api: Api, driver: Driver, home: Home, network: Network, page_port: int) -> None:
+    def __init__(self, api: Api, driver: Driver, home: Home, client: Client, page_port: int) -> None:
         async def network_file(_: NetworkFile) -> str:
-            return network.to_toml()
+            return client.network.to_toml() if client.network else ""
 
         self._api = api
         self._bridge = Bridge(driver, "The daemon has stopped.")

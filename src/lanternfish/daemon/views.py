@@ -89,9 +89,10 @@ class Views:
 
     def overview(self, now: float) -> dict[str, Any]:
         client = self._client
-        relays = client.user.directory_client.current
+        directory_client = client.user.directory_client if client.network else None
+        relays = directory_client and directory_client.current
         return {
-            "upgrade": client.user.directory_client.advice.warning,
+            "upgrade": directory_client and directory_client.advice.warning,
             "warnings": [*filter(None, [*self._warnings, client.library.database.warning])],
             "relays": len(relays.relays) if relays else None,
             "download_rate": self._down.mean(3),

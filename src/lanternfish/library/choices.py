@@ -140,6 +140,21 @@ class Schedule(Record, frozen=True):
     asked: int = 0  # counts the requests for that, since one may come while a check is running
 
 
+class Settings(Record, frozen=True):
+    """The choices that concern the whole home."""
+
+    folder: str | None = None  # which the page proposes for downloads
+    download_limit: float | None = None
+    upload_limit: float | None = None
+    monthly_limit: int | None = None
+    seed: bool = False  # whether the page asks for its downloads to be seeded
+    at_login: bool = False
+    invited_by: tuple[bytes, str] | None = None  # a network's digest, and the name in its first invitation
+
+    def name_of(self, network_digest: bytes) -> str | None:
+        return self.invited_by[1] if self.invited_by and self.invited_by[0] == network_digest else None
+
+
 @dataclass(frozen=True, slots=True)
 class RulesInForce(Rules):
     """A path's own rules, with the exclusions of the shared folders above it and inside it.
@@ -181,6 +196,7 @@ class Choices:
     editions: dict[str, Edition] = field(default_factory=dict)
     withheld: dict[str, Withheld] = field(default_factory=dict)
     catalogues: dict[str, Followed] = field(default_factory=dict)  # by link
+    settings: dict[str, Settings] = field(default_factory=dict)
 
     def copy(self) -> Self:
         return type(self)(*(dict(getattr(self, table.name)) for table in fields(self)))
@@ -188,6 +204,10 @@ class Choices:
     @property
     def edition(self) -> Edition | None:
         return self.editions.get(LATEST)
+
+    @property
+    def current_settings(self) -> Settings:
+        return self.settings.get(LATEST) or Settings()
 
     def documents(self) -> set[str]:
         """The documents that are still needed."""

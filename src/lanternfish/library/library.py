@@ -91,6 +91,11 @@ def refuse_if_barred(root: str, rules: RulesInForce) -> None:
         )
 
 
+def follow_in(draft: Choices, link: str) -> None:
+    followed = draft.catalogues.get(link, Followed())
+    draft.catalogues[link] = replace(followed, awaited=followed.document is None)
+
+
 class Library:
     """A home's choices, as one node sees them. Only the daemon's transfers outlast their process."""
 
@@ -154,8 +159,7 @@ class Library:
         link = catalogue_link(request.link)
         with refusing(), self.database.transaction() as draft:
             if isinstance(request, Subscribe):
-                followed = draft.catalogues.get(link, Followed())
-                draft.catalogues[link] = replace(followed, awaited=followed.document is None)
+                follow_in(draft, link)
             elif any(draft.link_of(transfer) == link for transfer in draft.transfers.values()):
                 raise Refused("This home publishes or mirrors that catalogue. Remove that first.")
             else:

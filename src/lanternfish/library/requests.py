@@ -17,6 +17,8 @@ MAX_DESCRIPTION = 10_000
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 Files = Annotated[list[Count], msgspec.Meta(min_length=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION)]
+Rate = Annotated[float, msgspec.Meta(ge=10_000, le=MAX_SIZE)]  # less would be a mistake in the unit
+Traffic = Annotated[int, msgspec.Meta(ge=1_000_000, le=MAX_SIZE)]
 Visibility = Literal["public", "hidden"]
 
 
@@ -177,6 +179,23 @@ class Unsubscribe(Request, tag="unsubscribe", frozen=True):
     """Forgets a catalogue, and which of its editions have been seen."""
 
     link: str
+
+
+class Join(Request, tag="join", frozen=True):
+    """Accepts the invitation whose link is in `text`: joins its network, and follows its catalogues."""
+
+    text: str
+
+
+class Configure(Request, tag="configure", frozen=True):
+    """Changes the settings that it names. A limit of None is no limit."""
+
+    folder: str | msgspec.UnsetType = msgspec.UNSET
+    download_limit: Rate | msgspec.UnsetType | None = msgspec.UNSET
+    upload_limit: Rate | msgspec.UnsetType | None = msgspec.UNSET
+    monthly_limit: Traffic | msgspec.UnsetType | None = msgspec.UNSET
+    seed: bool | msgspec.UnsetType = msgspec.UNSET  # turning it off also ends the seeding of every download
+    at_login: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 # These last only while somebody waits for them, and so are never stored.

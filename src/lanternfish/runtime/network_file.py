@@ -14,10 +14,18 @@ MAX_NETWORK_FILE = 1 << 16
 
 
 def read_network(home: Home, named: Path | None) -> Network:
+    if network := known_network(home, named):
+        return network
+    raise Refused(
+        "No network is known yet. Accept an invitation with `lanternfish join`, or give --network FILE once."
+    )
+
+
+def known_network(home: Home, named: Path | None = None) -> Network | None:
     """From the named file, or else the one that the home remembers, or else the bundled one."""
     path = named or home.path / NETWORK_FILE
     if named is None and not path.exists() and not (path := BUNDLED_NETWORK).exists():
-        raise Refused("No network is known yet. Name its file once, with --network FILE.")
+        return None
     try:
         with open(path, "rb") as file:
             return Network.parse(file.read(MAX_NETWORK_FILE).decode(errors="replace"))

@@ -1,0 +1,72 @@
+"""`join`: accepting an invitation in a terminal."""
+
+import contextlib
+import dataclasses
+import sys
+from typing import TYPE_CHECKING
+
+import click
+
+from lanternfish.cli.catalogue import refresh
+from lanternfish.cli.options import DURATION, TESTING_WARNING, Common, common, limits, link_text
+from lanternfish.cli.output import emit, remark
+from lanternfish.daemon.remote import Remote
+from lanternfish.runtime import Refused
+
+if TYPE_CHECKING:
+    from lanternfish.archive.invitation import Invitation
+    from lanternfish.client.client import Limits
+
+
+@click.command()
+@click.argument("source", metavar="INVITATION")
+@click.option("--yes", is_flag=True, help="Join without being asked.")
+@click.option(
+    "--leave-network", is_flag=True, help="Move this home, with all that it shares, to that network."
+)
+@click.option("--patience", type=DURATION, default="2m", help="How long to wait for its catalogues.")
+@common
+@limits
+def join(
+    common: Common, source: str, yes: bool, leave_network: bool, patience: float, limits: "Limits"
+) -> None:
+    """Accept an invitation, which is a link or a file: join its network, and follow its catalogues."""
+    from lanternfish.library import joining
+    from lanternfish.library.library import Library
+    from lanternfish.library.requests import Join
+
+    invitation = joining.open_invitation(link_text(source))
+    if common.network_file and common.network() != invitation.network:
+        raise Refused("This invitation is to another network than the one named with --network.")
+    if common.known_network not in (None, invitation.network) and not leave_network:
+        raise Refused(joining.OTHER_NETWORK)
+    _present(invitation)
+    if not yes and not (sys.stdin.isatty() and click.confirm("Join?", err=True)):
+        raise Refused("Nothing was joined. To join without being asked, add --yes.")
+    daemon = Remote(common.home)
+    if leave_network or daemon.network() is None:
+        with common.home.exclusive("daemon") if leave_network else contextlib.nullcontext():
+            joining.join(Library(common.home), invitation, leave=leave_network)
+    else:
+        daemon.send(Join(str(invitation)))
+    if common.json:
+        emit({"event": "joined", "name": invitation.name, "fingerprint": invitation.fingerprint})
+    else:
+        remark("Joined. Browse with `lanternfish open`.")
+    if invitation.catalogues:
+        refresh(dataclasses.replace(common), [*invitation.catalogues], patience, limits)  # on the new network
+
+
+def _present(invitation: "Invitation") -> None:
+    remark(f"This invitation says that it is from: {invitation.name}")
+    remark(
+        f"Its fingerprint is {invitation.fingerprint}. Compare that with the one that they have made known."
+    )
+    for uri, title in invitation.catalogues.items():
+        remark(f"  Catalogue: {title or '(no title given)'}, signed by {uri.fingerprint}")
+    remark("Whoever runs a network can learn what you read and share on it. Join only if you trust them.")
+    if invitation.network.testing:
+        remark(TESTING_WARNING)
+
+
+COMMANDS = (join,)

@@ -1,0 +1,91 @@
+"""The methods with which a person sets a daemon up: invitations, and settings."""
+
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from lanternfish.archive.invitation import Invitation
+from lanternfish.client.client import Client
+from lanternfish.daemon.catalogues import Catalogues
+from lanternfish.library import joining, settings
+from lanternfish.library.requests import Configure, Join
+from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.network_file import reaches_by_ipv4
+
+
+class Setup:
+    """What the daemon was given at its start, by a flag or in settings.toml, outranks the stored settings."""
+
+    def __init__(self, client: Client, catalogues: Catalogues, folder: Path, folder_is_fixed: bool) -> None:
+        self._client = client
+        self._catalogues = catalogues
+        self._folder = str(folder)
+        given = client.given_limits
+        fixed = {
+            "folder": folder_is_fixed,
+            "download_limit": given.download,
+            "upload_limit": given.upload,
+            "monthly_limit": given.monthly,
+        }
+        self._fixed = [name for name, value in fixed.items() if value]
+
+    def overview(self) -> dict[str, Any]:
+        """The part of the answer to `list` that the page needs on every screen."""
+        network, stored = self._client.network, self._client.choices.current_settings
+        return {
+            "network": network and {"name": stored.name_of(network.digest), "testing": network.testing},
+            "folder": self._folder if "folder" in self._fixed else stored.folder or self._folder,
+            "seed": stored.seed,
+        }
+
+    async def settings(self) -> dict[str, Any]:
+        limits, stored = self._client.limits, self._client.choices.current_settings
+        return {
+            "folder": self.overview()["folder"],
+            "download_limit": limits.download,
+            "upload_limit": limits.upload,
+            "monthly_limit": limits.monthly,
+            "seed": stored.seed,
+            "at_login": stored.at_login,
+            "fixed": self._fixed,
+        }
+
+    async def configure(self, request: Configure) -> dict[str, Any]:
+        for name in self._fixed:
+            if getattr(request, name) is not msgspec.UNSET:
+                raise Refused(
+                    f"The {name.replace('_', ' ')} was given when Lanternfish was started: by a flag, in the"
+                    " environment or in settings.toml. Change it there."
+                )
+        await self._client.commit(partial(settings.configure, self._client.library, request))
+        return await self.settings()
+
+    async def invitation(self, text: str) -> dict[str, Any]:
+        return self._describe(joining.parse_invitation(text))
+
+    async def join(self, request: Join) -> dict[str, Any]:
+        client, invitation = self._client, joining.parse_invitation(request.text)
+        links = [*map(str, invitation.catalogues)]
+        self._catalogues.require_room(links)
+        await client.commit(partial(joining.join, client.library, invitation, client.network))
+        if client.network is None:
+            client.host.has_ipv4 = reaches_by_ipv4(invitation.network)
+            client.connect(invitation.network, client.host.now)
+        self._catalogues.look_for(links)
+        return self._describe(invitation)
+
+    def _describe(self, invitation: Invitation) -> dict[str, Any]:
+        current, followed = self._client.network, self._client.choices.catalogues
+        return {
+            "name": invitation.name,
+            "fingerprint": invitation.fingerprint,
+            "testing": invitation.network.testing,
+            "network": "none" if current is None else "same" if current == invitation.network else "other",
+            "catalogues": [
+                {"link": str(uri), "signer": uri.fingerprint, "title": title or None}
+                | {"followed": str(uri) in followed}
+                for uri, title in invitation.catalogues.items()
+            ],
+        }

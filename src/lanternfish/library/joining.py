@@ -1,0 +1,65 @@
+"""Accepts an invitation: gives the home its network, and has it follow the invitation's catalogues.
+
+The network is in a file of its own, since relays and earlier releases read it too. That file is written
+inside the transaction, so two invitations cannot both find a home without a network. After a crash between
+the two writes the home has the network alone, and accepting the invitation again adds the rest.
+"""
+
+import os
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from lanternfish.archive.invitation import MAX_TEXT, PREFIX, Invitation
+from lanternfish.directory import Network
+from lanternfish.library.choices import LATEST
+from lanternfish.library.library import Library, follow_in
+from lanternfish.library.validation import refusing, sentence
+from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.network_file import NETWORK_FILE, known_network
+
+OTHER_NETWORK = (
+    "This invitation is to another network than the one that you have joined, so nothing was changed."
+    " Use another home for it, or stop Lanternfish and run `lanternfish join --leave-network`."
+)
+
+
+def parse_invitation(text: str) -> Invitation:
+    try:
+        return Invitation.parse(text)
+    except ValueError as error:
+        raise Refused(sentence(str(error))) from None
+
+
+def open_invitation(link_or_path: str | os.PathLike[str]) -> Invitation:
+    if isinstance(link_or_path, str) and PREFIX in link_or_path.lower():
+        return parse_invitation(link_or_path)
+    with refusing(), open(Path(link_or_path), encoding="utf-8", errors="replace") as file:
+        return parse_invitation(file.read(MAX_TEXT + 1))
+
+
+def join(
+    library: Library, invitation: Invitation, running_on: Network | None = None, *, leave: bool = False
+) -> None:
+    """`running_on` is the network of the node that asks. Only with `leave` is the home's network replaced."""
+    home, network = library.home, invitation.network
+    path = home.path / NETWORK_FILE
+    written, before = False, None
+    try:
+        with refusing(), library.database.transaction() as draft:
+            current = known_network(home)
+            if {current, running_on} - {None, network} and not leave:
+                raise Refused(OTHER_NETWORK)
+            for uri in invitation.catalogues:
+                follow_in(draft, str(uri))
+            # A later invitation to the same network may add catalogues, but it does not rename the network.
+            if not (settings := draft.current_settings).name_of(network.digest) and invitation.name:
+                draft.settings[LATEST] = replace(settings, invited_by=(network.digest, invitation.name))
+            if current != network or not path.exists():
+                written, before = True, current if path.exists() else None
+                home.write(NETWORK_FILE, network.to_toml())
+    except Refused:
+        if written:
+            with refusing():
+                home.write(NETWORK_FILE, before.to_toml()) if before else path.unlink(missing_ok=True)
+        raise

@@ -1,0 +1,56 @@
+"""Validates and commits a change of settings."""
+
+import os
+import sys
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from lanternfish.library.choices import LATEST
+from lanternfish.library.library import Library
+from lanternfish.library.requests import Configure, Get
+from lanternfish.library.validation import absolute, refusing
+from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.home import Home
+from lanternfish.system import desktop
+
+
+def command_for(name: str, home: Home) -> list[str]:
+    """How the desktop runs one of our commands. With -P, nothing is imported from the working folder."""
+    return [sys.executable, "-P", "-m", "lanternfish", name, "--home", str(home.path)]
+
+
+def configure(library: Library, request: Configure) -> None:
+    changes = {name: value for name, value in asdict(request).items() if value is not msgspec.UNSET}
+    if "folder" in changes:
+        changes["folder"] = _download_folder(library.home, changes["folder"])
+    registered_before = None
+    try:
+        with refusing(), library.database.transaction() as draft:
+            old = draft.current_settings
+            draft.settings[LATEST] = new = replace(old, **changes)
+            for id, transfer in draft.transfers.items() if old.seed and not new.seed else ():
+                if isinstance(transfer.request, Get) and transfer.request.seed:
+                    draft.transfers[id] = replace(transfer, request=replace(transfer.request, seed=False))
+            if "at_login" in changes:
+                _register_at_login(library.home, new.at_login)
+                registered_before = old.at_login
+    except Refused:
+        if registered_before is not None:
+            with refusing():
+                _register_at_login(library.home, registered_before)
+        raise
+
+
+def _download_folder(home: Home, text: str) -> str:
+    folder = absolute(text)
+    if not (os.path.isdir(folder) and os.access(folder, os.W_OK)):
+        raise Refused(f"{folder} is not a folder that you can save in. Choose another.")
+    if Path(folder).resolve().is_relative_to(home.path.resolve()):
+        raise Refused(f"{folder} is where Lanternfish keeps its own records. Choose another.")
+    return folder
+
+
+def _register_at_login(home: Home, wanted: bool) -> None:
+    desktop.start_at_login([*command_for("open", home), "--no-browser"] if wanted else None)

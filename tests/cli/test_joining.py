@@ -1,0 +1,90 @@
+"""Invitations and settings, through the commands, a real daemon and the Python interface."""
+
+import random
+
+import pytest
+
+from lab.rigs.directory import NETWORK as ANOTHER_NETWORK
+from lanternfish.api import Lanternfish, Refused
+from lanternfish.archive.invitation import Invitation
+from lanternfish.daemon.remote import Remote
+from lanternfish.runtime import Home
+from tests.store.rig import put
+
+pytestmark = pytest.mark.slow
+
+HOSTILE = str(Invitation.create("Driftwood", ANOTHER_NETWORK, {}))
+
+
+@pytest.fixture
+def invited(archivist):
+    """The invitation's link and fingerprint. Its file is in the archivist's folder."""
+    letters = put(archivist.folder / "letters", {"first.txt": b"Dear"})
+    link = archivist.start("catalogue", "publish", letters, "--title", "Harbour").wait_for("published")[
+        "link"
+    ]
+    return archivist.ask("network", "invite", link, "--name", "Driftwood", "--file", "driftwood.lanternfish")
+
+
+def test_the_command_shows_who_invites_and_joins_only_when_told_to(newcomer, archivist, invited):
+    file = archivist.folder / "driftwood.lanternfish"
+    unasked = newcomer.run("join", file)
+    assert unasked.returncode == 1 and not newcomer.home.exists()
+    assert all(part in unasked.stderr for part in ("Driftwood", invited["fingerprint"], "Harbour", "--yes"))
+    assert newcomer.ask("join", file, "--yes")["title"] == "Harbour"
+    newcomer.ask("get", newcomer.ask("catalogue", "search", "first")["link"])
+    assert newcomer.has("letters") == {"first.txt": b"Dear"}
+
+    network = newcomer.home / "network.toml"
+    assert "another network" in newcomer.refusal("join", HOSTILE, "--yes")
+    assert network.read_text() == (archivist.home / "network.toml").read_text()
+    newcomer.ask("join", HOSTILE, "--yes", "--leave-network")
+    assert network.read_text() == ANOTHER_NETWORK.to_toml()
+
+
+def test_open_starts_without_a_network_and_leaves_the_question_to_the_page(newcomer, archivist, invited):
+    newcomer.callback(newcomer.run, "stop")
+    first = newcomer.run("open", "--no-browser")
+    assert first.returncode == 0 and "network" not in first.stderr
+    for invitation in invited["link"], archivist.folder / "driftwood.lanternfish":
+        url = newcomer.ask("open", "--no-browser", invitation)["url"]
+        assert url == f"{first.stdout.strip()}&{invited['link']}"
+    assert newcomer.ask("list")["network"] is None and newcomer.ask("status")["command"] == "daemon"
+    assert "No network" in newcomer.refusal("share", put(newcomer.folder / "notes", {"a": b"a"}))
+    assert newcomer.ask("join", invited["link"], "--yes")["title"] == "Harbour"
+    assert newcomer.ask("list")["network"] == {"name": "Driftwood", "testing": True}
+    assert newcomer.run("join", HOSTILE, "--yes", "--leave-network").returncode == 1
+
+
+def test_a_daemon_without_a_network_takes_the_one_that_a_command_names(newcomer, archivist, network_file):
+    newcomer.daemon()
+    newcomer.ask("get", archivist.offer("letters", {"a": b"x"}), "--network", network_file)
+    assert newcomer.ask("list")["network"] == {"name": None, "testing": True}
+
+
+def test_a_program_takes_the_same_invitation(archivist, invited, tmp_path, monkeypatch):
+    monkeypatch.delenv("LANTERNFISH_NETWORK", raising=False)
+    link = archivist.ask("catalogue", "search", "first")["link"]
+    for invitation in invited["link"], archivist.folder / "driftwood.lanternfish", None:
+        with Lanternfish(tmp_path / "program", invitation=invitation) as node:
+            assert node.open(link, "first.txt").read() == b"Dear"
+    with pytest.raises(Refused, match="another network"):
+        Lanternfish(tmp_path / "program", invitation=HOSTILE)
+
+
+def test_a_stored_monthly_limit_holds_for_the_daemon_and_for_commands(reader, archivist):
+    link = archivist.offer("tapes", {"tape": (tape := random.Random(1).randbytes(8_000_000))})
+    daemon, remote = reader.daemon("--download-limit", "8Mbit"), Remote(Home(reader.home))
+    with pytest.raises(Refused, match="was given when"):
+        remote.call("configure", download_limit=None)
+    assert remote.call("configure", monthly_limit=1_000_000)["fixed"] == ["download_limit"]
+    remote.call("get", link=link, to=str(reader.folder))
+    reader.transfer(waiting=lambda wait: wait and wait["stage"] == "monthly limit")
+    daemon.terminate()
+    alone = reader.start("get", link, "--to", reader.folder / "alone")
+    alone.wait_for("waiting", lambda wait: wait["stage"] == "monthly limit")
+    alone.kill()
+    reader.daemon()
+    remote.call("configure", monthly_limit=None)
+    reader.transfer(state="saved")
+    assert reader.has("tapes") == {"tape": tape}
