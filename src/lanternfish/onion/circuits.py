@@ -33,6 +33,7 @@ class Circuits:
         self.busy: Counter[bytes] = Counter()  # open or building circuits through each relay, by id
         self.budget = RetryBudget()
         self._host = host
+        self._open_count = 0
         self._delayed_links: dict[bytes, DelayedLink] = {}  # by guard id
         self.links = links
         links.on_stray = UnknownCircuits(links).disown
@@ -78,6 +79,7 @@ class Circuits:
         return circuit
 
     def opened(self, circuit: Circuit, now: float) -> None:
+        self._open_count += 1
         self.paths.opened(circuit.path, now)
         self.budget.opened(circuit.path[0].id, now)
         self._pace(circuit, now)
@@ -86,13 +88,16 @@ class Circuits:
         self.paths.measured(circuit.path, rate, now)
 
     def ended(self, circuit: Circuit, why: Closed | None, now: float) -> None:
-        if why is None:
-            self.paths.closed(len(self._counted(circuit.path)) / self.busy.total())
+        if why is None and circuit.has_opened:
+            # Only open circuits count. A cut circuit has held its place while it was being built, and would
+            # otherwise be charged for that time twice.
+            self.paths.closed(1 / self._open_count)
         elif why in CUT and circuit.has_opened:
             if circuit.spare:
                 self.paths.failed_through(circuit.path[0], now, opened=True)
             else:
                 self.paths.cut(circuit.path[0])
+        self._open_count -= circuit.has_opened
         for relay in self._counted(circuit.path):
             self.busy[relay.id] -= 1
             if not self.busy[relay.id]:

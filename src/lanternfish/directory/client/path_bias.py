@@ -39,7 +39,7 @@ class PathBias:
         trim(self.kept_places, MAX_RECORDS)
 
     def free_places(self, part: float) -> None:
-        """We closed this part of our circuits, and would have closed as many of those that were cut."""
+        """We closed this part of our open circuits, and would have closed as many of those that were cut."""
         self.kept_places = {id: places * (1 - part) for id, places in self.kept_places.items()}
 
     def success(self, guard_id: bytes, now: float) -> float:

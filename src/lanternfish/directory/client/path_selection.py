@@ -193,7 +193,7 @@ class PathSelector:
             self._path_bias.keep_place(guard.id)
 
     def closed(self, part: float) -> None:
-        """Notes that we closed this part of our circuits ourselves."""
+        """Notes that we closed this part of our open circuits ourselves."""
         self._path_bias.free_places(part)
 
     def failed_through(self, guard: Relay, now: float, *, opened: bool = False) -> None:
