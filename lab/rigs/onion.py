@@ -92,6 +92,9 @@ class NotedPaths:
     def opened(self, path: Sequence[Relay], now: float) -> None:
         pass
 
+    def doubt(self, relay: Relay, now: float) -> None:
+        pass
+
     def cut(self, guard: Relay) -> None:
         pass
 

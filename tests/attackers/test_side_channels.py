@@ -15,6 +15,7 @@ from tests.attackers.side_channels import (
     same_seeder,
     seeding_daemon,
     slow_handshakes,
+    stray_answers,
     stray_cells,
     warm_links,
 )
@@ -55,6 +56,7 @@ def test_guards_are_found_only_without_the_fix(attack, side, relays, seconds):
         (lost_handshakes, 600),
         (loss_rates, 200),
         (stray_cells, 200),
+        (stray_answers, 400),
     ],
     ids=lambda value: getattr(value, "__name__", str(value)).rpartition(".")[2],
 )

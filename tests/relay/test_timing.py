@@ -6,8 +6,11 @@ import pytest
 
 from lab import Weather
 from lab.rigs.onion import ECHO, SAY, Bed
+from lanternfish.host import ignore
+from lanternfish.link import Kind, Link
 from lanternfish.link.outgoing import DummyLink
-from lanternfish.onion import lane_delay
+from lanternfish.onion import Closed, lane_delay
+from lanternfish.onion.outbound import OutboundCircuit
 from lanternfish.relay import next_hops, padding
 
 
@@ -95,6 +98,43 @@ def test_a_stray_cell_from_the_last_hop_gets_no_answer_that_could_be_timed(forge
     last.end.send(SAY, b"anyone?", bed.sim.now)
     bed.sim.run(2)
     assert not last.closed
+
+
+def answers_to_junk(bed: Bed, link: Link, cells: int) -> int:
+    """Sends cells for that many unknown circuits at once, and counts the DESTROYs that come back."""
+    answers = []
+    for circuit_id in range(2, 2 * cells + 2, 2):
+        link.circuits[circuit_id] = OutboundCircuit(lambda kind, *_: answers.append(kind), ignore)
+        link.send(Kind.DATA, circuit_id, b"", bed.sim.now)
+    bed.sim.run(1)
+    return answers.count(Kind.DESTROY)
+
+
+def test_a_link_has_no_ration_of_its_own_that_would_show_who_else_uses_it():
+    bed = Bed()
+    bed.build()
+    bed.sim.run(1)
+    guard, middle = (machine.node.circuit_table for machine in bed.machines[:2])
+    (hop,) = guard._admission.hops
+    assert answers_to_junk(bed, hop._next_link, 200) == middle._unknown_circuits._allowed
+
+
+def test_a_guard_spends_no_answers_on_a_users_stray_cells():
+    bed = Bed()
+    link = bed.build().circuit._link
+    assert answers_to_junk(bed, link, 5) == 0
+
+
+def test_a_guard_makes_up_for_its_silence_with_copies_of_destroy():
+    bed = Bed()
+    attempt = bed.build()
+    bed.sim.run(1)
+    to_lose = [True, True]
+    bed.sim.taps.append(lambda sender, *_: not (sender is bed.machines[0] and to_lose and to_lose.pop()))
+    (hop,) = bed.machines[0].node.circuit_table._admission.hops
+    hop.destroy(bed.sim.now)
+    bed.sim.run(0.5)
+    assert attempt.why is Closed.DESTROYED
 
 
 def test_a_dummy_handshake_leaves_no_link_at_either_end():

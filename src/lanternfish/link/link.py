@@ -80,7 +80,7 @@ class Link(ABC):
         return FlowQueue(self._uplink, through or self, circuit_id)
 
     def send(self, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
-        """Sends a cell that has no flow queue of its own, such as a refusal.
+        """Sends a cell that has no flow queue of its own, such as a message.
 
         All such cells share one flow queue, so provoking many of them gains no priority.
         """

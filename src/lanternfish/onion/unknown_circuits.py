@@ -2,6 +2,9 @@
 
 DESTROY may be lost. Whoever missed it goes on sending, and is told again, unless the circuit was a silent
 one.
+
+No link has a ration or a queue of its own for these answers. A peer can make a seeder's cells arrive at its
+middle as strays, and could then ask through each candidate guard whose ration had been spent.
 """
 
 from lanternfish.link import Kind, Link, Links
@@ -11,15 +14,15 @@ from lanternfish.wire import sizes
 # A closed circuit may have hundreds of cells on their way, and junk has no end, so answers are rate-limited.
 PERIOD = 0.25
 UPLINK_FRACTION = 0.05
-MIN_ALLOWED, MAX_ALLOWED = 8, 256  # in a period; one link may have half. The rest go unanswered
+MIN_ALLOWED, MAX_ALLOWED = 8, 256  # in a period, one for each circuit. The rest go unanswered
 
 
 class UnknownCircuits:
     def __init__(self, links: Links) -> None:
         self._links = links
         self._period_ends = 0.0
-        self._allowed = self._left = 0
-        self._answered: dict[Link, list[int]] = {}
+        self._allowed = 0
+        self._answered: set[tuple[Link, int]] = set()
 
     def disown(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
         may_be_ours = link.outgoing or link.neighbour_key  # a guard begins circuits on standing links too
@@ -29,14 +32,9 @@ class UnknownCircuits:
     def answer(self, link: Link, circuit_id: int, kind: Kind, body: bytes, now: float) -> None:
         if now >= self._period_ends:
             cells = self._links.uplink.rate * UPLINK_FRACTION * PERIOD / sizes.CELL
-            self._allowed = self._left = int(min(max(cells, MIN_ALLOWED), MAX_ALLOWED))
+            self._allowed = int(min(max(cells, MIN_ALLOWED), MAX_ALLOWED))
             self._period_ends = now + PERIOD
             self._answered.clear()
-        if not self._left:
-            return
-        answered = self._answered.setdefault(link, [])
-        if circuit_id in answered or 2 * len(answered) >= self._allowed:
-            return
-        answered.append(circuit_id)
-        self._left -= 1
-        link.send(kind, circuit_id, body, now)
+        if len(self._answered) < self._allowed and (link, circuit_id) not in self._answered:
+            self._answered.add((link, circuit_id))
+            link.flow_queue(circuit_id).push(kind, body, now)

@@ -85,6 +85,14 @@ class CircuitTable:
     def allows_repeat(self, now: float) -> bool:
         return self._admission.allows_repeat(now)
 
+    def answers_strays(self, link: Link) -> bool:
+        """Whether a cell for a forgotten circuit gets a DESTROY on this link. A user's never does.
+
+        A peer can make a user's cells arrive at its guard as strays. If they spent the guard's ration of
+        answers, the peer could count what was left of each candidate's.
+        """
+        return self.links.is_relay(link.address)
+
     def forget(self, hop: Hop) -> None:
         self._admission.remove(hop)
 
@@ -93,7 +101,8 @@ class CircuitTable:
             self._create(link, circuit_id, body, now)
         else:
             self.host.drops["no such circuit"] += 1
-            self._unknown_circuits.disown(link, kind, circuit_id, body, now)
+            if self.answers_strays(link):
+                self._unknown_circuits.disown(link, kind, circuit_id, body, now)
 
     def _create(self, link: Link, circuit_id: int, create: bytes, now: float) -> None:
         self._sweeper.set_by(now + SWEEP_EVERY)

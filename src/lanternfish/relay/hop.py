@@ -11,6 +11,7 @@ from lanternfish.host import Host
 from lanternfish.link import DATA, Kind, Link, Links
 from lanternfish.onion.handshake import Proposed, Verdict
 from lanternfish.onion.layers import KEEPALIVE, layer_size
+from lanternfish.onion.outbound import SILENT_DESTROYS
 
 ANSWER_KEPT = 12.0  # longer than any originator repeats its CREATE
 IDLE_LIMIT = 3 * KEEPALIVE
@@ -21,6 +22,8 @@ class Table(Protocol):
     links: Links
 
     def allows_repeat(self, now: float) -> bool: ...
+
+    def answers_strays(self, link: Link) -> bool: ...
 
     def forget(self, hop: "Hop") -> None: ...
 
@@ -96,7 +99,8 @@ class Hop:
         self._proposed = self._answer = self._opener = self._sealer = None
         self._link.circuits.pop(self._circuit_id, None)
         if tell_previous:
-            self._flow_queue.push(Kind.DESTROY, b"", now)
+            for _ in range(1 if self._table.answers_strays(self._link) else SILENT_DESTROYS):
+                self._flow_queue.push(Kind.DESTROY, b"", now)
         self._flow_queue.close()
         self._table.forget(self)
         self._release(now)

@@ -145,10 +145,11 @@ def running(setting: Setting) -> Iterator[Net]:
 class Spy:
     """The attacker's relay. As a last hop, it notes each circuit's middle and its round trip to the user."""
 
-    def __init__(self, net: Net, victim: Actor, side: Side) -> None:
+    def __init__(self, net: Net, victim: Actor, side: Side, least_capacity: float = 0) -> None:
         paths = victim.node.circuits(side).paths
         theirs = paths.guards(net.sim.now) + lasting_middles(paths, net.sim.now)
-        self.relay = min((r for r in net.machines if r not in theirs), key=lambda relay: relay.capacity)
+        usable = [relay for relay in net.machines if relay not in theirs and relay.capacity >= least_capacity]
+        self.relay = min(usable, key=lambda relay: relay.capacity)
         self.round_trips: defaultdict[Relay, list[float]] = defaultdict(list)  # by middle
         self.host = net.machines[self.relay].host
         self.meddle = self._time  # given a last hop and its middle, returns what receives the hop's cells
@@ -187,10 +188,10 @@ class Hunt:
     with the spy as its introduction point, and never answers, so that the downloader asks again.
     """
 
-    def __init__(self, net: Net, side: Side) -> None:
+    def __init__(self, net: Net, side: Side, spy_capacity: float = 0) -> None:
         self._sim = net.sim
         self.victim = Seeder(net) if side is Side.SEED else Downloader(net)
-        self.spy = Spy(net, self.victim, side)
+        self.spy = Spy(net, self.victim, side, spy_capacity)
         if side is Side.SEED:
             seeder, self._downloader = self.victim, Stalker(net, self.spy.relay)
         else:
