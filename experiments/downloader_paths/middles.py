@@ -58,7 +58,18 @@ def lanes() -> Iterator[None]:
     def build_unpadded(self, *arguments, **options):
         return build(self, *arguments, **options | {"padded": False})
 
-    with patch.object(UserNode, "get", get_along_lanes), patch.object(Circuits, "build", build_unpadded):
+    with (
+        patch.object(UserNode, "get", get_along_lanes),
+        patch.object(Circuits, "build", build_unpadded),
+        patch.object(weights, "MIDDLE_DUTY", 2 * weights.MIDDLE_DUTY),
+    ):
+        yield
+
+
+@contextmanager
+def seeders_without_lanes() -> Iterator[None]:
+    """Seeders have eight padded middles again, and so the weights keep no capacity free for their lanes."""
+    with mesh(Side.SEED), patch.object(weights, "MIDDLE_DUTY", 0):
         yield
 
 
@@ -69,4 +80,5 @@ MIDDLES = {
     # Known middles make every round trip a measurement of the guards, so all circuits need padding.
     "lasting-padded": partial(mesh, Side.DOWNLOAD),
     "lanes": lanes,
+    "seeders-without-lanes": seeders_without_lanes,  # downloaders stay as shipped
 }

@@ -2,6 +2,7 @@
 
 python -m experiments.downloader_paths.under none pytest tests/attackers
 python -m experiments.downloader_paths.under lasting tests.attackers.side_channels.downloaders same_reader
+yardstick/judge.py run WORKLOAD --command "python -m experiments.downloader_paths.under lanes lanternfish"
 
 Only this process is changed, so the command must start no workers.
 """
