@@ -163,6 +163,7 @@ class Puppet(Circuit):
 
     def open(self, reply: bytes, rtt: float, now: float) -> None:
         self.is_open, self.has_opened, self.rtt = True, True, rtt
+        self._owner.opened(self, now)
         self._on_open(reply, now)
 
     def deliver(self, command: int, payload: bytes, now: float) -> None:
