@@ -8,8 +8,10 @@ from random import Random
 from lab.rigs.directory import NETWORK, consensus_of, made_up, network_of, records_of
 from lanternfish.archive import invitation
 from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.covers import is_harmless
+from lanternfish.archive.dublin_core import About
 from lanternfish.archive.pointer import CatalogueUri, Pointer
-from lanternfish.archive.search import Index
+from lanternfish.archive.search import Index, count_facets
 from lanternfish.crypto import Initiator, Opener, PrivateKey, Responder, Sealer
 from lanternfish.crypto.sealing import REPLAY_WINDOW
 from lanternfish.directory import Network, Relay, Side
@@ -49,6 +51,7 @@ LATER = consensus_of(RELAYS[:3], CONSENSUS.serial + 2, by="ad", network=network_
 VOTE = Vote(records_of([*RELAYS[1:], made_up(5)]), bytes(16), bytes(16), network_of("abd"))
 PEER = SeederKeys(b"s" * 32, URI).sign(False, True, [IntroCircuitAddress(b"r" * 16, b"m" * 12)], 0)
 TOPIC = Topic.of(URI, 1)
+ABOUT = About(title="Canções", date="1920-1935", subject=("Songs", "Harbours"))
 PUBLISHER = CatalogueUri.of(b"p" * 32)
 
 Format = tuple[Callable[[bytes], object], bytes]  # a decoder, and something that it accepts
@@ -127,7 +130,9 @@ def _invitation(data: bytes) -> None:
 
 def _catalogue(data: bytes) -> None:
     catalogue = Catalogue.decode(data)
-    Index([catalogue]).search("é")
+    count_facets(Index([catalogue]).search("é"))
+    for item in catalogue.collections:
+        item.dublin_core()
     assert Catalogue.decode(catalogue.encode()) == catalogue
 
 
@@ -167,6 +172,8 @@ swarm_formats = _formats(
 )
 archive_formats = _formats(
     (_catalogue, Catalogue("title", "us", (Item("name", str(URI), 1, 2, "text"),)).encode()),
+    (_catalogue, Catalogue("title", "us", (Item("name", str(URI), 1, 2, "", (), ABOUT, b"jpeg"),)).encode()),
+    (is_harmless, bytes.fromhex("ffd8 ffe0 0004 0000 ffc0 0011 08 0010 0010")),
     (partial(Pointer.decode, PUBLISHER), Pointer.sign(b"p" * 32, 1, URI).encode()),
     (_invitation, invitation.Invitation.create("us", NETWORK, {PUBLISHER: "title"})._encoded),
 )

@@ -6,20 +6,24 @@ Every call blocks.
 
 import contextlib
 import logging
+import re
 import shutil
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 from lanternfish import system
+from lanternfish.archive.dublin_core import About
 from lanternfish.archive.fixity import check
 from lanternfish.manifest import shown
 from lanternfish.store import LOCAL, Holding, Rules, SharedPath, StoreError, below, staging_name, walk
 from lanternfish.store.selection import Selection, some
 
 DECLARATION = "bagit.txt"
+INFO = "bag-info.txt"
+MAX_INFO = 1 << 20  # bytes; a larger one describes nothing
 CHECKSUMS = ["sha256", "sha512"]
 
 logging.getLogger("bagit").setLevel(logging.CRITICAL)  # it would name every file, and we report its errors
@@ -52,7 +56,7 @@ def require_whole(path: Path, selection: Selection) -> None:
 
 
 def _is_of_the_bag(name: str) -> bool:
-    return name in ("data", DECLARATION, "bag-info.txt") or name.startswith("manifest-")
+    return name in ("data", DECLARATION, INFO) or name.startswith("manifest-")
 
 
 def is_bag(path: Path) -> bool:
@@ -75,13 +79,19 @@ def _read(path: Path) -> Any:
     return bag
 
 
-def description(path: Path) -> str:
-    """What a valid bag says of itself, or nothing."""
-    if not is_bag(path):
-        return ""
-    with _refusing(f"{shown(path)} is not a valid bag"):
-        text = _read(path).info.get("External-Description", "")
-    return " ".join((text if isinstance(text, str) else " ".join(text)).split())
+def about(read: Callable[[str, int], bytes]) -> About:
+    """What a collection's `bag-info.txt` says about it. `read` takes a name and a limit in bytes."""
+    content = read(INFO, MAX_INFO)
+    try:
+        declared = re.search(rb"Encoding: *([\w-]+)", read(DECLARATION, MAX_INFO))
+        text = content.decode(declared[1].decode() if declared else "utf-8", "replace")
+    except (LookupError, ValueError, OSError):
+        text = content.decode(errors="replace")
+    lines = re.split(
+        r"[\r\n]+(?![ \t\r\n])", text.removeprefix("\N{BYTE ORDER MARK}")
+    )  # indented ones continue
+    tags = (line.partition(":") for line in lines)
+    return About.from_labels((label, " ".join(value.split())) for label, _, value in tags)
 
 
 def save(holding: Holding, target: Path) -> None:

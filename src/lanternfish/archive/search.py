@@ -1,17 +1,21 @@
-"""Searches catalogues by title, description and file name, with SQLite's full-text index.
+"""Searches catalogues by title, Dublin Core description and file name, with SQLite's full-text index.
 
 The index is kept in memory, so neither it nor any query touches the disk. One thread may use it at a time.
 """
 
+import heapq
 import re
 import sqlite3
 import unicodedata
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from lanternfish.archive.catalogue import MAX_NAMES_EACH, Catalogue, Item
+from lanternfish.archive.dublin_core import FILTERS
 
 MAX_WORDS = 16  # of a query; the rest are ignored
+MAX_FACET_VALUES = 30  # that are offered for each filter; rarer ones can still be asked for
 
 # A catalogue's text comes from a stranger. Text beyond these limits cannot be searched for.
 MAX_TEXT = MAX_NAMES_EACH  # characters of one collection's title, description or list of names
@@ -29,11 +33,17 @@ _WORD = re.compile(r"[^\W_]+")
 class Hit(NamedTuple):
     catalogue: int  # its place among those that were indexed
     item: Item
+    place: int  # the item's, in its catalogue
+    facets: tuple[tuple[str, str], ...]
 
 
 class Index:
     def __init__(self, catalogues: Sequence[Catalogue]) -> None:
-        self.hits = [Hit(at, item) for at, one in enumerate(catalogues) for item in one.collections]
+        self.hits = [
+            Hit(at, item, place, tuple(item.about.bounded().facets()) if item.about else ())
+            for at, one in enumerate(catalogues)
+            for place, item in enumerate(one.collections)
+        ]
         self._database = sqlite3.connect(":memory:", check_same_thread=False)
         self._database.execute("PRAGMA temp_store = MEMORY")
         self._database.execute(
@@ -42,11 +52,8 @@ class Index:
         self._database.executemany(
             "INSERT INTO texts (rowid, title, description, names) VALUES (?, ?, ?, ?)",
             (
-                (
-                    row,
-                    *(_spaced(_plain(t)) for t in (item.name, item.description, "\n".join(item.names or ()))),
-                )
-                for row, (_, item) in enumerate(self.hits)
+                (row, *(_spaced(_plain(text)) for text in _texts(hit.item)))
+                for row, hit in enumerate(self.hits)
             ),
         )
         self._database.commit()
@@ -62,6 +69,28 @@ class Index:
         return [self.hits[row] for (row,) in rows]
 
 
+def filtered(hits: list[Hit], filters: Mapping[str, str]) -> list[Hit]:
+    """The hits that have each filter's value, in any case."""
+    for name, value in filters.items():
+        wanted = value.casefold()
+        hits = [
+            hit for hit in hits if any(one == name and text.casefold() == wanted for one, text in hit.facets)
+        ]
+    return hits
+
+
+def count_facets(hits: Sequence[Hit]) -> dict[str, list[tuple[str, int]]]:
+    """For each filter, its commonest values among the hits, each with the number of hits that have it."""
+    counts: dict[str, dict[str, tuple[str, int]]] = {name: {} for name in FILTERS}
+    for (name, text), count in Counter(facet for hit in hits for facet in hit.facets).most_common():
+        commonest_spelling, others = counts[name].get(text.casefold(), (text, 0))
+        counts[name][text.casefold()] = commonest_spelling, count + others
+    return {
+        name: heapq.nsmallest(MAX_FACET_VALUES, values.values(), key=lambda pair: (-pair[1], pair[0]))
+        for name, values in counts.items()
+    }
+
+
 def matching_names(item: Item, query: str) -> list[str]:
     """Its files that have the most of the query's words. If none has any, that is all of them."""
     names = (item.names or ())[:MAX_NAMES_SEARCHED]
@@ -69,6 +98,14 @@ def matching_names(item: Item, query: str) -> list[str]:
     scores = [sum(word in name for word in words) for name in map(_plain, names)] if words else []
     best = max(scores, default=0)
     return [name for name, score in zip(names, scores, strict=True) if score == best] if best else [*names]
+
+
+def _texts(item: Item) -> tuple[str, str, str]:
+    """What goes into each column of the index."""
+    about = item.about.bounded().stated() if item.about else {}
+    titles = item.name, about.pop("title", "")
+    others = *about.pop("subject", ()), *about.values(), item.description
+    return "\n".join(titles), "\n".join(others), "\n".join(item.names or ())
 
 
 def _words(query: str) -> list[str]:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import asdict
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, BinaryIO
 
 import click
 
@@ -16,9 +16,9 @@ from lanternfish.host import Event
 from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
-    from lanternfish.archive.catalogue import Item
     from lanternfish.archive.pointer import CatalogueUri
     from lanternfish.client.client import Limits
+    from lanternfish.library.requests import Description
     from lanternfish.library.subscriptions import Subscription, Subscriptions
     from lanternfish.store import Rules
 
@@ -40,53 +40,141 @@ def catalogue() -> None:
 
 
 @catalogue.command()
-@click.argument(
-    "paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path)
+@click.argument("paths", metavar="[PATH]...", nargs=-1, type=click.Path(exists=True, path_type=Path))
+@click.option(
+    "--subfolders", metavar="FOLDER", multiple=True, help="List each subfolder of FOLDER. Repeatable."
 )
+@click.option("--keep", is_flag=True, help="Also list all that the last edition listed.")
+@click.option("--without", metavar="PATH", multiple=True, help="Do not list this one. Repeatable.")
 @click.option("--title", help="The catalogue's title. Needed the first time only.")
 @click.option("--publisher", help="Who you say you are. Remembered, like the title.")
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
 @click.option(
     "--describe", type=(click.Path(), str), multiple=True, metavar="PATH TEXT", help="Remembered. Repeatable."
 )
+@click.option(
+    "--set",
+    "elements",
+    type=(click.Path(), str, str),
+    multiple=True,
+    metavar="PATH FIELD TEXT",
+    help="A title, creator, date, rights, language, subject, cover or other field. Remembered. Repeatable.",
+)
+@click.option(
+    "--csv", type=click.File("rb"), help="Descriptions, with a row for each collection. Remembered."
+)
+@click.option("--preview", is_flag=True, help="Only show how this edition would differ from the last.")
 @rules
 @common
 @limits
 def publish(
     common: Common,
     paths: tuple[Path, ...],
+    subfolders: tuple[str, ...],
+    keep: bool,
+    without: tuple[str, ...],
     title: str | None,
     publisher: str | None,
     public: bool,
     describe: tuple[tuple[str, str], ...],
+    elements: tuple[tuple[str, str, str], ...],
+    csv: BinaryIO | None,
+    preview: bool,
     rules: "Rules",
     limits: "Limits",
 ) -> None:
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
+    from msgspec.structs import replace
+
+    from lanternfish.library.descriptions import expanded
+    from lanternfish.library.keys import describe_key
     from lanternfish.library.library import Library
     from lanternfish.library.requests import Publish, WithRules
 
-    narrator = Narrator()
+    if not (paths or subfolders or keep):
+        raise click.UsageError("Say what to list: give a PATH, --subfolders FOLDER or --keep.")
+    narrator, library = Narrator(), Library(common.home)
 
     def narrate(event: Event, now: float) -> None:
         if event["event"] == "published":
             remark(f"Published the edition of {_date(event['edition'])}, signed by {event['signer']}.")
             remark("This link stays the same from one edition to the next.")
+            if (key := describe_key(library)) and key["needs_backup"]:
+                remark("Give out that fingerprint with the link, so that readers can tell that it is yours.")
+                remark("Without its key you could never update it. Run: lanternfish catalogue backup FOLDER")
             result(event["link"])
         elif event["event"] != "sharing":
             narrator(event, now)
 
-    each = Library(common.home).resolve([*map(os.path.abspath, paths)], rules, Path.cwd())
-    wanted = Publish(
-        paths=list(each),
+    typed = Publish(
+        paths=[*map(os.path.abspath, paths)],
         title=title and printable(title),
         publisher=publisher and printable(publisher),
-        descriptions={os.path.abspath(path): printable(text) for path, text in describe},
-        choices={path: WithRules(**asdict(its_rules)) for path, its_rules in each.items()},
+        descriptions=_descriptions([*((path, "description", text) for path, text in describe), *elements]),
         public=public,
-        exclude_as_is=True,
+        keep=keep,
+        subfolders=[*map(os.path.abspath, subfolders)],
+        without=[*map(os.path.abspath, without)],
+        csv=csv.read().decode(errors="replace") if csv else None,
     )
-    perform(common, "publish", [wanted], limits, emit_event if common.json else narrate)
+    wanted = expanded(typed, library.database.read().edition)
+    each = library.resolve(wanted.paths, rules, Path.cwd())
+    choices = {path: WithRules(**asdict(its_rules)) for path, its_rules in each.items()}
+    wanted = replace(wanted, choices=choices, exclude_as_is=True)
+    if preview:
+        from lanternfish.daemon.edition_preview import preview_edition
+
+        (emit if common.json else _show_changes)(preview_edition(library, wanted))
+    else:
+        perform(common, "publish", [wanted], limits, emit_event if common.json else narrate)
+
+
+def _descriptions(elements: Sequence[tuple[str, str, str]]) -> "dict[str, str | Description]":
+    from lanternfish.library.requests import Description
+
+    stated: dict[str, dict[str, Any]] = {}
+    for path, name, text in elements:
+        if name not in Description.__struct_fields__:
+            known = ", ".join(Description.__struct_fields__)
+            raise click.BadParameter(
+                f"there is no field {name!r}. The fields are {known}", param_hint="'--set'"
+            )
+        fields = stated.setdefault(os.path.abspath(path), {})
+        if name == "subject":
+            fields[name] = (*fields.get(name, ()), *filter(None, map(str.strip, printable(text).split(";"))))
+        else:
+            fields[name] = printable(text)
+    return {path: Description(**fields) for path, fields in stated.items()}
+
+
+def _show_changes(preview: dict[str, Any]) -> None:
+    for one in (one for one in preview["collections"] if one["status"] != "unchanged"):
+        details = [f"{one[what]:,} {what}" for what in ("added", "edited", "deleted") if one[what]]
+        if one["status"] == "new":
+            details = [describe_size(one["files"], one["bytes"])]
+        details += ["described anew"] * one["described"]
+        result(f"{one['status']:9}{one['name']}" + f" ({', '.join(details)})" * bool(details))
+        if one["trouble"]:
+            result(f"{'':9}{one['trouble']}")
+    counts = ", ".join(f"{count:,} {status}" for status, count in preview["counts"].items())
+    remark(f"Collections: {counts}. Nothing has been published yet.")
+
+
+@catalogue.command()
+@click.argument("folder", type=click.Path(exists=True, file_okay=False))
+@common
+def backup(common: Common, folder: str) -> None:
+    """Copy the catalogue's secret key into FOLDER, best on a disk that you can lock away."""
+    from lanternfish.library.keys import back_up_key
+    from lanternfish.library.library import Library
+    from lanternfish.library.requests import BackUpKey
+
+    key = back_up_key(Library(common.home), BackUpKey(os.path.abspath(folder)))
+    assert key
+    if common.json:
+        emit(key)
+    else:
+        result(f"The key of {key['fingerprint']} has been copied to {key['backup']}. Keep it secret.")
 
 
 @catalogue.command()
@@ -142,30 +230,42 @@ def list_(common: Common) -> None:
 
 @catalogue.command()
 @click.argument("which", required=False)
+@click.option(
+    "--news", is_flag=True, help="Only what is new or changed since the edition that you had before."
+)
 @common
-def browse(common: Common, which: str | None) -> None:
+def browse(common: Common, which: str | None, news: bool) -> None:
     """List the collections in your catalogues. WHICH is a link, a signer, or part of a title."""
-    for subscription in _chosen(common, which):
-        _show(common, subscription, subscription.catalogue.collections if subscription.catalogue else ())
+    for known in _chosen(common, which):
+        every = range(len(known.catalogue.collections) if known.catalogue else 0)
+        _show(common, known, sorted(known.news_by_place()) if news else every)
 
 
 @catalogue.command()
-@click.argument("words", nargs=-1, required=True)
+@click.argument("words", nargs=-1)
+@click.option("--creator", help="Only collections by this creator.")
+@click.option("--subject", help="Only those with this subject.")
+@click.option("--language", help="Only those in this language.")
+@click.option("--rights", help="Only those with this licence.")
+@click.option("--decade", help="Only those of a decade, such as 1970s.")
 @common
-def search(common: Common, words: tuple[str, ...]) -> None:
+def search(common: Common, words: tuple[str, ...], **options: str | None) -> None:
     """Find collections by title, description and file name. The words never leave this machine."""
-    from lanternfish.archive.search import Index
+    from lanternfish.archive.search import Index, filtered
 
+    filters = {name: value for name, value in options.items() if value}
+    if not (words or filters):
+        raise click.UsageError("Give some words to look for, or a filter such as --subject.")
     found = [
-        (known, [hit.item for hit in Index([known.catalogue]).search(" ".join(words))])
+        (known, [hit.place for hit in filtered(Index([known.catalogue]).search(" ".join(words)), filters)])
         for known in _chosen(common, None)
         if known.catalogue
     ]
-    for subscription, items in found:
-        if items:
-            _show(common, subscription, items)
-    if not common.json and not any(items for _, items in found):
-        remark("No collection has all of those words.")
+    for subscription, places in found:
+        if places:
+            _show(common, subscription, places)
+    if not common.json and not any(places for _, places in found):
+        remark(f"No collection has all of those {'values' if filters else 'words'}.")
 
 
 @catalogue.command()
@@ -276,6 +376,7 @@ def _show_heading(common: Common, subscription: "Subscription") -> None:
                 "collections": document and len(document.collections),
                 "edition": subscription.version and _time(subscription.version),
                 "newest_edition": _time(subscription.newest.version),
+                "news": subscription.news and subscription.news.counts(),
             }
         )
         return
@@ -286,24 +387,37 @@ def _show_heading(common: Common, subscription: "Subscription") -> None:
         count = len(document.collections)
         listed = f"{count:,} {'collection' if count == 1 else 'collections'}"
         result(f"  Edition of {_date(_time(subscription.version))}, listing {listed}")
+    if subscription.news and (
+        news := [f"{n:,} {what}" for what, n in subscription.news.counts().items() if n]
+    ):
+        result(f"  Since the edition that you had before: {', '.join(news)}")
     if not subscription.up_to_date:
         newest = _date(_time(subscription.newest.version))
         result(f"  There is a newer edition, of {newest}, that has not arrived")
     result(f"  {link}")
 
 
-def _show(common: Common, subscription: "Subscription", items: Sequence["Item"]) -> None:
+def _show(common: Common, subscription: "Subscription", places: Sequence[int]) -> None:
     import msgspec
 
     _show_heading(common, subscription)
-    for item in items:
+    news = subscription.news_by_place()
+    for place in places:
+        assert subscription.catalogue
+        item = subscription.catalogue.collections[place]
         if common.json:
-            emit({"event": "collection", "signer": subscription.uri.fingerprint} | msgspec.to_builtins(item))
+            head = {"event": "collection", "signer": subscription.uri.fingerprint, "news": news.get(place)}
+            emit(head | msgspec.to_builtins(item))
             continue
         result("")
-        result(f"  {item.name} ({describe_size(item.files, item.bytes)})")
-        for line in filter(None, [item.description, item.link]):
-            result(f"    {line}")
+        result(
+            f"  {item.name} ({describe_size(item.files, item.bytes)})"
+            + f", {news.get(place)}" * (place in news)
+        )
+        for name, value in item.dublin_core().stated().items():
+            text = "; ".join(value) if name == "subject" else " ".join(value.split())
+            result(f"    {text}" if name == "description" else f"    {name.capitalize()}: {text}")
+        result(f"    {item.link}")
     if not common.json:
         result("")
 

@@ -347,6 +347,14 @@ class Client:
         before, self.choices = self.choices, self.library.database.choices
         if before.settings != self.choices.settings:
             self._adopt_limits()
+        if (
+            before.paths != self.choices.paths
+            and self.choices.excluded_quotation
+            and not before.excluded_quotation
+        ):
+            for one in self.transfers.values():
+                if isinstance(one.transfer.request, requests.Publish):
+                    one.stop(now)  # it begins again, without serving that edition
         if before.transfers == self.choices.transfers:
             return
         for id in [id for id in self.transfers if id not in self.choices.transfers]:

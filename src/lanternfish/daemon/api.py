@@ -7,7 +7,7 @@ in `library/requests.py`, and are answered only once they have been committed. T
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -18,13 +18,14 @@ from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.errands import work_for
 from lanternfish.client.tasks.verify import open_log
 from lanternfish.daemon import folders
-from lanternfish.daemon.catalogues import Catalogues
+from lanternfish.daemon.catalogues import Catalogues, Search
 from lanternfish.daemon.checks import Checks
+from lanternfish.daemon.edition_preview import preview_edition
 from lanternfish.daemon.followers import Follower
 from lanternfish.daemon.player import Player
 from lanternfish.daemon.setup import Setup
 from lanternfish.daemon.views import Views, list_files, map_pieces
-from lanternfish.library import requests
+from lanternfish.library import keys, requests
 from lanternfish.library.library import NO_SUCH_TRANSFER
 from lanternfish.library.requests import Count, Request
 from lanternfish.library.validation import absolute, catalogue_link, readable, with_absolute_log
@@ -72,15 +73,6 @@ class CountSeeders(Request, tag="count_seeders", frozen=True):
     catalogue: str | None = None
 
 
-class Search(CountSeeders, tag="search", frozen=True):
-    """Asks for the collections that have some words."""
-
-    words: str = ""
-    scarce_first: bool = False
-    offset: Count = 0
-    limit: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 20
-
-
 class Folders(Request, tag="folders", frozen=True):
     """Asks for the folders whose paths begin in a certain way."""
 
@@ -97,6 +89,14 @@ class Preview(requests.WithRules, tag="preview", frozen=True):
     """Asks what sharing a path would give out."""
 
     path: str
+
+
+class PreviewEdition(requests.Publish, tag="preview_edition", frozen=True):
+    """Asks how the edition that a `publish` would sign differs from the last one."""
+
+
+class Key(Request, tag="key", frozen=True):
+    """Asks about the key of the home's catalogue."""
 
 
 class ReadInvitation(Request, tag="invitation", frozen=True):
@@ -133,6 +133,7 @@ class Api:
         self.player = Player(client, self._find)
         self._client = client
         self._host = host = client.host
+        library = client.library
         self._views = Views(client, meter, now)
         self._catalogues = catalogues = Catalogues(client)
         self._checks = Checks(client)
@@ -153,13 +154,21 @@ class Api:
         self.offer(self._show, Show)
         self.offer(self._files, Files)
         self.offer(lambda _: catalogues.describe(), ListCatalogues)
-        self.offer(self._search, Search)
+        self.offer(catalogues.search, Search)
         self.offer(lambda asked: catalogues.count_seeders(_catalogue(asked)), CountSeeders)
         self.offer(lambda asked: host.job("browsing", partial(folders.complete, asked.prefix)), Folders)
         self.offer(
             lambda asked: host.job("browsing", partial(folders.browse, Path(absolute(asked.path)))), Browse
         )
         self.offer(self._preview, Preview)
+        self.offer(
+            lambda asked: host.job("previews", partial(preview_edition, library, asked)), PreviewEdition
+        )
+        self.offer(lambda _: host.job("library", partial(keys.describe_key, library)), Key)
+        self.offer(
+            lambda asked: client.commit(partial(keys.back_up_key, library, asked), "backup"),
+            requests.BackUpKey,
+        )
 
     def offer(self, handler: Callable[[Any], Awaitable[Any]], *kinds: type[Request]) -> None:
         for kind in kinds:
@@ -264,11 +273,6 @@ class Api:
             raise Refused("Its list of files has not arrived yet. Try again shortly.")
         return await self._host.job(
             "views", partial(list_files, contents, asked.search, asked.offset, asked.limit)
-        )
-
-    async def _search(self, asked: Search) -> dict[str, Any]:
-        return await self._catalogues.search(
-            asked.words, _catalogue(asked), asked.scarce_first, asked.offset, asked.limit
         )
 
     async def _preview(self, asked: Preview) -> dict[str, Any]:

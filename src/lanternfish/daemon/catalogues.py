@@ -1,13 +1,18 @@
 """The catalogues that a home follows, as the API shows them, and how many seed what they list."""
 
+import base64
 import contextlib
 from collections.abc import Sequence
 from functools import partial
-from typing import Any
+from typing import Annotated, Any
 
-from lanternfish.archive.catalogue import Catalogue
+import msgspec
+
+from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.covers import is_harmless
+from lanternfish.archive.dublin_core import FILTERS
 from lanternfish.archive.pointer import CatalogueUri, time_of
-from lanternfish.archive.search import Index, matching_names
+from lanternfish.archive.search import Index, count_facets, filtered, matching_names
 from lanternfish.client.client import Client
 from lanternfish.client.task import Errand
 from lanternfish.client.tasks.errands import count_seeders
@@ -15,9 +20,9 @@ from lanternfish.client.tasks.subscriber import QUEUE, update_catalogues
 from lanternfish.daemon.views import media_kind
 from lanternfish.directory import Side
 from lanternfish.library.choices import Followed
-from lanternfish.library.requests import Publish, Subscribe, Unsubscribe
+from lanternfish.library.requests import Count, Publish, Request, Subscribe, Unsubscribe
 from lanternfish.library.subscriptions import Subscription, Subscriptions
-from lanternfish.library.validation import catalogue_link
+from lanternfish.library.validation import catalogue_link, share_link
 from lanternfish.runtime.errors import Refused
 
 PATIENCE = 120  # for a catalogue
@@ -27,6 +32,19 @@ NAMES_SHOWN = 5  # of each collection that is found
 RECOUNT_AFTER = 3600
 RECOUNT_FEW_AFTER = 120  # one that has just begun to be seeded may not have been announced yet
 INDEX_QUEUE = "index"
+
+
+class Search(Request, tag="search", frozen=True):
+    """Asks for the collections that have some words, and that pass some filters."""
+
+    words: str = ""
+    catalogue: str | None = None
+    link: str | None = None
+    filters: dict[str, str] = msgspec.field(default_factory=dict)
+    only_news: bool = False
+    scarce_first: bool = False
+    offset: Count = 0
+    limit: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 20
 
 
 class Catalogues:
@@ -87,10 +105,10 @@ class Catalogues:
                 self._begin_update(link)
             raise
 
-    async def search(
-        self, query: str, within: str | None, scarce: bool, offset: int, limit: int
-    ) -> dict[str, Any]:
-        return await self._host.job(INDEX_QUEUE, partial(self._search, query, within, scarce, offset, limit))
+    async def search(self, asked: Search) -> dict[str, Any]:
+        if asked.filters.keys() - FILTERS:
+            raise Refused(f"There is no such filter. The filters are {', '.join(FILTERS)}.")
+        return await self._host.job(INDEX_QUEUE, partial(self._search, asked))
 
     async def count_seeders(self, catalogue: str | None) -> None:
         """Counts the seeders of a whole catalogue, or of what this home seeds.
@@ -153,25 +171,46 @@ class Catalogues:
             self._known, self._indexed = known, followed
         return self._known
 
-    def _search(
-        self, query: str, within: str | None, scarce: bool, offset: int, limit: int
-    ) -> dict[str, Any]:
-        headings = [_heading(str(one.uri), one) for one in self._refresh() if one.catalogue]
-        hits = self._index.search(query)
-        if within:
-            hits = [hit for hit in hits if headings[hit.catalogue]["link"] == within]
-        if scarce:
-            hits = sorted(hits, key=lambda hit: self.seeders.get(hit.item.link, 1.5))
+    def _search(self, asked: Search) -> dict[str, Any]:
+        known = [one for one in self._refresh() if one.catalogue]
+        headings, news = (
+            [_heading(str(one.uri), one) for one in known],
+            [one.news_by_place() for one in known],
+        )
+        within = asked.catalogue and catalogue_link(asked.catalogue)
+        link = asked.link and share_link(asked.link)
+        hits = [
+            hit
+            for hit in filtered(self._index.search(asked.words), asked.filters)
+            if (not within or headings[hit.catalogue]["link"] == within)
+            and (not link or hit.item.link == link)
+            and (not asked.only_news or hit.place in news[hit.catalogue])
+        ]
+        if asked.scarce_first:
+            hits.sort(key=lambda hit: self.seeders.get(hit.item.link, 1.5))
         found = []
-        for at, item in hits[offset : offset + limit]:
-            names = matching_names(item, query)[:NAMES_SHOWN]
+        for at, item, place, _ in hits[asked.offset : asked.offset + asked.limit]:
+            heading, names = headings[at], matching_names(item, asked.words)[:NAMES_SHOWN]
+            about = item.dublin_core()
             found.append(
                 {key: getattr(item, key) for key in ("name", "link", "files", "bytes", "description")}
-                | {"catalogue": headings[at]["title"], "signer": headings[at]["signer"]}
-                | {"seeders": self.seeders.get(item.link)}
+                | {"title": about.title or item.name, "about": about.stated(), "cover": _cover_url(item)}
+                | {"catalogue": heading["title"], "catalogue_link": heading["link"]}
+                | {"publisher": heading["publisher"], "signer": heading["signer"]}
+                | {"seeders": self.seeders.get(item.link), "news": news[at].get(place)}
                 | {"names": [{"path": name, "media": media_kind(name)} for name in names]}
             )
-        return {"matches": len(hits), "collections": found}
+        facets = {
+            name: [{"value": value, "count": count} for value, count in values]
+            for name, values in count_facets(hits).items()
+        }
+        return {"matches": len(hits), "facets": facets, "collections": found}
+
+
+def _cover_url(item: Item) -> str | None:
+    if not (item.cover and is_harmless(item.cover)):
+        return None
+    return f"data:image/jpeg;base64,{base64.b64encode(item.cover).decode()}"
 
 
 def _editions(known: Sequence[Subscription]) -> list[Catalogue]:
@@ -188,4 +227,5 @@ def _heading(link: str, known: Subscription | None) -> dict[str, Any]:
         "collections": catalogue and len(catalogue.collections),
         "edition": known and known.version and time_of(known.version),
         "newest_edition": known and time_of(known.newest.version),
+        "news": known and known.news and known.news.counts(),
     }

@@ -5,6 +5,7 @@ import os
 from pathlib import Path
 from typing import Any
 
+from lanternfish import system
 from lanternfish.archive import bags
 from lanternfish.library import withheld
 from lanternfish.library.library import Library, refuse_if_barred
@@ -12,7 +13,7 @@ from lanternfish.library.validation import refusing
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused, explain
 from lanternfish.store import LOCAL, Rules, StoreError
-from lanternfish.store.selection import Parts, is_hidden, select
+from lanternfish.store.selection import Parts, Selection, is_hidden, select
 
 MAX_SUGGESTIONS = 50
 MAX_LISTED = 1000  # in each list; the rest are counted
@@ -42,6 +43,7 @@ def browse(folder: Path) -> dict[str, Any]:
     return {
         "path": str(folder),
         "parent": None if folder == folder.parent else str(folder.parent),
+        "drives": system.drives(),
         "count": len(found),
         "entries": [
             {"name": name, "path": str(folder / name), "folder": not is_file}
@@ -50,28 +52,36 @@ def browse(folder: Path) -> dict[str, Any]:
     }
 
 
-def preview(library: Library, path: Path, asked: Rules) -> dict[str, Any]:
-    """What sharing it would take and leave. Nothing is hashed, and no choice is changed."""
-    library.home.refuse_to_share(path)
-    root, trouble = LOCAL.resolve(path), None
-    try:
-        asked = library.resolve([str(path)], asked)[str(path)]
-    except Refused as refusal:
-        trouble = str(refusal)
+def survey(
+    library: Library, path: Path, asked: Rules, kept_out: list[withheld.Fingerprint]
+) -> tuple[Rules, Selection, str | None]:
+    """The rules by which a path would be shared, the files that they select, and what would prevent it."""
     with refusing():
-        rules = library.rules_if_asked(str(root), asked)
+        library.refuse_to_share(path)
+        rules = library.rules_if_asked(str(root := LOCAL.resolve(path)), asked)
         selection = select(LOCAL, root, rules)
-        moved = withheld.recognised(
-            root, selection, withheld.recall(library.database, library.database.choices)
-        )
-    if moved and not asked.lifts_exclusions:
-        trouble = withheld.complaint(moved.values())
+        if (moved := withheld.recognised(root, selection, kept_out)) and not asked.lifts_exclusions:
+            return rules, selection, withheld.complaint(moved.values())
     try:
         refuse_if_barred(str(root), rules)
         selection.require_usable(root, Rules(skip_bad_names=True))
         bags.require_whole(root, selection)
     except (StoreError, Refused) as error:
-        trouble = trouble or str(error)
+        return rules, selection, str(error)
+    return rules, selection, None
+
+
+def preview(library: Library, path: Path, asked: Rules) -> dict[str, Any]:
+    """What sharing it would take and leave. Nothing is hashed, and no choice is changed."""
+    trouble = None
+    try:
+        asked = library.resolve([str(path)], asked)[str(path)]
+    except Refused as refusal:
+        trouble = str(refusal)
+    with refusing():
+        rules, selection, fault = survey(
+            library, path, asked, withheld.recall(library.database, library.database.read())
+        )
 
     def listed(paths: list[Parts]) -> dict[str, Any]:
         first = heapq.nsmallest(MAX_LISTED, paths)
@@ -91,5 +101,5 @@ def preview(library: Library, path: Path, asked: Rules) -> dict[str, Any]:
         "hidden": listed(selection.hidden),
         "excluded": listed(selection.excluded),
         "unacceptable": listed([*selection.unacceptable]),
-        "trouble": trouble,
+        "trouble": trouble or fault,
     }

@@ -13,7 +13,8 @@ from typing import NamedTuple, Self
 import msgspec
 from msgspec.structs import replace
 
-from lanternfish.library.requests import Publish, Share, TransferRequest, VerifyOptions
+from lanternfish.archive.catalogue import News
+from lanternfish.library.requests import Description, Publish, Share, TransferRequest, VerifyOptions
 from lanternfish.manifest.names import likeness
 from lanternfish.store import AS_BEFORE, Part, Rules, named
 from lanternfish.store.selection import Parts
@@ -103,6 +104,9 @@ class Listing(Record, frozen=True):
     path: str
     root: str
     link: str
+    typed: Description | None = None  # what its owner has stated. Earlier releases did not record that
+    cover: str | None = None  # the file from which its cover was made
+    quoted: tuple[str, ...] = ()  # the files from which the edition has taken its cover or description
 
 
 class Edition(Record, frozen=True):
@@ -129,6 +133,7 @@ class Followed(Record, frozen=True):
     version: int | None = None  # of the edition that is held, which may be older
     document: str | None = None
     awaited: bool = False
+    news: News | None = None  # in the edition that is held, against the one that was held before it
 
 
 class Schedule(Record, frozen=True):
@@ -150,6 +155,7 @@ class Settings(Record, frozen=True):
     seed: bool = False  # whether the page asks for its downloads to be seeded
     at_login: bool = False
     invited_by: tuple[bytes, str] | None = None  # a network's digest, and the name in its first invitation
+    key_backup: str | None = None  # the file to which the catalogue's key was last copied
 
     def name_of(self, network_digest: bytes) -> str | None:
         return self.invited_by[1] if self.invited_by and self.invited_by[0] == network_digest else None
@@ -278,6 +284,19 @@ class Choices:
         if any(one.link == link and not one.public for one in path.links):
             return "its link was last given out as a hidden one"
         return "its link has been ended by an exclusion or a removal"
+
+    @cached_property
+    def excluded_quotation(self) -> str | None:
+        """A file that the last edition quotes, and that is now excluded. Such an edition is not served."""
+        for listing in self.edition.listings if self.edition else ():
+            path = self.paths.get(key_of(listing.root))
+            for name in listing.quoted:
+                if path and path.rules and not path.doubted:
+                    rules = self.in_force(listing.root, Rules(exclude=path.rules.exclude))
+                    if not (rules.barred_by or rules.excludes(tuple(name.split("/")))):
+                        continue
+                return os.path.join(listing.root, name)
+        return None
 
     @cached_property
     def offers(self) -> dict[tuple[str, str], Offer]:

@@ -1,49 +1,90 @@
 """Signs a new edition of the home's own catalogue. Its links and the edition are committed together."""
 
-from lanternfish.archive import bags
+from pathlib import PurePath
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
 from lanternfish.archive.catalogue import MAX_NAMES, MAX_NAMES_EACH, Catalogue, Item
+from lanternfish.archive.covers import MAX_COVER, MAX_COVERS, MAX_PICTURE, make_cover
 from lanternfish.archive.publisher import EditionFile, issue
 from lanternfish.library import links
 from lanternfish.library.choices import LATEST, Edition, Listing, Transfer
+from lanternfish.library.descriptions import Describer, Entry
 from lanternfish.library.keys import has_key, signer_of
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish
 from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
 
 
+class Draft(NamedTuple):
+    """An edition that has not been signed yet."""
+
+    catalogue: Catalogue
+    entries: dict[str, Entry]  # by path
+
+
+def last_catalogue(library: Library) -> Catalogue | None:
+    known = has_key(library.home) and Subscriptions(library.database).get(signer_of(library.home).uri)
+    return known.catalogue if known else None
+
+
 def require_title(library: Library) -> Catalogue:
     """The home's last catalogue, from which a request that gives no title takes it."""
-    known = has_key(library.home) and Subscriptions(library.database).get(signer_of(library.home).uri)
-    if not (known and known.catalogue):
+    if not (last := last_catalogue(library)):
         raise Refused("A new catalogue needs a title. Give one with --title.")
-    return known.catalogue
+    return last
+
+
+def draft_edition(library: Library, request: Publish, readings: dict[str, links.Reading]) -> Draft:
+    """`readings` has one for each of the request's paths. Making the covers is slow, and changes nothing."""
+    last = last_catalogue(library)
+    describer = Describer(request, library.database.read().edition, last)
+    entries = {
+        path: describer.describe(path, _names(one.shared_path), one.shared_path.content_of)
+        for path, one in readings.items()
+    }
+    room_for_names = min(MAX_NAMES_EACH, MAX_NAMES // len(readings))
+    room_for_cover = min(MAX_COVER, MAX_COVERS // max(1, sum(bool(one.cover) for one in entries.values())))
+    items = {}
+    for path, reading in readings.items():
+        cover = _cover(path, reading.shared_path, entries[path], describer, room_for_cover)
+        item = _item(reading.shared_path, entries[path], cover, room_for_names)
+        items[item.link] = item
+    listed = sorted(items.values(), key=lambda item: (item.name, item.link))
+    publisher = (last.publisher if last else "") if request.publisher is None else request.publisher
+    return Draft(Catalogue(request.title or require_title(library).title, publisher, tuple(listed)), entries)
 
 
 def answer_publish(
-    library: Library, id: str, transfer: Transfer, readings: dict[str, links.Reading], unix_time: float
+    library: Library,
+    id: str,
+    transfer: Transfer,
+    readings: dict[str, links.Reading],
+    edition: Draft,
+    unix_time: float,
 ) -> None:
-    """`readings` has one for each of the request's paths."""
-    request, signer, subscriptions = (
-        transfer.request,
+    signer, subscriptions, catalogue = (
         signer_of(library.home),
         Subscriptions(library.database),
+        edition.catalogue,
     )
-    assert isinstance(request, Publish)
     known = subscriptions.get(signer.uri)
-    catalogue = _catalogue(request, readings, known.catalogue if known else None, library)
     content = catalogue.encode()
     pointer = issue(signer, content, known.newest if known else None, unix_time)
     with links.answering(library, id, transfer, *readings.values()) as draft:
-        listings = tuple(
-            Listing(path, reading.root, links.issue(library, draft, id, reading))
-            for path, reading in readings.items()
-        )
+        listings = []
+        for path, reading in readings.items():
+            link, entry = links.issue(library, draft, id, reading), edition.entries[path]
+            listings.append(Listing(path, reading.root, link, entry.typed, entry.cover, entry.quoted))
         document = library.database.add_document(content)
         size = sum(item.bytes for item in catalogue.collections)
         draft.editions[LATEST] = Edition(
-            str(signer.uri), pointer.encode(), document, catalogue.title, size, listings
+            str(signer.uri), pointer.encode(), document, catalogue.title, size, tuple(listings)
         )
         subscriptions.see_in(draft, pointer, catalogue)
 
@@ -54,30 +95,44 @@ def open_edition(library: Library, edition: Edition) -> tuple[EditionFile, Catal
     return EditionFile(content), Catalogue.decode(content)
 
 
-def _catalogue(
-    request: Publish, readings: dict[str, links.Reading], last: Catalogue | None, library: Library
-) -> Catalogue:
-    described = {item.name: item.description for item in last.collections} if last else {}
-    room = min(MAX_NAMES_EACH, MAX_NAMES // len(readings))
-    items = (
-        _item(one.shared_path, request.descriptions.get(path), described, room)
-        for path, one in readings.items()
-    )
-    listed = sorted({item.link: item for item in items}.values(), key=lambda item: (item.name, item.link))
-    publisher = (last.publisher if last else "") if request.publisher is None else request.publisher
-    return Catalogue(request.title or require_title(library).title, publisher, tuple(listed))
+def _names(shared_path: SharedPath) -> list[str]:
+    return ["/".join(file.path) for file in shared_path.manifest.files]
 
 
-def _item(shared_path: SharedPath, text: str | None, earlier: dict[str, str], room: int) -> Item:
-    """`room` is in bytes, for the names of its files. A description lasts until it is replaced."""
+def _cover(path: str, shared_path: SharedPath, entry: Entry, describer: Describer, room: int) -> bytes | None:
+    """A file that merely has the usual name of a cover need not be a picture. One that was chosen must."""
+    if entry.cover is None:
+        return None
+    listing, item = describer.last_of(path)
+    is_same = listing and (listing.link, listing.cover) == (str(shared_path.manifest.uri), entry.cover)
+    if is_same and item and item.cover and len(item.cover) <= room:
+        return item.cover
+    try:
+        return make_cover(shared_path.content_of(entry.cover, MAX_PICTURE), room)
+    except ValueError as error:
+        if entry.typed.cover is None:
+            return None
+        raise Refused(
+            f"{shown(entry.cover)} cannot be the cover of {shown(PurePath(path).name)}, since {error}."
+            " Choose another"
+        ) from None
+
+
+def _item(shared_path: SharedPath, entry: Entry, cover: bytes | None, room: int) -> Item:
+    """`room` is in bytes, for the names of its files."""
     manifest, names = shared_path.manifest, []
-    if text is None:
-        text = bags.description(shared_path.path) or earlier.get(manifest.name, "")
-    for file in manifest.files:
-        name = "/".join(file.path)
+    for name in _names(shared_path):
         if (room := room - len(name.encode()) - 8) < 0:  # with its quotes and indentation
             break
         names.append(name)
+    about = replace(entry.about, description=None)  # which stays where earlier releases look for it
     return Item(
-        manifest.name, str(manifest.uri), len(manifest.files), manifest.total_bytes, text, tuple(names)
+        manifest.name,
+        str(manifest.uri),
+        len(manifest.files),
+        manifest.total_bytes,
+        entry.about.description or "",
+        tuple(names),
+        about if about.stated() else msgspec.UNSET,
+        cover or msgspec.UNSET,
     )

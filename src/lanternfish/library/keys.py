@@ -3,11 +3,19 @@
 import contextlib
 import os
 from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.archive.pointer import CatalogueUri, generation_of
 from lanternfish.archive.signer import Signer
+from lanternfish.library.choices import LATEST
+from lanternfish.library.library import Library
+from lanternfish.library.requests import BackUpKey
 from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.library.validation import absolute, refusing
+from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import SECRET_BYTES, Home
 from lanternfish.store import LOCAL
@@ -28,6 +36,50 @@ def signer_of(home: Home) -> Signer:
     if signer := _working(home):
         return signer
     raise Refused(f"{home.path / WORKING} is damaged. Make another with `lanternfish catalogue rekey`.")
+
+
+def describe_key(library: Library) -> dict[str, Any] | None:
+    """What its owner must know of the catalogue's key, if the home has one."""
+    if not has_key(home := library.home):
+        return None
+    uri, backup = signer_of(home).uri, library.database.read().current_settings.key_backup
+    backup = backup if backup and Path(backup).name == _backup_name(uri) else None
+    needs_backup = not backup and (home.path / f"{ROLE}.key").exists()
+    return {"link": str(uri), "fingerprint": uri.fingerprint, "backup": backup, "needs_backup": needs_backup}
+
+
+def back_up_key(library: Library, request: BackUpKey) -> dict[str, Any] | None:
+    """Copies the lasting key to a folder from which nothing is shared, and remembers where."""
+    home, folder = library.home, Path(absolute(request.folder)).resolve()
+    if not (home.path / f"{ROLE}.key").exists():
+        why = (
+            "was moved out of it by `catalogue rekey`" if has_key(home) else "is made when you first publish"
+        )
+        raise Refused(f"This home has no key to back up. The catalogue's key {why}.")
+    if not folder.is_dir() or folder.is_relative_to(home.path.resolve()):
+        raise Refused("Choose a folder outside Lanternfish's own, best on a disk that you can lock away.")
+    secret = home.secret(ROLE)
+    backup = folder / _backup_name(CatalogueUri.of(secret))
+    with refusing(), library.database.transaction() as draft:
+        for root in (path.root for path in draft.paths.values()):
+            if root and folder.is_relative_to(root):
+                raise Refused(
+                    f"You have shared {shown(root)}, and the key is secret. Choose a folder outside it."
+                )
+        if not os.path.lexists(backup):
+            system.create_private(backup)
+        if backup.stat().st_size == 0:  # also after an attempt that was cut short
+            backup.write_text(secret.hex() + "\n")
+        LOCAL.sync(backup)
+        LOCAL.sync(folder)
+        if _read_hex(backup) != secret:
+            raise Refused(f"{shown(backup)} exists, and is not this catalogue's key. Choose another folder.")
+        draft.settings[LATEST] = replace(draft.current_settings, key_backup=str(backup))
+    return describe_key(library)
+
+
+def _backup_name(uri: CatalogueUri) -> str:
+    return f"lanternfish-{uri.fingerprint[:9]}.key"
 
 
 def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time: float) -> CatalogueUri:

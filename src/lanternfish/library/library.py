@@ -222,6 +222,13 @@ class Library:
             )
         return asked.over(known or AS_BEFORE)
 
+    def refuse_to_share(self, path: Path) -> None:
+        """Raises Refused if the path holds the home, or the backup of the catalogue's key."""
+        self.home.refuse_to_share(path)
+        backup = self.database.read().current_settings.key_backup
+        if backup and Path(backup).is_relative_to(LOCAL.resolve(path)) and os.path.lexists(backup):
+            raise Refused(f"{shown(backup)} is your secret key. Move it out of {shown(path)} first.")
+
     def rules_if_asked(self, root: str, asked: Rules) -> RulesInForce:
         """The rules by which a request would have a path read."""
         self._locate_inner_paths(root)
@@ -271,7 +278,7 @@ class Library:
             case Publish():
                 request = self._validated_publish(request)
         for path in rules_by_path(request):
-            self.home.refuse_to_share(Path(path))
+            self.refuse_to_share(Path(path))
         roots = {path: str(LOCAL.resolve(Path(path))) for path in rules_by_path(request)}
         return Transfer(request, roots=roots)
 
@@ -291,24 +298,29 @@ class Library:
         return request
 
     def _validated_publish(self, request: Publish) -> Publish:
-        paths = list(dict.fromkeys(map(readable, request.paths)))
-        descriptions = {absolute(path): text for path, text in request.descriptions.items()}
-        own = {absolute(path): choice.rules for path, choice in request.choices.items()}
-        if strays := sorted({*descriptions, *own} - {*paths}):
+        from lanternfish.library import descriptions, editions  # not above, for every download's sake
+
+        request = descriptions.expanded(request, self.database.read().edition)
+        if not (paths := [*map(readable, request.paths)]):
+            raise Refused("A catalogue must list something. Give the path of a file or folder.")
+        choices = {
+            path: WithRules(**dataclasses.asdict(rules))
+            for path, rules in self.rules_asked_by(request).items()
+        }
+        if not request.title:
+            editions.require_title(self)
+        return Publish(paths, request.title, request.publisher, request.descriptions, choices, request.public)
+
+    def rules_asked_by(self, request: Publish) -> dict[str, Rules]:
+        """The rules that a request states for each of its paths, with typed exclusions made into patterns."""
+        paths, own = request.paths, {absolute(path): choice.rules for path, choice in request.choices.items()}
+        if strays := sorted(own.keys() - paths):
             raise Refused(f"{strays[0]} is not among the paths to publish.")
         rules = dict.fromkeys(paths, request.rules)
         if not request.exclude_as_is:
             rules = self.resolve(paths, request.rules)
             own = {path: self.resolve([path], stated)[path] for path, stated in own.items()}
-        choices = {
-            path: WithRules(**dataclasses.asdict(own.get(path, AS_BEFORE).over(rules[path])))
-            for path in paths
-        }
-        if not request.title:
-            from lanternfish.library.editions import require_title  # not above, for every download's sake
-
-            require_title(self)
-        return Publish(paths, request.title, request.publisher, descriptions, choices, request.public)
+        return {path: own.get(path, AS_BEFORE).over(rules[path]) for path in paths}
 
     def _require_shareable(
         self, transfers: Sequence[Transfer]

@@ -221,6 +221,12 @@ def _rules_of(library: Library, choices: Choices, id: str, root: str) -> RulesIn
     return choices.in_force(root, (path and path.as_proposed_by(id).rules) or own, id)
 
 
+def hashes_in(database: Database, document: str) -> Hashes:
+    """The files of an issued link, each with the size and date that it had. Empty after damage."""
+    content = database.document(document)
+    return msgspec.msgpack.decode(content, type=Document)[1] if content else {}
+
+
 def _load(database: Database, root: str, digest: str) -> SharedPath | None:
     content = database.document(digest)
     return SharedPath(LOCAL, Path(root), *msgspec.msgpack.decode(content, type=Document)) if content else None

@@ -301,5 +301,5 @@ def _request(old: _OldTransfer) -> TransferRequest:
         case "share":
             return Share(old.path, old.public)
         case "publish":
-            return Publish(old.paths, old.name, old.publisher, old.descriptions, public=old.public)
+            return Publish(old.paths, old.name, old.publisher, {**old.descriptions}, public=old.public)
     raise ValueError("there is no such kind of transfer")

@@ -8,11 +8,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from lanternfish.archive.dublin_core import About
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.units import MAX_DURATION, MAX_SIZE
 from lanternfish.store import AS_BEFORE, Rules
-
-MAX_DESCRIPTION = 10_000
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 Files = Annotated[list[Count], msgspec.Meta(min_length=1)]
@@ -42,6 +41,12 @@ class WithRules(Request, tag="rules", frozen=True, kw_only=True):
     @property
     def rules(self) -> Rules:
         return Rules(self.hidden, self.exclude, self.skip_bad_names)
+
+
+class Description(About, frozen=True, forbid_unknown_fields=True):
+    """What a publisher states about a collection. A field that is None keeps the last choice."""
+
+    cover: str | None = None  # the path of a picture inside the collection
 
 
 class VerifyOptions(Request, tag="options", frozen=True, kw_only=True):
@@ -84,13 +89,18 @@ class Share(WithRules, tag="share", frozen=True):
 class Publish(WithRules, tag="publish", frozen=True):
     """Signs a new edition of the home's catalogue, which lists these paths as they are now."""
 
-    paths: Annotated[list[str], msgspec.Meta(min_length=1)]
+    paths: list[str] = []
     title: str | None = None
     publisher: str | None = None
-    descriptions: dict[str, Annotated[str, msgspec.Meta(max_length=MAX_DESCRIPTION)]] = {}
+    descriptions: dict[str, str | Description] = {}  # by path. Text alone is the element `description`
     choices: dict[str, WithRules] = {}  # for paths that have rules of their own
     public: bool = False
     exclude_as_is: bool = False
+    # The rest are turned into `paths` and `descriptions` before the request is stored.
+    keep: bool = False  # whether to list all that the last edition listed, too
+    subfolders: list[str] = []  # each subfolder of these is listed
+    without: list[str] = []
+    csv: str | None = None  # the text of a file of descriptions
 
 
 class Mirror(Request, tag="mirror", frozen=True):
@@ -196,6 +206,12 @@ class Configure(Request, tag="configure", frozen=True):
     monthly_limit: Traffic | msgspec.UnsetType | None = msgspec.UNSET
     seed: bool | msgspec.UnsetType = msgspec.UNSET  # turning it off also ends the seeding of every download
     at_login: bool | msgspec.UnsetType = msgspec.UNSET
+
+
+class BackUpKey(Request, tag="back_up_key", frozen=True):
+    """Copies the catalogue's key into a folder."""
+
+    folder: str
 
 
 # These last only while somebody waits for them, and so are never stored.

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from lanternfish.archive.catalogue import Catalogue
+from lanternfish.archive.catalogue import Catalogue, News
 from lanternfish.archive.pointer import CatalogueUri, Pointer
 from lanternfish.library.choices import Choices, Followed
 from lanternfish.library.database import Database
@@ -22,10 +22,19 @@ class Subscription:
     newest: Pointer
     version: int | None  # of the edition that is held, which may be older than the newest
     catalogue: Catalogue | None
+    news: News | None = None
 
     @property
     def up_to_date(self) -> bool:
         return self.version == self.newest.version
+
+    def news_by_place(self) -> dict[int, str]:
+        """For each collection that is "new" or "changed", by its place in the catalogue, which of the two."""
+        return (
+            dict.fromkeys(self.news.new, "new") | dict.fromkeys(self.news.changed, "changed")
+            if self.news
+            else {}
+        )
 
 
 class Subscriptions:
@@ -45,7 +54,7 @@ class Subscriptions:
             return None
         newest = Pointer.decode(uri, followed.newest)
         if document := followed.document and self._database.document(followed.document):
-            return Subscription(uri, newest, followed.version, Catalogue.decode(document))
+            return Subscription(uri, newest, followed.version, Catalogue.decode(document), followed.news)
         return Subscription(uri, newest, None, None)
 
     def see(self, pointer: Pointer, catalogue: Catalogue | None = None) -> None:
@@ -60,5 +69,10 @@ class Subscriptions:
             followed = replace(followed, newest=pointer.encode())
         if catalogue and (followed.version or 0) <= pointer.version:
             document = self._database.add_document(catalogue.encode())
+            if followed.document not in (None, document):
+                held = followed.document and self._database.document(followed.document)
+                followed = replace(
+                    followed, news=catalogue.news_since(Catalogue.decode(held)) if held else None
+                )
             followed = replace(followed, version=pointer.version, document=document, awaited=False)
         draft.catalogues[str(uri)] = followed

@@ -7,11 +7,19 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.manifest import PIECE, BadManifest, File, Manifest, Tree, shown
+from lanternfish.manifest import PIECE, BadManifest, File, Manifest, Tree, merkle, shown
 from lanternfish.store.disk import LOCAL, Disk, Kind, below
 from lanternfish.store.hashes import Hashed, Hashes, hash_files
 from lanternfish.store.selection import EVERYTHING, Rules, Selection, select
-from lanternfish.store.source import DAMAGE, Damaged, StoreError, hash_pieces, read_parcel, require
+from lanternfish.store.source import (
+    DAMAGE,
+    Damaged,
+    StoreError,
+    hash_pieces,
+    read_or_nothing,
+    read_parcel,
+    require,
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -92,6 +100,16 @@ class SharedPath:
             raise Damaged([piece])
         self._failing.pop(piece, None)
         return parcel
+
+    def content_of(self, name: str, most: int) -> bytes:
+        """One of the manifest's files, whole. It is empty if the file is larger, damaged or not listed."""
+        for index, file in enumerate(self.manifest.files):
+            if "/".join(file.path) == name and file.size <= most:
+                content = read_or_nothing(self._disk, self._path_of(index), 0, file.size)
+                pieces = (content[at : at + PIECE] for at in range(0, len(content), PIECE))
+                tops = b"".join(merkle.top(merkle.leaves(piece), file.size) for piece in pieces)
+                return content if len(content) == file.size and Tree(tops).root == file.root else b""
+        return b""
 
     def changes(self) -> Changes:
         """Finds changed files, reading only those whose dates differ.

@@ -30,6 +30,7 @@ replace = _this.replace
 link = _this.link
 remove = _this.remove
 lock = _this.lock
+drives = _this.drives
 database_uri = _this.database_uri
 
 create_private = _this.create_private

@@ -118,6 +118,11 @@ def lock(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
+def drives() -> list[str]:
+    """The top folder of each drive, on a system where no one folder holds them all."""
+    return []
+
+
 def database_uri(path: Path) -> str:
     """The URI of a database, for SQLite. More parameters may follow an `&`."""
     return f"{path.absolute().as_uri()}?vfs=unix"

@@ -162,6 +162,11 @@ def lock(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
+def drives() -> list[str]:
+    present = ctypes.windll.kernel32.GetLogicalDrives()
+    return [f"{chr(ord('A') + number)}:\\" for number in range(26) if present >> number & 1]
+
+
 def database_uri(path: Path) -> str:
     return f"file:{urllib.parse.quote(str(native(path)))}?vfs=win32-longpath"
 

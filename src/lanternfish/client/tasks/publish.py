@@ -67,6 +67,7 @@ class PublishTask(OfferingTask):
         A home that was restored from a backup may hold a replaced key, or an edition that has a successor.
         Readers would ignore what it announced, and it might take the newer pointer's place on the ring.
         """
+        await self.client.news.until(lambda: not self.client.choices.excluded_quotation)
         host, user, uri = self.host, self.client.user, CatalogueUri.parse(edition.link)
         own = Pointer.decode(uri, edition.pointer)
         followed = self.client.choices.catalogues.get(edition.link)
@@ -94,8 +95,23 @@ class PublishTask(OfferingTask):
             finally:
                 self._announced = None
 
-    def _issue(self, transfer: Transfer, readings: dict[str, links.Reading], unix_time: float) -> None:
-        editions.answer_publish(self.client.library, self.id, transfer, readings, unix_time)
+    async def _issue(self, transfer: Transfer, readings: dict[str, links.Reading]) -> None:
+        host, library = self.host, self.client.library
+        draft = await host.job("covers", partial(editions.draft_edition, library, self.request, readings))
+        await self.client.commit(
+            partial(
+                editions.answer_publish, library, self.id, transfer, readings, draft, host.unix_time(host.now)
+            )
+        )
+
+    @property
+    def error(self) -> str | None:
+        if self.failure or self.transfer.unanswered or not (quoted := self.client.choices.excluded_quotation):
+            return self.failure
+        return (
+            f"The latest edition is not served, since it quotes {shown(quoted)}, which you have excluded."
+            " Publish it again"
+        )
 
     def _reached(self) -> Event | None:
         if self._announced is None:

@@ -34,8 +34,8 @@ class OfferingTask(TransferTask):
         self._outcome: Event | None = None
 
     @abstractmethod
-    def _issue(self, transfer: Transfer, readings: dict[str, links.Reading], unix_time: float) -> None:
-        """Commits the new links. It runs as a job."""
+    async def _issue(self, transfer: Transfer, readings: dict[str, links.Reading]) -> None:
+        """Commits the new links."""
 
     @abstractmethod
     def _reached(self) -> Event | None:
@@ -71,7 +71,7 @@ class OfferingTask(TransferTask):
             self.report(Reading(f"Reading {path}"))
             reading = partial(links.read, self.client.library, self.id, transfer, path)
             readings[path] = await host.job("hashing", reading)  # one queue, as a disk reads fastest in order
-        await self.client.commit(partial(self._issue, transfer, readings, host.unix_time(host.now)))
+        await self._issue(transfer, readings)
         for root, link in self._main_links():  # issuing a link again mends its record
             self.client.seeds.retry(root, link, host.now)
         self._remarks = _joined([reading.notice for reading in readings.values()])
@@ -191,8 +191,10 @@ class ShareTask(OfferingTask):
             await self._prepare()
             await self._narrate()
 
-    def _issue(self, transfer: Transfer, readings: dict[str, links.Reading], unix_time: float) -> None:
-        links.answer_share(self.client.library, self.id, transfer, *readings.values())
+    async def _issue(self, transfer: Transfer, readings: dict[str, links.Reading]) -> None:
+        await self.client.commit(
+            partial(links.answer_share, self.client.library, self.id, transfer, *readings.values())
+        )
 
     def _reached(self) -> Event | None:
         seed = self._seed()

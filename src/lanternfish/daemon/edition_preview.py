@@ -1,0 +1,105 @@
+"""Says how a new edition would differ from the last. It goes by sizes and dates, and hashes nothing."""
+
+import os
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from lanternfish.daemon.folders import survey
+from lanternfish.library import links, withheld
+from lanternfish.library.choices import Listing
+from lanternfish.library.descriptions import Describer, expanded
+from lanternfish.library.editions import last_catalogue
+from lanternfish.library.library import Library
+from lanternfish.library.requests import Publish
+from lanternfish.library.validation import absolute, refusing
+from lanternfish.manifest import shown
+from lanternfish.runtime import Refused
+from lanternfish.store import LOCAL, Rules, below
+
+STATUSES = ("new", "changed", "removed", "unchanged")  # in the order in which collections are given
+
+
+def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
+    """A fault that concerns one collection is given as its `trouble`, so that its owner can leave it out."""
+    with refusing():
+        choices, last = library.database.read(), last_catalogue(library)
+        request = expanded(request, choices.edition)
+        describer, kept_out = (
+            Describer(request, choices.edition, last),
+            withheld.recall(library.database, choices),
+        )
+        there = [path for path in request.paths if os.access(path, os.R_OK)]
+        own = {path: rules for path, rules in request.choices.items() if absolute(path) in there}
+        asked = library.rules_asked_by(replace(request, paths=there, choices=own))
+        rows = [_row(library, describer, path, asked.get(path), kept_out) for path in request.paths]
+    listed = {*request.paths}
+    for listing in choices.edition.listings if choices.edition else ():
+        if listing.path not in listed:
+            rows.append(_blank(listing.path, "removed"))
+    counts = Counter(row["status"] for row in rows)
+    return {
+        "title": request.title or (last and last.title),
+        "publisher": (last and last.publisher) if request.publisher is None else request.publisher,
+        "counts": {status: counts[status] for status in STATUSES},
+        "collections": sorted(rows, key=lambda row: (STATUSES.index(row["status"]), row["name"].casefold())),
+    }
+
+
+def _blank(path: str, status: str) -> dict[str, Any]:
+    row = {"path": path, "name": shown(Path(path).name), "status": status, "about": {}, "described": False}
+    return (
+        row
+        | dict.fromkeys(("files", "bytes", "added", "edited", "deleted"), 0)
+        | {"cover": None, "trouble": None}
+    )
+
+
+def _row(
+    library: Library,
+    describer: Describer,
+    path: str,
+    asked: Rules | None,
+    kept_out: list[withheld.Fingerprint],
+) -> dict[str, Any]:
+    listing, item = describer.last_of(path)
+    row = _blank(path, "changed" if listing else "new")
+    try:
+        if asked is None:
+            raise Refused(f"{shown(path)} is missing or unreadable. Connect its disk, or leave it out.")
+        rules, selection, trouble = survey(library, Path(path), asked, kept_out)
+        now = {"/".join(parts): (entry.size, entry.modified) for parts, entry in selection.files.items()}
+        before = _listed_files(library, listing)
+        row |= {
+            "files": len(now),
+            "bytes": sum(size for size, _ in now.values()),
+            "added": len(now.keys() - before.keys()),
+            "edited": sum(before[name] != now[name] for name in now.keys() & before.keys()),
+            "deleted": len(before.keys() - now.keys()),
+        }
+        with refusing():
+            entry = describer.describe(
+                path,
+                now,
+                lambda name, most: LOCAL.read(below(Path(path), name), 0, most) if name in now else b"",
+            )
+            row |= {"about": entry.about.stated(), "cover": entry.cover, "trouble": trouble}
+            if not (trouble or listing):  # a listed path goes on as it was, in spite of a bad name
+                selection.require_usable(Path(path), rules)
+    except Refused as refusal:
+        return row | {"trouble": str(refusal)}
+    if listing and item:
+        row["described"] = (entry.about, entry.cover) != (item.dublin_core(), listing.cover)
+        if not (row["described"] or trouble or now != before):
+            row["status"] = "unchanged"
+    return row
+
+
+def _listed_files(library: Library, listing: Listing | None) -> dict[str, tuple[int, int]]:
+    """The size and date of each file of the link that the last edition listed."""
+    issued = library.database.choices.links_of(listing.root) if listing else ()
+    document = next((one.document for one in issued if listing and one.link == listing.link), None)
+    hashes = links.hashes_in(library.database, document) if document else {}
+    return {name: (hashed.size, hashed.modified) for name, hashed in hashes.items()}

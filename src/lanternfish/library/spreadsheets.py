@@ -1,0 +1,98 @@
+"""Reads descriptions from a CSV file that has one row for each collection."""
+
+import csv
+import io
+import os
+import unicodedata
+from collections.abc import Sequence
+from pathlib import PurePath
+
+from msgspec.structs import replace
+
+from lanternfish.archive.dublin_core import ELEMENTS, element_of
+from lanternfish.library.requests import Description
+from lanternfish.manifest import shown
+from lanternfish.runtime.errors import Refused
+from lanternfish.store.selection import some
+
+FOLDER, COVER = "folder", "cover"
+MAX_FAULTS_NAMED = 10
+
+
+def read_descriptions(text: str, paths: Sequence[str]) -> dict[str, Description]:
+    """The descriptions, by path. An empty cell states nothing. Raises Refused, naming each bad line."""
+    text = text.removeprefix("\N{BYTE ORDER MARK}")
+    # Where numbers have a decimal comma, spreadsheets separate their columns with semicolons.
+    delimiter = max(",;\t", key=text.partition("\n")[0].count)
+    rows = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, strict=True)
+    by_name = _names_of(paths)
+    columns: list[str] = []
+    descriptions: dict[str, Description] = {}
+    faults, line = [], 1
+    try:
+        for row in rows:
+            if any(map(str.strip, row)) and not columns:
+                columns = _columns(row)
+            elif any(map(str.strip, row)):
+                try:
+                    path, description = _row(columns, row, by_name)
+                    if descriptions.setdefault(path, description) is not description:
+                        raise ValueError(f"{shown(PurePath(path).name)} has an earlier row")
+                except ValueError as fault:
+                    faults.append(f"Line {line}: {fault}")
+            line = rows.line_num + 1  # a cell may span several lines
+    except csv.Error as error:
+        faults.append(f"Line {line}: it cannot be read ({error}), so check its quotation marks")
+    except ValueError as fault:
+        faults.append(f"Line {line}: {fault}")
+    if faults or not descriptions:
+        raise Refused(
+            f"{some(faults, MAX_FAULTS_NAMED, '. ') or 'The file has no rows'}. Nothing was imported."
+        )
+    return descriptions
+
+
+def _columns(row: list[str]) -> list[str]:
+    columns = [element_of(label) or label.strip().lower() for label in row]
+    if unknown := [column for column in columns if column not in (FOLDER, COVER, "", *ELEMENTS)]:
+        known = ", ".join((FOLDER, *ELEMENTS, COVER))
+        raise ValueError(f"'{shown(unknown[0][:40])}' is not a known column. The columns are {known}")
+    if columns.count(FOLDER) != 1 or columns.count(COVER) > 1:
+        raise ValueError(f"one column must be headed '{FOLDER}', and at most one '{COVER}'")
+    return columns
+
+
+def _row(columns: list[str], row: list[str], by_name: dict[str, list[str]]) -> tuple[str, Description]:
+    if any("\N{REPLACEMENT CHARACTER}" in cell for cell in row):
+        raise ValueError("it is not in UTF-8, so save the file as 'CSV UTF-8'")
+    if len(row) != len(columns):
+        raise ValueError(f"it has {len(row)} cells, and the heading has {len(columns)}")
+    cells = list(zip(columns, map(str.strip, row), strict=True))
+    if any(cell and not column for column, cell in cells):
+        raise ValueError("it has text in a column without a heading")
+    folder, cover = dict(cells)[FOLDER], dict(cells).get(COVER)
+    if len(found := by_name.get(_spelling(folder), [])) != 1:
+        problem = (
+            "names several collections, so give its whole path" if found else "is not among the collections"
+        )
+        raise ValueError(f"'{shown(folder[:200])}' {problem}")
+    description = replace(Description.from_labels(cells), cover=(cover and cover.replace("\\", "/")) or None)
+    if objection := description.objection():
+        raise ValueError(objection)
+    if description.cover and not os.path.isfile(os.path.join(found[0], description.cover)):
+        raise ValueError(f"{shown(folder)} has no file '{shown(description.cover)}' for its cover")
+    return found[0], description
+
+
+def _names_of(paths: Sequence[str]) -> dict[str, list[str]]:
+    """A row may name a collection by any ending of its path, such as `voices` or `holdings/voices`."""
+    by_name: dict[str, list[str]] = {}
+    for path in paths:
+        parts = _spelling(path).split("/")
+        for start in range(len(parts)):
+            by_name.setdefault("/".join(parts[start:]), []).append(path)
+    return by_name
+
+
+def _spelling(path: str) -> str:
+    return unicodedata.normalize("NFC", path.replace("\\", "/")).rstrip("/")

@@ -1,0 +1,274 @@
+"""Dublin Core descriptions and covers, from the publisher's request to the reader's search."""
+
+import base64
+import io
+import json
+import random
+from pathlib import Path
+
+import bagit
+import msgspec
+import pytest
+from PIL import Image
+
+from lab.rigs.daemon import SimulatedDaemon
+from lab.world import World
+from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.covers import MAX_COVER, MAX_COVERS, is_harmless, make_cover
+from lanternfish.archive.dublin_core import MAX_SUBJECTS, MAX_VALUE, About
+from lanternfish.archive.search import MAX_FACET_VALUES, Index, count_facets
+from lanternfish.library.library import Library
+from lanternfish.manifest import ShareUri
+from lanternfish.runtime import Home, Refused
+from lanternfish.store import Rules
+from tests.library.rig import share
+from tests.store.rig import put
+
+CSV = """\ufeffFolder,dc.title,Creator,Date,Licence,Language,Subjects,Cover
+voices,"Voices of the
+harbour",Inês Duarte,1974,CC BY 4.0,Portuguese,Oral history; Strikes,photos/quay.png
+
+holdings/maps,Street maps,,c. 1885-1901,Public domain,,Maps|oral history,
+"""
+
+
+def picture(colour="red", size=(900, 600), kind="PNG", **options):
+    Image.new("RGB", size, colour).save(content := io.BytesIO(), kind, **options)
+    return content.getvalue()
+
+
+def colour_of(cover):
+    red, _, blue = Image.open(io.BytesIO(base64.b64decode(cover.partition(",")[2]))).getpixel((5, 5))
+    return "red" if red > blue else "blue"
+
+
+@pytest.fixture
+def world():
+    world = World(1, relays=10)
+    world.settle()
+    return world
+
+
+@pytest.fixture
+def owner(world, tmp_path):
+    owner = SimulatedDaemon(world, tmp_path / "owner")
+    owner.holdings = owner.folder / "holdings"
+    owner.voices = str(put(owner.holdings / "voices", {"tape.wav": b"tape", "photos/quay.png": picture()}))
+    owner.maps = str(put(owner.holdings / "maps", {"1890.tif": b"map", "Cover.JPG": picture("blue")}))
+    return owner
+
+
+@pytest.fixture
+def reader(world, tmp_path):
+    return SimulatedDaemon(world, tmp_path / "reader")
+
+
+def publish(owner, **params):
+    return owner.do("publish", **{"title": "Harbour", "keep": True} | params)["link"]
+
+
+def listed(daemon, **params):
+    return {one["name"]: one for one in daemon.call("search", **params)["collections"]}
+
+
+def served_editions(owner):
+    shares = (one for one in owner.client.user._shares if not one.closed)
+    return [one for one in shares if one.manifest.name == "catalogue.json"]
+
+
+def test_a_reader_searches_and_filters_what_was_imported(owner, reader):
+    link = publish(owner, subfolders=[str(owner.holdings)], csv=CSV)
+    reader.stream("update_catalogues", links=[link])
+    voices, maps = listed(reader)["voices"], listed(reader)["maps"]
+    assert voices["about"] == {
+        "title": "Voices of the\nharbour",
+        "creator": "Inês Duarte",
+        "date": "1974",
+        "rights": "CC BY 4.0",
+        "language": "Portuguese",
+        "subject": ("Oral history", "Strikes"),
+    }
+    assert [colour_of(one["cover"]) for one in (voices, maps)] == ["red", "blue"]
+    assert [*listed(reader, words="ines strike 1974")] == [*listed(reader, link=voices["link"])] == ["voices"]
+    assert [*listed(reader, filters={"subject": "ORAL HISTORY", "decade": "1890s"})] == ["maps"]
+    assert not listed(reader, words="street", filters={"language": "Portuguese"})
+    facets = reader.call("search")["facets"]
+    assert facets["subject"][0]["count"] == 2
+    assert [one["value"] for one in facets["decade"]] == ["1880s", "1890s", "1900s", "1970s"]
+
+
+@pytest.mark.parametrize(
+    ("text", "complaint"),
+    [
+        (CSV + "letters,Letters,,,,,,\n", "Line 6: 'letters' is not among"),
+        (
+            CSV + "voices,Again,,,,,,\nmaps,too,few\n",
+            "Line 6: voices has an earlier row. Line 7: it has 3 cells",
+        ),
+        (CSV.replace("quay", "key"), "Line 2: voices has no file 'photos/key.png'"),
+        (CSV.replace("Street", "x" * MAX_VALUE), "Line 5: the title has more than"),
+        (CSV.replace("Creator", "Donor's address"), "Line 1: 'donor's address' is not a known column"),
+        (CSV.replace("Folder", "Source"), "Line 1: one column must be headed 'folder'"),
+        (CSV[1:].encode("latin-1").decode(errors="replace"), "Line 2: it is not in UTF-8"),
+        (CSV.replace("Street maps", '"Street maps'), "Line 5: it cannot be read"),
+        ("folder;title\r\nmaps;a, b\r\nvoices\r\n", "Line 3: it has 1 cells"),
+        ("", "no rows"),
+    ],
+)
+def test_a_bad_row_is_named_by_its_line_and_nothing_is_imported(owner, text, complaint):
+    before = owner.client.library.database.read()
+    for method in "preview_edition", "publish":
+        with pytest.raises(Refused, match=complaint):
+            owner.call(method, subfolders=[str(owner.holdings)], csv=text, title="Harbour")
+    assert owner.client.library.database.read() == before
+
+
+def test_what_is_typed_outranks_the_bag_and_lasts_until_it_is_replaced(owner):
+    info = {"Title": "Bagged", "DC-Rights": "CC0", "Subject": ["Maps", "Quays"], "Contact-Phone": "555"}
+    bagit.make_bag(owner.maps, info | {"External-Description": "A long text, " * 9 + "folded"})
+    publish(owner, paths=[owner.maps], descriptions={owner.maps: {"title": "Typed", "date": "1890"}})
+    owner.start()
+    publish(owner, descriptions={owner.maps: {"rights": ""}})
+    maps = listed(owner)["maps"]
+    assert maps["about"].pop("description") == maps["description"] == "A long text, " * 9 + "folded"
+    assert maps["about"] == {"title": "Typed", "date": "1890", "subject": ("Maps", "Quays")}
+    assert colour_of(maps["cover"]) == "blue"
+
+    moved = Path(owner.maps).rename(put(owner.folder / "new disk", {"a": b"a"}) / "maps")
+    publish(owner, paths=[str(moved)], without=[owner.maps], descriptions={str(moved): {"cover": ""}})
+    assert (listed(owner)["maps"]["title"], listed(owner)["maps"]["cover"]) == ("Typed", None)
+
+
+def test_an_excluded_cover_or_bag_info_is_never_quoted(owner):
+    put(Path(owner.maps), {"bag-info.txt": b"Title: Secret\n"})
+    publish(owner, paths=[owner.maps], exclude=["bag-info.txt", "cover.jpg"])
+    assert (listed(owner)["maps"]["about"], listed(owner)["maps"]["cover"]) == ({}, None)
+    for cover in "Cover.JPG", "../voices/photos/quay.png", f"{owner.voices}/photos/quay.png", "1890.tif":
+        with pytest.raises(Refused, match="cannot be the cover"):
+            publish(owner, descriptions={owner.maps: {"cover": cover}})
+        assert listed(owner)["maps"]["cover"] is None
+
+
+@pytest.mark.parametrize("file", ["Cover.JPG", "bag-info.txt"])
+@pytest.mark.parametrize("by", ["publish", "share", "the folder above", "another command"])
+def test_an_edition_is_withdrawn_once_a_file_that_it_quotes_is_excluded(owner, reader, file, by):
+    put(Path(owner.maps), {"bag-info.txt": b"Title: Secret\n"})
+    link = publish(owner, paths=[owner.maps])
+    [edition] = served_editions(owner)
+    assert listed(owner)["maps"]["title"] == "Secret" and listed(owner)["maps"]["cover"]
+    owner.machine.job_seconds = 0.5
+    if by == "publish":
+        owner.call("publish", keep=True, exclude=[file])
+    elif by == "another command":
+        share(Library(Home(owner.home)), Path(owner.maps), rules=Rules(exclude=(file,)))
+        owner.sim.run(3)
+    else:
+        owner.call("share", path=owner.maps if by == "share" else str(owner.holdings), exclude=[file])
+    for step in range(200):
+        assert edition.manifest.uri not in [one.manifest.uri for one in served_editions(owner)]
+        owner.start() if step == 100 else owner.sim.run(0.2)
+    if by != "publish":
+        [summary] = [one for one in owner.call("list")["transfers"] if one["kind"] == "publish"]
+        assert f"quotes {owner.maps}/{file}" in summary["error"]
+    owner.machine.job_seconds = 0
+    publish(owner)
+    reader.stream("update_catalogues", links=[link])
+    maps = listed(reader)["maps"]
+    assert (maps["title"] == "Secret", bool(maps["cover"])) == (file == "Cover.JPG", file != "Cover.JPG")
+
+
+def test_among_200_collections_only_the_changes_are_shown_to_the_owner_and_to_a_subscriber(owner, reader):
+    boxes = [put(owner.folder / "boxes" / f"box {n}", {"a": b"%d" % n, "b": b"b"}) for n in range(200)]
+    put(owner.folder / "boxes", {".git/config": b"hidden", "loose file": b"x"})
+    (owner.folder / "boxes/link").symlink_to(owner.voices)
+    every = {"subfolders": [str(owner.folder / "boxes")], "public": True}
+    link = publish(owner, **every)
+    reader.stream("update_catalogues", links=[link])
+    assert reader.call("catalogues")[0]["news"] is None
+    assert owner.call("preview_edition", **every)["counts"]["unchanged"] == 200
+
+    put(boxes[1], {"a": b"edited", "c": b"added"})
+    (boxes[1] / "b").unlink()
+    put(owner.folder / "boxes/box 200", {"a": b"new"})
+    boxes[3].rename(owner.folder / "elsewhere")
+    every |= {"descriptions": {str(boxes[2]): {"title": "Two"}}}
+    gone = owner.call("preview_edition", keep=True)["collections"][1]
+    assert gone["name"] == "box 3" and "missing" in gone["trouble"]
+    preview = owner.call("preview_edition", **every)
+    assert preview["counts"] == {"new": 1, "changed": 2, "removed": 1, "unchanged": 197}
+    keys = "name", "status", "added", "edited", "deleted", "described"
+    assert [tuple(map(one.get, keys)) for one in preview["collections"][:4]] == [
+        ("box 200", "new", 1, 0, 0, False),
+        ("box 1", "changed", 1, 1, 1, False),
+        ("box 2", "changed", 0, 0, 0, True),
+        ("box 3", "removed", 0, 0, 0, False),
+    ]
+    publish(owner, keep=False, **every)
+    for _ in range(2):  # looking again, or restarting, does not make the news old
+        reader.stream("update_catalogues", links=[link])
+        reader.start()
+        assert reader.call("catalogues")[0]["news"] == {"new": 1, "changed": 2, "removed": 1}
+        news = {name: one["news"] for name, one in listed(reader, only_news=True).items()}
+        assert news == {"box 1": "changed", "box 2": "changed", "box 200": "new"}
+
+
+def test_the_key_is_backed_up_only_where_nothing_would_give_it_out(owner):
+    assert owner.call("key") is None
+    link = publish(owner, paths=[owner.voices])
+    assert (owner.call("key")["link"], owner.call("key")["needs_backup"]) == (link, True)
+    (owner.folder / "shortcut").symlink_to(owner.voices)
+    for folder in f"{owner.voices}/photos", owner.folder / "shortcut", owner.home, owner.folder / "absent":
+        with pytest.raises(Refused, match="Choose a folder"):
+            owner.call("back_up_key", folder=str(folder))
+    key = owner.call("back_up_key", folder=owner.maps)
+    assert not key["needs_backup"] and key == owner.call("back_up_key", folder=owner.maps)
+    assert Path(key["backup"]).read_text() == (owner.home / "catalogue.key").read_text()
+    for method, params in ("share", {"path": str(owner.holdings)}), ("publish", {"paths": [owner.maps]}):
+        with pytest.raises(Refused, match="your secret key"):
+            owner.call(method, exclude=[""], **params)
+
+
+def test_an_earlier_release_reads_an_edition_that_has_descriptions(owner):
+    class EarlierItem(msgspec.Struct):  # as in c5145e2
+        name: str
+        link: str
+        files: int
+        bytes: int
+        description: str = ""
+        names: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+
+    publish(owner, paths=[owner.maps], descriptions={owner.maps: {"title": "Maps", "description": "Old"}})
+    database = owner.client.library.database
+    [item] = json.loads(database.document(database.read().edition.document))["collections"]
+    assert item["about"] == {"title": "Maps"} and msgspec.convert(item, EarlierItem).description == "Old"
+
+
+def test_a_cover_is_small_and_upright_and_has_no_metadata():
+    exif = Image.Exif()
+    exif.update({0x0112: 6, 0x013B: "The photographer"})  # its orientation, and its artist
+    cover = make_cover(picture(kind="JPEG", exif=exif, comment="The photographer"), MAX_COVER)
+    assert Image.open(io.BytesIO(cover)).size == (320, 480) and b"photographer" not in cover
+    Image.frombytes("RGB", (900, 600), random.Random(1).randbytes(1_620_000)).save(
+        noise := io.BytesIO(), "BMP"
+    )
+    assert is_harmless(small := make_cover(noise.getvalue(), MAX_COVERS // 200)) and len(small) <= 10_500
+    assert make_cover(noise.getvalue(), 100) is None
+    Image.new("I;16", (900, 600), 0x4000).save(scan := io.BytesIO(), "TIFF")
+    assert Image.open(io.BytesIO(make_cover(scan.getvalue(), MAX_COVER))).getpixel((5, 5)) == (64, 64, 64)
+
+
+def test_a_strangers_covers_and_descriptions_are_bounded():
+    huge = picture(size=(4000, 16), kind="JPEG")
+    for cover in (
+        huge,
+        picture(size=(9, 9)),
+        b"<svg onload='alert(1)'/>",
+        huge[:30],
+        b"\xff\xd8\xff\xff" + huge,
+    ):
+        assert not is_harmless(cover)
+    about = About(title="x" * 100_000, date="1000-2999", subject=tuple(map(str, range(100_000))))
+    item = Item("name", str(ShareUri(bytes(32), 100)), 1, 1, about=about)
+    assert (len(item.dublin_core().title), len(item.dublin_core().subject)) == (MAX_VALUE, MAX_SUBJECTS)
+    facets = count_facets(Index([Catalogue("", "", (item,))]).search(""))
+    assert len(facets["subject"]) == len(facets["decade"]) == MAX_FACET_VALUES
