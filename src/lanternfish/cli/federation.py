@@ -129,7 +129,11 @@ def invite(common: Common, links: "tuple[CatalogueUri, ...]", name: str, file: P
     except ValueError as error:
         raise click.UsageError(f"Cannot make that invitation: {error}") from None
     if file:
-        file.write_text(invitation.to_file(), "utf-8")
+        try:
+            with open(file, "x", encoding="utf-8") as saved:
+                saved.write(invitation.to_file())
+        except FileExistsError:
+            raise Refused(f"{file} exists already. Delete it first, or name another file.") from None
     if common.json:
         emit({"link": str(invitation), "fingerprint": invitation.fingerprint})
     else:

@@ -1,7 +1,6 @@
 """`join`: accepting an invitation in a terminal."""
 
 import contextlib
-import dataclasses
 import sys
 from typing import TYPE_CHECKING
 
@@ -54,7 +53,8 @@ def join(
     else:
         remark("Joined. Browse with `lanternfish open`.")
     if invitation.catalogues:
-        refresh(dataclasses.replace(common), [*invitation.catalogues], patience, limits)  # on the new network
+        joined = Common(common.home, None, common.json)  # which reads the home's network afresh
+        refresh(joined, [*invitation.catalogues], patience, limits)
 
 
 def _present(invitation: "Invitation") -> None:

@@ -61,5 +61,5 @@ def join(
     except Refused:
         if written:
             with refusing():
-                home.write(NETWORK_FILE, before.to_toml()) if before else path.unlink(missing_ok=True)
+                home.write(NETWORK_FILE, before.to_toml()) if before else home.forget(NETWORK_FILE)
         raise

@@ -117,6 +117,10 @@ class Home:
         with self._draft(text) as draft:
             system.replace(draft, self.path / name)
 
+    def forget(self, name: str) -> None:
+        """Takes back a `write`."""
+        (self.path / name).unlink(missing_ok=True)
+
     @contextlib.contextmanager
     def exclusive(self, role: str) -> Iterator[None]:
         """Locks a role that one home can play only once.
