@@ -2,7 +2,10 @@
 
 import pytest
 
-from lab.rigs.directory import Federation, listing
+from lab.rigs.directory import Federation, key_of, listing, secret
+from lanternfish.crypto import PrivateKey
+from lanternfish.directory import AuthoritySecret
+from lanternfish.directory.calls import call_secret
 from lanternfish.wire import sizes
 
 
@@ -34,5 +37,33 @@ def test_a_flood_of_junk_does_not_make_a_relay_miss_its_calls():
     for _ in range(8000):
         for _ in range(10):
             sim.inject(sim.random.randbytes(sizes.CELL), ("99.0.0.1", 1), relay)
+        sim.run(0.005)
+        assert listing(relay, federation.a)
+
+
+def calls_from(federation, name, relay, address, count):
+    """The datagrams with which an authority calls that address in the relay's name."""
+    authority = federation.machines[name]
+    shared = call_secret(PrivateKey(AuthoritySecret(secret(name)).link_secret), key_of(relay))
+    for _ in range(count):
+        authority.node.authority.reachability.calls.call(address, shared, lambda now: None)
+    datagrams = [datagram for datagram, _ in authority.host.fresh_port_outbox]
+    authority.host.fresh_port_outbox.clear()
+    return datagrams
+
+
+@pytest.mark.parametrize("attacker", ["stranger", "eavesdropper", "authority"])
+def test_a_flood_of_genuine_calls_does_not_make_a_relay_miss_the_others(attacker):
+    federation = Federation(relays=2).settled()
+    relay, sim, elsewhere = federation.relays[0], federation.sim, ("99.0.0.1", 1)
+    authorities, address, count = {
+        "stranger": ("abc", elsewhere, 3000),  # who knocks with the relay's key and its own address
+        "eavesdropper": ("abc", relay.address, 2),
+        "authority": ("c", relay.address, 3000),
+    }[attacker]
+    calls = [call for name in authorities for call in calls_from(federation, name, relay, address, count)]
+    for _ in range(8000):
+        for call in sim.random.choices(calls, k=10):
+            sim.inject(call, elsewhere, relay)
         sim.run(0.005)
         assert listing(relay, federation.a)

@@ -7,13 +7,16 @@ usual port. So a call leaves from a fresh port, which the relay has never sent a
 
 To a relay a call is a cell for an unknown link, which every release answers with a RESET. RESETs are
 rate-limited, so a flood of junk could leave calls unanswered. The mac lets a relay tell the two apart.
+It covers the address that is called, because anybody can have their own address called in a relay's name.
 """
 
 import hmac
+from collections import deque
 from collections.abc import Callable
 
 from lanternfish.crypto import PrivateKey, derive
-from lanternfish.host import Host, trim
+from lanternfish.directory.addresses import pack_address
+from lanternfish.host import Host, TokenBucket, trim
 from lanternfish.link import Links, handshake
 from lanternfish.link.cell import INDEX
 from lanternfish.wire import Address
@@ -21,19 +24,38 @@ from lanternfish.wire import Address
 COPIES = 2
 MAX_UNANSWERED = 16_384  # then the oldest call is forgotten
 
+# What a relay grants each authority, in datagrams.
+CALLS_PER_S = 4
+CALL_BURST = 8
+REMEMBERED_CALLS = 1024  # more than an eavesdropper can collect in a day
+
 
 def call_secret(ours: PrivateKey, theirs: bytes) -> bytes:
     """The secret that one relay and one authority share. Raises `Malformed` if their key is unusable."""
     return derive(ours.exchange(theirs), b"lanternfish call")
 
 
-def is_call(secret: bytes, datagram: bytes) -> bool:
-    """Whether a datagram is a call from the authority that shares this secret."""
-    return hmac.compare_digest(datagram[: INDEX + handshake.MAC], _start(secret, datagram[:INDEX]))
+def _start(secret: bytes, index: bytes, address: Address) -> bytes:
+    return index + handshake.mac(secret, b"call", index + pack_address(address))
 
 
-def _start(secret: bytes, index: bytes) -> bytes:
-    return index + handshake.mac(secret, b"call", index)
+class CallRation:
+    """A relay's ration for the calls of one authority, which neither replays nor other authorities use up."""
+
+    def __init__(self, secret: bytes) -> None:
+        self._secret = secret
+        self._bucket = TokenBucket(CALL_BURST)
+        self._answered: deque[bytes] = deque(maxlen=REMEMBERED_CALLS)  # indexes
+
+    def admits(self, datagram: bytes, address: Address, now: float) -> bool:
+        """Whether the datagram is a new call from this authority to our address, and may be answered."""
+        index = datagram[:INDEX]
+        if not hmac.compare_digest(datagram[: INDEX + handshake.MAC], _start(self._secret, index, address)):
+            return False
+        if self._answered.count(index) >= COPIES or not self._bucket.take(CALLS_PER_S, now):
+            return False
+        self._answered.append(index)
+        return True
 
 
 class Calls:
@@ -50,7 +72,7 @@ class Calls:
         self._unanswered[index] = on_answer
         trim(self._unanswered, MAX_UNANSWERED)
         for _ in range(COPIES):
-            datagram = handshake.pad(_start(secret, index), self._host.random)
+            datagram = handshake.pad(_start(secret, index, address), self._host.random)
             self._host.fresh_port_outbox.append((datagram, address))
 
     def receive(self, datagram: bytes, now: float) -> bool:

@@ -76,7 +76,7 @@ class Gate:
         self.identity = identity
         self.half_open: dict[bytes, HalfOpen] = {}  # by our index
         # Recognises an authority's call, which gets its RESET even when a flood has used up the ration.
-        self.is_call: Callable[[bytes], bool] = lambda datagram: False
+        self.admits_call: Callable[[bytes, float], bool] = lambda datagram, now: False
         self._host = host
         self._uplink = uplink
         self._new_index = new_index
@@ -92,16 +92,13 @@ class Gate:
         # Rate limits for each kind of answer. Bursts are in cells.
         self._unproven_replies, self._proven_replies = TokenBucket(128), TokenBucket(64)
         self._cookies, self._resets, self._courtesies = TokenBucket(32), TokenBucket(32), TokenBucket(128)
-        self._calls = TokenBucket(32)
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
         index = datagram[:INDEX]
         hello = handshake.read_hello(self.identity.public, datagram)
         if hello is None:
             self._host.drops["unknown link"] += 1
-            if self._affords(self._resets, RESET_FRACTION, now) or (
-                self.is_call(datagram) and self._affords(self._calls, RESET_FRACTION, now)
-            ):
+            if self._affords(self._resets, RESET_FRACTION, now) or self.admits_call(datagram, now):
                 self._answer(handshake.reset(index, self._token(index, now)), source, now)
             return
         known = self._by_hello.get((hello.mac, source))

@@ -123,10 +123,10 @@ class Links:
             self._outgoing[address, key] = OutgoingLink(self, address, key, now, gently=gently)
         return self._outgoing[address, key]
 
-    def expect_calls(self, is_call: Callable[[bytes], bool]) -> None:
-        """Gives the RESETs for datagrams that pass this test a ration of their own."""
+    def expect_calls(self, admits_call: Callable[[bytes, float], bool]) -> None:
+        """Answers the datagrams that pass this test even when the ration of RESETs is used up."""
         assert self._gate, "only a node that accepts links can be called"
-        self._gate.is_call = is_call
+        self._gate.admits_call = admits_call
 
     def hang_up(self, address: Address, key: bytes, now: float) -> None:
         """Closes the link to that neighbour, unless a circuit is using it."""

@@ -15,7 +15,7 @@ from typing import Any
 
 from lanternfish.crypto import SIGNATURE_SIZE, PrivateKey
 from lanternfish.directory.addresses import subnet
-from lanternfish.directory.calls import call_secret, is_call
+from lanternfish.directory.calls import CallRation, call_secret
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import (
     RULINGS,
@@ -75,7 +75,7 @@ CAN_BE_CALLED = "The directories can call this relay now, so it serves in every 
 class Contact:
     """The relay's state with one authority."""
 
-    call_secret: bytes
+    calls: CallRation
     knock_link: Link | None = None
     probe_link: Link | None = None
     credential: bytes = b""  # its signature, once checked
@@ -134,7 +134,7 @@ class RelayPublisher:
         self._cause: str | None = None
         self._timer = host.timer(self._tend, now)
         directory_client.listeners.append(self._timer.set)
-        links.expect_calls(self._is_call)
+        links.expect_calls(self._admits_call)
         listen(host, links, Heading.PROBE, self._on_probe)
         listen(host, links, Heading.GAUGE, self._on_gauge)
         listen(host, links, Heading.RULING, self._on_ruling)
@@ -196,14 +196,15 @@ class RelayPublisher:
 
     def _contact(self, member: AuthorityInfo) -> Contact:
         if member.key not in self._contacts:
-            self._contacts[member.key] = Contact(call_secret(self._identity, member.key.link))
+            self._contacts[member.key] = Contact(CallRation(call_secret(self._identity, member.key.link)))
         return self._contacts[member.key]
 
     def _all_contacts(self) -> list[Contact]:
         return [self._contact(member) for member in self._members()]
 
-    def _is_call(self, datagram: bytes) -> bool:
-        return any(is_call(contact.call_secret, datagram) for contact in self._contacts.values())
+    def _admits_call(self, datagram: bytes, now: float) -> bool:
+        address = self._relay.address
+        return any(contact.calls.admits(datagram, address, now) for contact in self._contacts.values())
 
     def _listing(self) -> Relay | None:
         listed = self._directory_client.current and self._directory_client.current.find(self._relay.id)
