@@ -19,12 +19,11 @@ from statistics import mean
 from lab import MBIT
 from lab.options import new_parser
 from lab.population import RELAY_KINDS
-from lab.rigs.directory import Reader, made_up
+from lab.rigs.directory import Reader, made_up, made_up_outbound
 from lab.workload import rounded
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.anchors import Anchors
 from lanternfish.directory.client import PathSelector
-from lanternfish.directory.enrolment import as_outbound_only
 
 RELAYS = 3000
 HOSTILE = (20 * MBIT, 50 * MBIT)
@@ -32,12 +31,12 @@ SIGHTINGS = (1, 2, 3, 5, 10, 20)
 
 
 def draw_list(hidden: float, random: Random) -> RelayList:
-    def relay(number: int) -> Relay:
+    def capacity() -> int:
         _, up, *_ = random.choices(RELAY_KINDS, [kind[0] for kind in RELAY_KINDS])[0]
-        return made_up(number, capacity=round(random.uniform(*up) * MBIT))
+        return round(random.uniform(*up) * MBIT)
 
-    relays = [relay(number) for number in range(RELAYS)]
-    relays += [as_outbound_only(relay(RELAYS + number)) for number in range(round(hidden * RELAYS))]
+    relays = [made_up(number, capacity=capacity()) for number in range(RELAYS)]
+    relays += [made_up_outbound(RELAYS + number, capacity()) for number in range(round(hidden * RELAYS))]
     return RelayList(1, relays)
 
 

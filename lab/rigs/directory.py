@@ -1,6 +1,7 @@
 """Made-up relays and lists, and networks small enough to look inside."""
 
 import hashlib
+from dataclasses import replace
 from random import Random
 
 from lab import MBIT, Simulator, Weather
@@ -8,10 +9,13 @@ from lab.simulator import UNIX_TIME_AT_START, Machine
 from lab.weather import ROUGH
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network, Relay, RelayList, Side, relay_id, show_address
+from lanternfish.directory.addresses import subnet
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.consensus import NO_COMMITMENT, Consensus, Header, Signed
+from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.records import digest_records, encode_relay
 from lanternfish.directory.relay import DirectoryCache
+from lanternfish.directory.relays import SUBNET
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.node.authority import AuthorityNode
@@ -35,6 +39,13 @@ NETWORK = network_of("abc")
 def made_up(number: int, side: Side | None = None, capacity: int = 20 * MBIT, **more) -> Relay:
     more.setdefault("address", (f"{40 + number // 250}.{number % 250}.0.1", 7000))
     return Relay(secret(number), side=side or list(Side)[number % 2], capacity=capacity, **more)
+
+
+def made_up_outbound(number: int, capacity: int = 20 * MBIT) -> Relay:
+    """An outbound-only relay, with the authorities' verdict on its subnet."""
+    relay = made_up(number, capacity=capacity)
+    seen_at = {SUBNET: subnet(relay.address, testing=False)}
+    return replace(as_outbound_only(relay), extensions=relay.extensions | seen_at)
 
 
 def records_of(relays) -> tuple[bytes, ...]:

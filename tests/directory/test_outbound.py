@@ -1,17 +1,19 @@
 """Relays that nobody can call, and relays whose address changes."""
 
 from dataclasses import replace
+from random import Random
 
 import pytest
 
 from lab import MBIT, Weather
-from lab.rigs.directory import Federation, directory_client, key_of, listing, made_up
+from lab.rigs.directory import Federation, directory_client, key_of, listing, made_up, made_up_outbound
 from lab.weather import ROUGH
 from lab.world import Original, World
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import RelayList, Side, relay_id
 from lanternfish.directory.anchors import ANCHORS, Anchors
 from lanternfish.directory.client import client
+from lanternfish.directory.client.outbound_middles import OutboundMiddles
 from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.identities import identity_message
 from lanternfish.directory.messages import Heading
@@ -251,3 +253,25 @@ def test_a_guard_of_the_first_protocol_is_nobodys_anchor():
     outbound = as_outbound_only(made_up(1))
     anchors = Anchors(RelayList(0, [old, made_up(2, Side.DOWNLOAD), outbound]))
     assert not anchors.anchored_at(old) and old not in anchors.of(outbound.id)
+
+
+@pytest.mark.parametrize("trick", ["a broken description", "answers without hearing"])
+def test_an_outbound_relay_cannot_hide_that_it_has_left_its_address(trick):
+    federation = Federation(weather=Weather(rtt=0.1))
+    relay = federation.relay(nat="firewall")
+    sim, publisher = federation.settled().sim, relay.node.publisher
+    if trick == "a broken description":
+        publisher._outbound_description = b"\xff"
+    else:
+        relay.node.links.headings[Heading.PROBE] = lambda *_: None
+    for _ in range(60):
+        for contact in publisher._all_contacts():
+            publisher._describe(contact.probe_link, sim.now, bytes(8))
+        sim.run(0.5)
+    assert not outbound_listing(relay, federation.a)
+
+
+def test_a_downloader_passes_over_an_outbound_relay_whose_subnet_is_not_agreed():
+    guard, last, placed = made_up(0, Side.DOWNLOAD), made_up(1), made_up_outbound(2)
+    middles = OutboundMiddles(RelayList(0, [guard, last, placed, as_outbound_only(made_up(3))]))
+    assert {middles.draw(guard, last, Random(seed), lambda _: 1) for seed in range(100)} == {placed, None}

@@ -29,6 +29,8 @@ class Ruling(Enum):
 
 RULINGS = list(Ruling)
 
+NONCE_SIZE = 8  # in the probes of an outbound-only relay, and in its answers
+
 
 def encode_any_address(address: Address) -> bytes:
     return bytes([is_ipv6(address)]) + pack_address(address)

@@ -5,7 +5,8 @@ can reach it. It then opens a link of its own to that address and key, sends pro
 comes back over that link. It calls again every few probes, in case a firewall has appeared.
 
 A relay that cannot be called may apply as outbound-only. It is then probed over the standing link that it
-has opened to the authority, and on which it has proved its key.
+has opened to the authority, and on which it has proved its key. Its answer repeats a nonce from the probe,
+which shows that the relay still receives at the address that it is counted against.
 
 Silence is counted in unanswered calls and probes, not in seconds, and only while somebody else is heard. So
 an authority that was paused or cut off does not blame the relays.
@@ -25,6 +26,7 @@ from lanternfish.directory.authority.known_relays import KnownRelays
 from lanternfish.directory.calls import Calls, call_secret
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import (
+    NONCE_SIZE,
     RULINGS,
     Ruling,
     credential,
@@ -74,6 +76,7 @@ class Watch:
         self.candidate: bytes | None = None  # the machine that knocked, until the relay is admitted
         self.outbound_only = address in NO_ADDRESS.values()
         self.subnet: bytes | None = None  # where an outbound-only relay was last seen
+        self.nonce = b""  # what an outbound-only relay must repeat; empty while no probe is unanswered
 
     @property
     def call_is_due(self) -> bool:
@@ -229,9 +232,11 @@ class ReachabilityTester:
 
     def _send_probe(self, watch: Watch, seat: int, now: float) -> None:
         probe = bytes([seat]) + watch.credential + self._directory_client.consensus.serial.to_bytes(8)
+        if watch.outbound_only and not watch.nonce:
+            watch.nonce = self._host.random.randbytes(NONCE_SIZE)
         watch.link = self._link_to(watch.address, watch.key, now)
         if watch.link:
-            watch.link.send_message(Heading.PROBE, probe, now)
+            watch.link.send_message(Heading.PROBE, probe + watch.nonce, now)
         if watch.address6 and not watch.misses and self._directory_client.network.authorities[seat].address6:
             if watch.misses6 < IPV6_SELDOM or not watch.misses6 % IPV6_SELDOM:
                 watch.link6 = self._links.connect(watch.address6, watch.key, now)
@@ -274,21 +279,24 @@ class ReachabilityTester:
         if link is not watch.link:
             watch.misses6 = 0
             return
+        relay = read_description(reader) if reader.remaining else None
+        if relay and (relay.key, relay.address) != (key, watch.address):
+            raise Malformed("describes another relay")
+        if relay and watch.outbound_only:
+            if reader.take(NONCE_SIZE) != watch.nonce:
+                return
+            watch.nonce = b""
         self._note_outcome(watch, answered=True)
         watch.misses = 0
         if not watch.call_is_due:  # otherwise unasked descriptions could put the call off for ever
             watch.probes_before_call -= not watch.outbound_only
             watch.timer.set(now + self._interval() * self._host.random.uniform(0.9, 1))
-        if not reader.remaining:
+        if relay is None:
             self._strike_off(watch, Ruling.CHECKING)  # it is leaving
             return
-        relay = read_description(reader)
-        if (relay.key, relay.address) != (key, watch.address):
-            raise Malformed("describes another relay")
         if watch.outbound_only:
-            watch.subnet = subnet(
-                link.address, testing=False
-            )  # under test, the port would differ by authority
+            # Never the subnet of a testing network, whose port would differ for each authority.
+            watch.subnet = subnet(link.address, testing=False)
             self._enrol(watch, relay, now, seen_at=link.address)
             return
         if relay.address6 != watch.address6 and (

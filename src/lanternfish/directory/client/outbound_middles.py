@@ -42,5 +42,8 @@ class OutboundMiddles:
 
 
 def _shares_subnet(outbound: Relay, others: Iterable[Relay]) -> bool:
+    """A relay without a verdict has shown each authority another subnet, so it may be anywhere."""
     seen_at = outbound.extensions.get(SUBNET)
-    return any(subnet(address, testing=False) == seen_at for other in others for address in other.addresses)
+    return seen_at is None or any(
+        subnet(address, testing=False) == seen_at for other in others for address in other.addresses
+    )

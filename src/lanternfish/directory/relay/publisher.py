@@ -18,6 +18,7 @@ from lanternfish.directory.addresses import subnet
 from lanternfish.directory.calls import CallRation, call_secret
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import (
+    NONCE_SIZE,
     RULINGS,
     Ruling,
     as_outbound_only,
@@ -357,7 +358,7 @@ class RelayPublisher:
     def _on_probe(self, link: Link, reader: Reader, now: float) -> None:
         member, contact = self._authenticate(link, reader, now)
         serial = reader.uint(8)
-        self._describe(link, now)
+        self._describe(link, now, reader.take(min(NONCE_SIZE, reader.remaining)))
         if member and contact:
             contact.probe_link, contact.probed_at = link, now
             self._remember_side(SIDE_MEMORY)  # the authority will hold us to it from now on
@@ -369,12 +370,12 @@ class RelayPublisher:
                 contact.hinted_at = now
                 self._directory_client.hurry(now, member.address)
 
-    def _describe(self, link: Link, now: float) -> None:
+    def _describe(self, link: Link, now: float, nonce: bytes = b"") -> None:
         """Answers a probe. One that comes over a link of our own is about the outbound-only application."""
         leaving = self._withdrawn or self._directory_client.advice.demand
         if link.outgoing:
             answer = self._outbound_name + (
-                self._outbound_description if link.standing and not leaving else b""
+                self._outbound_description + nonce if link.standing and not leaving else b""
             )
         else:
             answer = self._name + (b"" if leaving else self._description)
