@@ -14,6 +14,7 @@ from lanternfish.directory import RelayList, Side, relay_id
 from lanternfish.directory.anchors import ANCHORS, Anchors
 from lanternfish.directory.client import client
 from lanternfish.directory.client.outbound_middles import OutboundMiddles
+from lanternfish.directory.client.weights import MIDDLE_DUTY
 from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.identities import identity_message
 from lanternfish.directory.messages import Heading
@@ -275,3 +276,13 @@ def test_a_downloader_passes_over_an_outbound_relay_whose_subnet_is_not_agreed()
     guard, last, placed = made_up(0, Side.DOWNLOAD), made_up(1), made_up_outbound(2)
     middles = OutboundMiddles(RelayList(0, [guard, last, placed, as_outbound_only(made_up(3))]))
     assert {middles.draw(guard, last, Random(seed), lambda _: 1) for seed in range(100)} == {placed, None}
+
+
+def test_a_slow_outbound_relay_that_is_alone_at_its_anchors_gets_only_what_it_can_carry():
+    guards = [made_up(number, Side.DOWNLOAD) for number in range(1000)]
+    slow, last, random = made_up_outbound(2000, capacity=2 * MBIT), made_up(2001), Random(1)
+    others = [made_up_outbound(number, capacity=100 * MBIT) for number in range(3000, 3010)]
+    middles = OutboundMiddles(RelayList(0, [*guards, slow, *others]))
+    drawn = [middles.draw(guard, last, random, lambda _: 1) for guard in guards * 100]
+    due = len(drawn) * 2 / (20 * 1000 + 100 * 10) / MIDDLE_DUTY
+    assert due / 2 < drawn.count(slow) < due * 2

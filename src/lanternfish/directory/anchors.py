@@ -37,6 +37,10 @@ class Anchors:
             return []
         return [relay for relay in self._outbound if self._is_anchor(guard, relay.id, 1)]
 
+    def chance(self, guard: Relay) -> float:
+        """The chance that this guard is an anchor of any one outbound-only relay."""
+        return min(1, ANCHORS * guard.capacity / max(1, self._capacity))
+
     def _is_anchor(self, guard: Relay, relay_id: bytes, margin: float) -> bool:
         number = int.from_bytes(hashlib.sha256(b"lanternfish anchor" + relay_id + guard.id).digest()[:4])
         return number * self._capacity < margin * (ANCHORS * guard.capacity << 32)

@@ -20,9 +20,7 @@ class OutboundMiddles:
     """The outbound-only relays of one list, as candidates for the middle of a rendezvous circuit."""
 
     def __init__(self, listed: RelayList) -> None:
-        reachable = sum(relay.capacity for relay in listed.relays)
-        outbound = sum(relay.capacity for relay in listed.outbound)
-        self.share = min(MAX_SHARE, outbound / max(1, reachable + outbound) / MIDDLE_DUTY)
+        self._capacity = sum(relay.capacity for relay in listed.relays + listed.outbound)
         self._anchors = Anchors(listed)
         self._pools: dict[bytes, Pool] = {}  # by the guard's id
 
@@ -33,12 +31,20 @@ class OutboundMiddles:
 
         `appeal` is between 0 and 1. Whatever a relay loses by it goes to the reachable relays.
         """
-        if not self.share or random.random() >= self.share:
-            return None
         if guard.id not in self._pools:
             self._pools[guard.id] = Pool(self._anchors.anchored_at(guard), lambda relay: relay.capacity)
-        middle = self._pools[guard.id].draw(random, lambda relay: not _shares_subnet(relay, (guard, last)))
+        pool = self._pools[guard.id]
+        if not pool.capacity or random.random() >= self._share(guard, pool):
+            return None
+        middle = pool.draw(random, lambda relay: not _shares_subnet(relay, (guard, last)))
         return middle if middle and random.random() < appeal(middle) else None
+
+    def _share(self, guard: Relay, pool: Pool) -> float:
+        """The part of this guard's circuits that its anchored relays can carry, beside their other anchors'.
+
+        One share for all guards would overload a slow relay that happens to be alone at its anchor.
+        """
+        return min(MAX_SHARE, pool.capacity / self._anchors.chance(guard) / self._capacity / MIDDLE_DUTY)
 
 
 def _shares_subnet(outbound: Relay, others: Iterable[Relay]) -> bool:
