@@ -21,6 +21,7 @@ from lanternfish.directory.messages import Heading
 from lanternfish.directory.periods import MINUTE, REAL
 from lanternfish.directory.relays import SUBNET
 from lanternfish.directory.versions import Protocols
+from lanternfish.link import links
 from lanternfish.node.relay import RelayNode
 from lanternfish.relay.admission import RELAY
 from lanternfish.relay.forwarding import Transit
@@ -286,3 +287,17 @@ def test_a_slow_outbound_relay_that_is_alone_at_its_anchors_gets_only_what_it_ca
     drawn = [middles.draw(guard, last, random, lambda _: 1) for guard in guards * 100]
     due = len(drawn) * 2 / (20 * 1000 + 100 * 10) / MIDDLE_DUTY
     assert due / 2 < drawn.count(slow) < due * 2
+
+
+def test_newcomers_do_not_push_out_the_standing_links_of_a_listed_relay(monkeypatch):
+    federation = Federation()
+    relay = federation.relay(nat="firewall")
+    sim, tables = federation.settled().sim, [federation.a.node.links, federation.relays[0].node.links]
+    sim.run(20)
+    before = [table.standing[key_of(relay)] for table in tables]
+    monkeypatch.setattr(links, "MAX_INCOMING", 8)
+    for _ in range(20):
+        newcomer = federation.user()
+        newcomer.node.links.connect(federation.relays[0].address, key_of(federation.relays[0]), sim.now)
+        sim.run(1)
+    assert not any(link.closed for link in before)

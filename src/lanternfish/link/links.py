@@ -119,7 +119,7 @@ class Links:
                 )
             return self._loop
         if (address, key) not in self._outgoing:
-            _close_idle(self._outgoing.values(), self._most_outgoing * self.host.room - 1, now)
+            self._close_idle(self._outgoing.values(), self._most_outgoing * self.host.room - 1, now)
             self._outgoing[address, key] = OutgoingLink(self, address, key, now, gently=gently)
         return self._outgoing[address, key]
 
@@ -142,7 +142,7 @@ class Links:
         """
         link: Link
         if (address, key) in self._outgoing:
-            _close_idle(self._outgoing.values(), self._most_outgoing * self.host.room - 1, now)
+            self._close_idle(self._outgoing.values(), self._most_outgoing * self.host.room - 1, now)
             link = DummyLink(self, address, key, now)
             self._outgoing[link] = link
         else:
@@ -191,8 +191,8 @@ class Links:
 
     def fit(self, now: float) -> None:
         """Shrinks the tables to the host's `room`. Links that carry circuits stay."""
-        _close_idle(self._incoming, MAX_INCOMING * self.host.room, now)
-        _close_idle(self._outgoing.values(), self._most_outgoing * self.host.room, now)
+        self._close_idle(self._incoming, MAX_INCOMING * self.host.room, now)
+        self._close_idle(self._outgoing.values(), self._most_outgoing * self.host.room, now)
         self.uplink.fit()
 
     def is_free(self, index: bytes) -> bool:
@@ -225,13 +225,35 @@ class Links:
             return
         gate.forget(opened.session.index)
         siblings = self._by_netblock.get(netblock_of(opened.address, self.testing), {})
-        fits = self.is_relay(opened.address) or _make_room(siblings, MAX_INCOMING_BY_NETBLOCK, now)
-        if not fits or not _make_room(self._incoming, int(MAX_INCOMING * self.host.room), now):
+        fits = self.is_relay(opened.address) or self._make_room(siblings, MAX_INCOMING_BY_NETBLOCK, now)
+        if not fits or not self._make_room(self._incoming, int(MAX_INCOMING * self.host.room), now):
             self.host.drops["too many links"] += 1
             return
         link = IncomingLink(self, gate, opened, now)
         self._incoming[link] = self._by_netblock.setdefault(link.netblock, {})[link] = None
         link.receive(opened.session, cell, source, now)
+
+    def _is_idle(self, link: SealedLink) -> bool:
+        """Whether the link may be closed to make room. A listed relay's standing link may not."""
+        key = link.neighbour_key
+        is_standing = link.standing or (self.standing.get(key) is link and self.is_outbound_relay(key))
+        return not link.circuits and not is_standing
+
+    def _close_idle(self, links: Collection[SealedLink], limit: float, now: float) -> None:
+        """Closes the oldest idle links, until no more than `limit` links are left."""
+        idle = filter(self._is_idle, links)
+        for link in list(itertools.islice(idle, math.ceil(max(0, len(links) - limit)))):
+            link.close(now)
+
+    def _make_room(self, links: dict[SealedLink, None], limit: int, now: float) -> bool:
+        if len(links) < limit:
+            return True
+        for link in list(itertools.islice(links, EVICTION_SEARCH)):
+            if self._is_idle(link):
+                link.close(now)
+                return True
+            links[link] = links.pop(link)  # to the back, so that the next search looks at others
+        return False
 
     def _ask_others(self, neighbours: Container[str], now: float) -> bool:
         links = itertools.chain(self._outgoing.values(), reversed(self._incoming))
@@ -243,21 +265,3 @@ class Links:
 
     def _drop_stray(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
         self.host.drops["unknown circuit"] += 1
-
-
-def _close_idle(links: Collection[SealedLink], limit: float, now: float) -> None:
-    """Closes the oldest idle links, until no more than `limit` links are left."""
-    idle = (link for link in links if not link.circuits and not link.standing)
-    for link in list(itertools.islice(idle, math.ceil(max(0, len(links) - limit)))):
-        link.close(now)
-
-
-def _make_room(links: dict[SealedLink, None], limit: int, now: float) -> bool:
-    if len(links) < limit:
-        return True
-    for link in list(itertools.islice(links, EVICTION_SEARCH)):
-        if not link.circuits:
-            link.close(now)
-            return True
-        links[link] = links.pop(link)  # to the back, so that the next search looks at others
-    return False
