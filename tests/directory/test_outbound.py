@@ -301,3 +301,16 @@ def test_newcomers_do_not_push_out_the_standing_links_of_a_listed_relay(monkeypa
         newcomer.node.links.connect(federation.relays[0].address, key_of(federation.relays[0]), sim.now)
         sim.run(1)
     assert not any(link.closed for link in before)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_with_real_periods_a_relay_that_loses_its_open_port_soon_says_so_and_serves_again(seed):
+    federation = Federation(seed, testing=False).settled(30 * MINUTE)
+    sim, relay = federation.sim, federation.relays[0]
+    sim.run((10 + 3 * seed) * MINUTE)
+    relay.hide("firewall")
+    sim.run(REAL.consensus + 2 * MINUTE)
+    status = relay.node.status(sim.now)["registration"]
+    assert status["outbound_only"] or not status["listed"]
+    sim.run(REAL.consensus + 3 * MINUTE)
+    assert outbound_listing(relay, federation.a) and relay.reported("reach")

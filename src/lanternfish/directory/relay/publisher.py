@@ -211,6 +211,10 @@ class RelayPublisher:
         listed = self._directory_client.current and self._directory_client.current.find(self._relay.id)
         if not listed or listed.address not in (self._relay.address, self._outbound_address):
             return None
+        # Probes are what tells us of newer lists, so once they cannot reach us our copy may be an hour old.
+        unreachable = self._refusals({Ruling.UNREACHABLE})
+        if not listed.outbound_only and len(unreachable) >= self._directory_client.network.majority:
+            return None
         # After losing its saved state, a relay is of no use until the list has its new onion key.
         return listed if any(key.public == listed.onion_key for key in self.onion_keys) else None
 
@@ -244,12 +248,12 @@ class RelayPublisher:
         reasons = {Ruling.UNREACHABLE, *MISPLACED}
         if self._host.recall(SERVED_MEMORY) == self._relay.side.value.encode():
             reasons.add(Ruling.OTHER_SIDE)  # our side was once accepted, so we have moved
-        refusals = sum(
-            contact.ruling in reasons and contact.knocks >= KNOCKS_BEFORE_BELIEVING
-            for contact in self._all_contacts()
-            if contact.sees_us_at
-        )
-        return refusals >= self._directory_client.network.majority
+        believed = sum(contact.knocks >= KNOCKS_BEFORE_BELIEVING for contact in self._refusals(reasons))
+        return believed >= self._directory_client.network.majority
+
+    def _refusals(self, reasons: set[Ruling]) -> list[Contact]:
+        """The authorities that refuse our own address for those reasons, except those of older releases."""
+        return [each for each in self._all_contacts() if each.ruling in reasons and each.sees_us_at]
 
     def _knock(self, member: AuthorityInfo, listed: Relay | None, now: float) -> None:
         """Knocks if it is time to. While we are not listed, a knock is also how we hear why."""
@@ -361,6 +365,8 @@ class RelayPublisher:
         self._describe(link, now, reader.take(min(NONCE_SIZE, reader.remaining)))
         if member and contact:
             contact.probe_link, contact.probed_at = link, now
+            if contact.ruling is Ruling.UNREACHABLE and not link.outgoing:
+                contact.ruling = Ruling.CHECKING
             self._remember_side(SIDE_MEMORY)  # the authority will hold us to it from now on
             # This is rate-limited, or one authority could keep us asking it and never the others.
             if (
