@@ -314,3 +314,38 @@ def test_with_real_periods_a_relay_that_loses_its_open_port_soon_says_so_and_ser
     assert status["outbound_only"] or not status["listed"]
     sim.run(REAL.consensus + 3 * MINUTE)
     assert outbound_listing(relay, federation.a) and relay.reported("reach")
+
+
+def test_a_relay_that_was_moved_behind_a_strangers_forwarder_tells_its_owner_and_moves_back():
+    federation = Federation().settled()
+    sim, relay = federation.sim, federation.relays[0]
+    authorities = [federation.a, federation.b, federation.c]
+    forwarder, peers, on_path = ("77.0.0.1", 7000), [], True
+
+    def deliver(datagram, source, machine):
+        sim.after(0.05, lambda: sim.inject(datagram, source, machine))
+
+    def interpose(sender, to, datagram, now):
+        links, index = relay.node.links, datagram[:4]
+        if to == forwarder:
+            ours = index in links.dialling or (index in links.by_index and links.by_index[index][0].outgoing)
+            peers.append(sender)
+            stand_in = forwarder[0], 100 + peers.index(sender)
+            deliver(datagram, sender.address if ours else stand_in, relay)
+        elif sender is relay and to[0] == forwarder[0]:
+            deliver(datagram, forwarder, peers[to[1] - 100])
+        elif on_path and sender is relay and (met := [each for each in authorities if each.address == to]):
+            deliver(datagram, forwarder, met[0])
+        else:
+            return not (on_path and sender in authorities and to == relay.address)
+        return False
+
+    def listed_at(address):
+        return (listed := listing(relay, federation.a)) and listed.address == address
+
+    sim.taps.append(interpose)
+    sim.run_until(lambda: listed_at(forwarder), 120)
+    sim.run(30)
+    on_path = False
+    sim.run_until(lambda: listed_at(relay.address), 60)
+    assert [event["address"] for event in relay.reported("moved")] == [forwarder[0], relay.address[0]]

@@ -46,6 +46,7 @@ SERVED_MEMORY = "served-on-side"
 NEGLECTED_AFTER = 3  # probe intervals without a probe: the authority has probably forgotten us
 FIRST_KNOCK_PAUSE = 1.0  # doubles with each knock, up to MAX_KNOCK_PAUSE probe intervals
 MAX_KNOCK_PAUSE = 5
+RECHECK_ADDRESS = 5  # probe intervals between the knocks of a listed relay that was told its address
 # An authority repeats its last ruling while it checks again, so its first few may be from before our start.
 KNOCKS_BEFORE_BELIEVING = 4
 SETTLING = 3.0  # once listed, time for the other authorities and relays to get the same list
@@ -130,6 +131,7 @@ class RelayPublisher:
         self._forgeries = Forgeries()
         self._withdrawn = self._ready = False
         self._told_outbound_only = False
+        self._was_told_address = False
         self._listed_since = math.inf
         self._explain_at = now + LISTING_REPORT_DELAY
         self._cause: str | None = None
@@ -262,7 +264,9 @@ class RelayPublisher:
         if vouched_for and not self._standing_links.active:
             # If the probes stop because we have moved, the ruling on our first knock goes to our old address.
             contact.knock_pause = self._interval() / 2
-            return
+            # Somebody who was on our path for a while may have had us moved behind a forwarder of theirs.
+            if not self._was_told_address or now < contact.knock_at + RECHECK_ADDRESS * self._interval():
+                return
         if now < contact.knock_at:
             return
         contact.knock_link = self._links.connect(member.address, member.key.link, now, gently=True)
@@ -356,7 +360,10 @@ class RelayPublisher:
         """Moves to the address at which a majority see us. The port stays: NAT may have changed theirs."""
         seen = Counter(contact.sees_us_at for contact in self._all_contacts() if contact.ruling in MISPLACED)
         for host, count in seen.items():
-            if host and count >= self._directory_client.network.majority:
+            if host and host != self._relay.address[0] and count >= self._directory_client.network.majority:
+                self._was_told_address = True
+                message = f"The directories see this relay at {host}, so it now gives that address."
+                self._host.report("moved", address=host, message=message)
                 self.move((host, self._relay.address[1]), now)
 
     def _on_probe(self, link: Link, reader: Reader, now: float) -> None:
