@@ -349,3 +349,13 @@ def test_a_relay_that_was_moved_behind_a_strangers_forwarder_tells_its_owner_and
     on_path = False
     sim.run_until(lambda: listed_at(relay.address), 60)
     assert [event["address"] for event in relay.reported("moved")] == [forwarder[0], relay.address[0]]
+
+
+def test_a_relay_that_misses_its_calls_several_times_in_a_day_is_reachable_again_each_time():
+    federation = Federation(relays=2, testing=False).settled(30 * MINUTE)
+    sim, relay = federation.sim, federation.relays[0]
+    for _ in range(6):
+        relay.hide("firewall")
+        sim.run_until(lambda: outbound_listing(relay, federation.a), 3 * REAL.consensus, 10)
+        relay.hide("")
+        sim.run_until(lambda: listing(relay, federation.a), 3 * REAL.consensus, 10)

@@ -7,7 +7,7 @@ from lanternfish.directory.authority.votes import owners, subnet_owner
 from lanternfish.directory.enrolment import Ruling
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.records import MAX_RELAYS
-from lanternfish.directory.relays import Relay, Side
+from lanternfish.directory.relays import NO_ADDRESS, Relay, Side
 from lanternfish.host import trim
 from lanternfish.wire import Address
 
@@ -27,6 +27,7 @@ class KnownRelays:
         self._outbound_machines: dict[bytes, bytes] = {}  # by key
         self._sides: dict[bytes, Side] = {}  # by key; kept after the relay has been removed
         self._admissions: dict[bytes, deque[float]] = {}  # by machine
+        self._excused: dict[tuple[bytes, Address], None] = {}  # arrivals that will not count
 
     def admit(self, relay: Relay, now: float, seen_at: Address | None = None) -> Ruling | None:
         """Admits a relay that has just answered a probe, or updates it. Returns any refusal.
@@ -35,16 +36,30 @@ class KnownRelays:
         """
         before, address = self.relays.get(relay.key), seen_at or relay.address
         arrives = self.arrives(relay, seen_at)
-        if arrives or not before or _checked_fields(before) != _checked_fields(relay):
-            refusal = self._objection(relay, address) or (self._no_room(address, now) if arrives else None)
-            if refusal:
-                return refusal
-        if arrives:
+        counts = arrives and (relay.key, relay.address) not in self._excused
+        changed = arrives or not before or _checked_fields(before) != _checked_fields(relay)
+        if changed and (refusal := self._objection(relay, address)):
+            return refusal
+        if counts and self._admitted_today(address, now) >= MAX_ADMISSIONS_PER_DAY:
+            return Ruling.CROWDED
+        if arrives and len(self.relays) >= MAX_RELAYS:
+            return Ruling.FULL
+        if counts:
             self._count_admission(address, now)
+        self._excused.pop((relay.key, relay.address), None)
         self.enter(relay)
         if seen_at:
             self._outbound_machines[relay.key] = machine(seen_at, self._testing)
         return None
+
+    def excuse(self, key: bytes, address: Address) -> None:
+        """Lets a relay that has fallen silent return uncounted: once there, and once as outbound-only.
+
+        A flood can silence a relay, and a few floods must not use up its admissions for the day.
+        """
+        if (relay := self.relays.get(key)) and relay.address == address:
+            self._excused[key, address] = self._excused[key, NO_ADDRESS[relay.side]] = None
+            trim(self._excused, MAX_REMEMBERED)
 
     def arrives(self, relay: Relay, seen_at: Address | None) -> bool:
         """Whether it is new or has moved. Moves count, or a relay could move to avoid being measured."""
@@ -100,11 +115,8 @@ class KnownRelays:
         machines += [each for key, each in self._outbound_machines.items() if key != relay.key]
         return machines.count(where)
 
-    def _no_room(self, address: Address, now: float) -> Ruling | None:
-        admissions = self._admissions.get(machine(address, self._testing), ())
-        if sum(now - then < DAY for then in admissions) >= MAX_ADMISSIONS_PER_DAY:
-            return Ruling.CROWDED
-        return Ruling.FULL if len(self.relays) >= MAX_RELAYS else None
+    def _admitted_today(self, address: Address, now: float) -> int:
+        return sum(now - then < DAY for then in self._admissions.get(machine(address, self._testing), ()))
 
     def _count_admission(self, address: Address, now: float) -> None:
         if self._testing:

@@ -204,6 +204,7 @@ class ReachabilityTester:
     def _probe(self, watch: Watch, now: float) -> None:
         dead = watch.misses >= (CANDIDATE_MISSES if watch.candidate else self._periods.misses)
         if dead:
+            self._known_relays.excuse(watch.key, watch.address)
             self._strike_off(watch, Ruling.UNREACHABLE)
             if (watch.key, watch.address) not in self._watches:
                 return
