@@ -1,22 +1,19 @@
 """A network without `--testing` whose relays are listed from the start, which saves hours of founding."""
 
 from collections.abc import Callable
-from dataclasses import replace
 from random import Random
 
 from lab import MBIT, Machine
 from lab.population import RELAY_KINDS
 from lab.processor import Computer
-from lab.rigs.directory import consensus_of, secret
+from lab.rigs.directory import consensus_of, secret, seen_outbound
 from lab.shards import Shard
 from lab.simulator import SOCKET_BUFFER
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network, Relay, Side, show_address
-from lanternfish.directory.addresses import subnet
 from lanternfish.directory.client.client import MEMORY
-from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.relay import onion_keys
-from lanternfish.directory.relays import ONION_KEY, SUBNET
+from lanternfish.directory.relays import ONION_KEY
 from lanternfish.host import Host, Node
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
@@ -61,8 +58,7 @@ class Founded:
             machine.hide("symmetric")
             self.hidden.append(machine)
             relay = self.relays[machine]
-            seen_at = {SUBNET: subnet(machine.address, testing=False)}
-            records.append(replace(as_outbound_only(relay), extensions=relay.extensions | seen_at))
+            records.append(seen_outbound(relay))
             missing -= relay.capacity
         self.document = consensus_of(records, network=self.network).document()
         for machine in self.authorities:

@@ -42,8 +42,11 @@ def made_up(number: int, side: Side | None = None, capacity: int = 20 * MBIT, **
 
 
 def made_up_outbound(number: int, capacity: int = 20 * MBIT) -> Relay:
-    """An outbound-only relay, with the authorities' verdict on its subnet."""
-    relay = made_up(number, capacity=capacity)
+    return seen_outbound(made_up(number, capacity=capacity))
+
+
+def seen_outbound(relay: Relay) -> Relay:
+    """The relay as outbound-only, with the authorities' verdict on its subnet."""
     seen_at = {SUBNET: subnet(relay.address, testing=False)}
     return replace(as_outbound_only(relay), extensions=relay.extensions | seen_at)
 

@@ -13,7 +13,7 @@ from unittest.mock import patch
 from lab import MBIT, Simulator, Weather
 from lab.internet import Route
 from lab.memory_disk import MemoryDisk
-from lab.rigs.directory import NETWORK, secret
+from lab.rigs.directory import NETWORK, secret, seen_outbound
 from lab.rigs.lanes import lasting_middles
 from lab.rigs.rendezvous import Actor, Downloader, Seeder
 from lab.simulator import UNIX_TIME_AT_START, Machine
@@ -23,7 +23,6 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.client.weights import Weights
-from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.relay.standing_links import StandingLinks
 from lanternfish.host import ignore
 from lanternfish.link import Kind
@@ -97,7 +96,7 @@ class Net:
             machine = self.sim.machine(f"hidden{number}", up=15 * MBIT, down=60 * MBIT, buffer=0.25)
             machine.hide("symmetric")
             key = PrivateKey(secret(machine.name))
-            relay = as_outbound_only(Relay(key.public, machine.address, Side.SEED, 15 * MBIT))
+            relay = seen_outbound(Relay(key.public, machine.address, Side.SEED, 15 * MBIT))
             self.hidden[relay], self._keys[relay] = machine, key
         self.listed = RelayList(UNIX_TIME_AT_START, [*self.machines, *self.hidden])
         self.at = {relay.address: relay for relay in self.machines}
