@@ -31,8 +31,8 @@ def circuits_of_a_start(monkeypatch) -> dict[int, list]:
     return paths
 
 
-def test_six_invitations_to_one_seeder_take_four_circuits(monkeypatch):
-    assert len(circuits_of_a_start(monkeypatch)[Request.INTRODUCE]) == 4
+def test_six_invitations_to_one_seeder_take_five_circuits(monkeypatch):
+    assert len(circuits_of_a_start(monkeypatch)[Request.INTRODUCE]) == 5
 
 
 def test_a_seeder_of_an_earlier_release_gets_each_introduction_alone(monkeypatch):

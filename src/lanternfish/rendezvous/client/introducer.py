@@ -18,7 +18,9 @@ from lanternfish.rendezvous.proof_of_work import NO_SALT, Price, Proof, Search
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import sized
 
-COPIES = 2  # the last leg, from the introduction point to the seeder, is one cell that nobody repeats
+# The last leg, from the introduction point to the seeder, is one cell that nobody repeats. A bundle of more
+# introductions than this gets one more copy, since its loss would hold up most of a download's connections.
+COPIES = 2
 ACCEPTANCE_LASTS = 2.0  # if the seeder has not come by then, the introduction was lost or outbid
 MIN_BID = 16
 # This takes under a second of one core. Yet ten cores cannot outbid it for all that an introduction circuit
@@ -38,7 +40,7 @@ class Introducer:
         # For each introduction, what to call when every introduction circuit is gone.
         self._on_undeliverable: dict[bytes, Callable[[float], None]] = {}
         self._warm_paths: list[Sequence[Relay]] = []
-        self._first_send = host.timer(self.send)
+        self._first_send = host.timer(self._send_first)
         self._intro_circuits = host.random.sample(
             list(dict.fromkeys(descriptor.intro_circuits)), len(set(descriptor.intro_circuits))
         )
@@ -104,6 +106,9 @@ class Introducer:
             else:
                 attempt.close(now)
         self._attempts.clear()
+
+    def _send_first(self, now: float) -> None:
+        self.send(now, COPIES + (len(self._on_undeliverable) > COPIES))
 
     def _post(self, intro_circuit: IntroCircuitAddress, proof: Proof, now: float) -> bool:
         self._intro_circuits.remove(intro_circuit)
