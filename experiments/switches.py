@@ -55,7 +55,7 @@ RULES: dict[str, Switch] = {
     "help": edit(ENDGAME, "end_game", "_help(table, connection, slowest, now)", "pass"),
     "last-gasp": constant(ENDGAME, "LAST_GASP_CONNECTIONS", 0),
     "insurance": constant(ENDGAME, "LAST_ROUND_TRIPS", 0),
-    "make-way": edit(ENDGAME, "rush", "_make_way(table, connection)", "pass"),
+    "make-way": edit(ENDGAME, "_spread", "_make_way(table, connection, awaited)", "pass"),
     "rush-tail": constant(ENDGAME, "RUSH_TAIL", 0),
     "least-overlap": edit(SPARES, "CircuitPool.take", "for circuit in beside", "for circuit in ()"),
     "slow-start": constant(CONNECTION, "PROVING_CHUNKS", 0),

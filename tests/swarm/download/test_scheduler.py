@@ -181,3 +181,31 @@ def test_parity_that_was_not_asked_for_is_ignored(connect):
     scheduler.assign([connection := connect(50)], NOW)
     table.receive(connection, 0, CHUNKS_IN_PARCEL, b"")
     assert not table.open[0].parity
+
+
+def test_a_seek_to_a_parcel_that_is_far_back_in_a_queue_brings_it_to_the_front(connect, peer):
+    table, scheduler = wanting(100)
+    scheduler.assign([connection := connect(1000, peer(parity=True))], NOW)
+    last = max(connection.asked)
+    scheduler.awaited, table.picker.preferred = [last], 1 << last
+    scheduler.assign([connection], NOW)
+    ahead = takewhile(lambda number: number != last, connection.asked)
+    assert sum(connection.asked[number].bit_count() for number in ahead) <= 1000
+    assert connection.asked[last].bit_count() > 200
+
+
+def test_new_connections_each_get_a_share_of_an_awaited_parcel_as_they_open(connect, peer):
+    table, scheduler = wanting(100)
+    connections = []
+    for _ in range(5):
+        connections.append(connect(100, peer(parity=True), new=True))
+        scheduler.awaited, table.picker.preferred = [7], 1 << 7
+        scheduler.assign(connections, NOW)
+    assert not table.open[7].free
+    assert all(50 <= connection.asked[7].bit_count() <= 60 for connection in connections)
+
+
+def test_only_a_seeder_without_parity_is_asked_for_copies_in_the_endgame(connect, peer):
+    earlier, later = connect(100), connect(100, peer(parity=True))
+    wanting(1)[1].assign([earlier, later], NOW)
+    assert earlier.hurried and not later.hurried

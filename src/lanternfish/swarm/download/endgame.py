@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from statistics import fmean
 
 from lanternfish.swarm import bits
-from lanternfish.swarm.download.connection import DownloadConnection
+from lanternfish.swarm.download.connection import FIRST_FLIGHT, DownloadConnection
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.messages import Up
@@ -17,6 +17,8 @@ from lanternfish.swarm.messages import Up
 # Spare chunks cover the expected losses and this many standard deviations more.
 MARGIN = 3
 MIN_LOSS, MAX_LOSS = 0.05, 0.5
+UNKNOWN_LOSS = 0.2  # is assumed until a connection has delivered `TELLING_CHUNKS`
+TELLING_CHUNKS = 24
 MIN_SHARE = 2  # chunks, for one connection
 
 # Open parcels are insured once all that they lack would arrive within this many round trips.
@@ -31,7 +33,8 @@ LAST_GASP_CONNECTIONS = 3
 # took none, it could never prove itself while a liar held all that is left.
 STALLED = 0.125
 
-RUSH_PARCELS = 2  # of those that a player waits for
+RUSH_PARCELS = 3  # of those that a player waits for. A browser wants about this many before it plays
+RUSH_IF_LATER_THAN = 1.5  # round trips. A request that is so far back in its seeder's queue is made afresh
 RUSH_TAIL = 16  # chunks. An awaited parcel that lacks no more gets a last gasp of its own
 
 
@@ -41,7 +44,8 @@ def end_game(table: RequestTable, connections: list[DownloadConnection], copies:
     `connections` has the fastest first. `copies` says whether relays have room for many spare chunks.
     """
     for connection in connections:
-        if copies and not connection.hurried and not table.with_free:
+        # Only a seeder without the code need spend its idle time on copies.
+        if copies and not (connection.has_parity or connection.hurried or table.with_free):
             connection.hurried = True
             connection.tell(Up.ENDGAME, now)
         slowest = max(connections, key=DownloadConnection.finish_time)
@@ -49,57 +53,106 @@ def end_game(table: RequestTable, connections: list[DownloadConnection], copies:
             _help(table, connection, slowest, now)
     lacking = sum(partial_piece.lacking for partial_piece in table.open.values())
     in_a_round_trip = sum(connection.rate * connection.receiver.rtt for connection in connections)
-    is_last_gasp = lacking <= LAST_GASP_CHUNKS + LAST_GASP * sum(each.rate for each in connections)
-    if is_last_gasp or (copies and lacking <= LAST_ROUND_TRIPS * in_a_round_trip):
-        insurers = [connection for connection in connections if connection.is_proven or is_last_gasp]
+    if lacking <= LAST_GASP_CHUNKS + LAST_GASP * sum(connection.rate for connection in connections):
         for partial_piece in table.open.values():
-            _insure(table, insurers, partial_piece, is_last_gasp, now)
+            _last_gasp(table, connections, partial_piece, now)
+    elif copies and lacking <= LAST_ROUND_TRIPS * in_a_round_trip:
+        for partial_piece in table.open.values():
+            _insure(table, connections, partial_piece, now)
 
 
 def rush(table: RequestTable, connections: list[DownloadConnection], awaited: list[int], now: float) -> None:
     """Spreads a player's next parcels over all connections, ahead of their other work, and insures them."""
     if table.throttle.rate is not None:
         return  # the spare chunks would use up what the limit allows
-    for number in awaited[:RUSH_PARCELS]:
+    awaited = awaited[:RUSH_PARCELS]
+    for number in awaited:
         holders = [connection for connection in connections if connection.peer.has >> number & 1]
+        rushed = table.open[number].rushed if number in table.open else []
+        newcomers = [connection for connection in holders if connection not in rushed]
+        for connection in newcomers:
+            if connection.due_at.get(number, 0) > now + RUSH_IF_LATER_THAN * connection.receiver.rtt:
+                table.take_back(connection, number, connection.asked[number])
         if holders and table.picker.unstarted >> number & 1 and table.has_room:
-            partial_piece = table.start(number)
-            for connection, count in _shares(holders, partial_piece.lacking):
-                _make_way(table, connection)
-                table.ask(connection, partial_piece, bits.head(partial_piece.free, count), now)
-                connection.urgent = True
-        if number in table.open:
-            _insure(table, connections, table.open[number], table.open[number].lacking <= RUSH_TAIL, now)
+            table.start(number)
+        partial_piece = table.open.get(number)
+        if partial_piece is None or partial_piece.tainted:
+            continue
+        if partial_piece.lacking <= RUSH_TAIL:
+            _last_gasp(table, connections, partial_piece, now)
+        elif newcomers:
+            _spread(table, newcomers, partial_piece, awaited, now)
 
 
-def _insure(
+def _spread(
     table: RequestTable,
     connections: list[DownloadConnection],
     partial_piece: PartialPiece,
-    last_gasp: bool,
+    awaited: list[int],
     now: float,
 ) -> None:
+    """Gives each connection its share of a parcel, and parity for that share, at the head of its queue."""
+    number = partial_piece.number
+    spare_fraction = _needed(partial_piece, connections) / partial_piece.lacking - 1
+    shares = dict(_shares(connections, partial_piece.free.bit_count()))
+    partial_piece.rushed += connections
+    for connection in connections:
+        count = shares.get(connection, 0)
+        if not connection.is_proven:  # The rest is left for the connections that are about to open.
+            count = min(count, FIRST_FLIGHT - connection.asked.get(number, 0).bit_count())
+        if count > 0:
+            _make_way(table, connection, awaited)
+            table.ask(connection, partial_piece, bits.head(partial_piece.free, count), now)
+        # Parity that is asked for behind a long queue would come later than the repairs.
+        if number in connection.asked and (count > 0 or not connection.is_proven):
+            _ask_for_parity(
+                table, connection, partial_piece, spare_fraction * connection.asked[number].bit_count(), now
+            )
+            connection.urgent = True
+
+
+def _insure(
+    table: RequestTable, connections: list[DownloadConnection], partial_piece: PartialPiece, now: float
+) -> None:
     """Asks for so many parity chunks that the parcel should be complete without any repair."""
-    number, lacking = partial_piece.number, partial_piece.lacking
-    holders = [connection for connection in connections if connection.peer.has >> number & 1]
-    if not holders or partial_piece.tainted:
-        return
-    loss = min(max(fmean(connection.receiver.loss for connection in holders), MIN_LOSS), MAX_LOSS)
-    needed = math.ceil((lacking + MARGIN * math.sqrt(lacking * loss)) / (1 - loss))
-    asked = {connection: connection.asked.get(number, 0) for connection in holders}
-    if last_gasp:  # any two of the fastest few are enough, in case the others are failing
-        part = math.ceil(needed / min(2, len(holders)))
-        counts = [(each, part - asked[each].bit_count()) for each in holders[:LAST_GASP_CONNECTIONS]]
-    else:
-        coming = partial_piece.free.bit_count() + sum(chunks.bit_count() for chunks in asked.values())
-        counts = list(_shares([each for each in holders if each.has_parity], needed - coming))
-    for connection, count in counts:
+    number = partial_piece.number
+    holders = [each for each in connections if each.peer.has >> number & 1 and each.is_proven]
+    if holders and not partial_piece.tainted:
+        coming = sum(connection.asked.get(number, 0).bit_count() for connection in connections)
+        short = _needed(partial_piece, holders) - coming - partial_piece.free.bit_count()
+        for connection, count in _shares([each for each in holders if each.has_parity], short):
+            _ask_for_parity(table, connection, partial_piece, count, now)
+
+
+def _last_gasp(
+    table: RequestTable, connections: list[DownloadConnection], partial_piece: PartialPiece, now: float
+) -> None:
+    """Asks so that any two of the fastest few connections complete the parcel, in case the others fail."""
+    number = partial_piece.number
+    holders = [each for each in connections if each.peer.has >> number & 1][:LAST_GASP_CONNECTIONS]
+    for connection in [] if partial_piece.tainted else holders:
+        asked = connection.asked.get(number, 0)
         if connection.has_parity:
-            chunks = bits.tail(partial_piece.unasked_parity, count) if count > 0 else 0
-        else:
-            chunks = partial_piece.missing & ~asked[connection]  # a seeder without the code sends copies
-        if chunks:
-            table.ask(connection, partial_piece, chunks, now)
+            part = _needed(partial_piece, holders) / min(2, len(holders))
+            _ask_for_parity(table, connection, partial_piece, part - asked.bit_count(), now)
+        elif copies := partial_piece.missing & ~asked:
+            table.ask(connection, partial_piece, copies, now)
+
+
+def _needed(partial_piece: PartialPiece, connections: list[DownloadConnection]) -> int:
+    """How many chunks these connections must send, for enough of them to arrive."""
+    losses = [
+        each.receiver.loss if each.delivered >= TELLING_CHUNKS else UNKNOWN_LOSS for each in connections
+    ]
+    loss = min(max(fmean(losses), MIN_LOSS), MAX_LOSS)
+    return math.ceil((partial_piece.lacking + MARGIN * math.sqrt(partial_piece.lacking * loss)) / (1 - loss))
+
+
+def _ask_for_parity(
+    table: RequestTable, connection: DownloadConnection, partial_piece: PartialPiece, count: float, now: float
+) -> None:
+    if count > 0 and connection.has_parity and (spares := partial_piece.unasked_parity):
+        table.ask(connection, partial_piece, bits.tail(spares, math.ceil(count)), now)
 
 
 def _shares(connections: list[DownloadConnection], chunks: int) -> Iterator[tuple[DownloadConnection, int]]:
@@ -130,10 +183,10 @@ def _help(
             slowest.cancel(number, chunks)
 
 
-def _make_way(table: RequestTable, connection: DownloadConnection) -> None:
+def _make_way(table: RequestTable, connection: DownloadConnection, awaited: list[int]) -> None:
     """Takes back what a seeder has yet to send of other parcels, since it works in the order of asking."""
     in_flight = connection.rate * connection.receiver.rtt
     for number, chunks in reversed(list(connection.asked.items())):
         excess = int(connection.outstanding - in_flight)
-        if excess > 0 and not table.picker.preferred >> number & 1:
+        if excess > 0 and number not in awaited:
             table.take_back(connection, number, bits.tail(chunks, excess))

@@ -21,6 +21,7 @@ class PartialPiece:
         "missing",
         "number",
         "parity",
+        "rushed",
         "senders",
         "size",
         "suspect_parity",
@@ -39,6 +40,7 @@ class PartialPiece:
         self.parity: dict[int, tuple[PeerState, bytes]] = {}
         self.free = self.missing  # missing, and not expected from anyone
         self.connections: list[DownloadConnection] = []  # those that were asked for some of it
+        self.rushed: list[DownloadConnection] = []  # those that were given their share for a player
         self.tainted = False
         self.suspects: list[tuple[int, PeerState, bytes]] = []
         self.suspect_parity: dict[int, tuple[PeerState, bytes]] = {}
