@@ -17,7 +17,7 @@ from lanternfish.crypto import HANDSHAKE_OVERHEAD, Initiator, PrivateKey, Respon
 from lanternfish.directory import ID_SIZE
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.messages import COOKIE_SIZE
-from lanternfish.wire import Reader
+from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import sized
 
 LABEL_SIZE = 8
@@ -59,14 +59,21 @@ def bundle(introductions: Sequence[bytes]) -> bytes:
 
 
 def unbundle(delivered: bytes) -> list[bytes]:
-    """The introductions in what an introduction point delivered. Raises `Malformed`."""
+    """The introductions in what an introduction point delivered. A malformed bundle has none.
+
+    Anybody with the link can send one, and it shares its cell with other people's introductions.
+    """
     if not delivered.startswith(_BUNDLE_LABEL):
         return [delivered]
     reader = Reader(delivered[LABEL_SIZE:])
     introductions = []
-    while reader.remaining:
-        introductions.append(reader.sized())
-    return introductions
+    try:
+        while reader.remaining:
+            introductions.append(reader.sized())
+    except Malformed:
+        return []
+    # A bid is weighed by length, so shorter entries would cost the seeder more than was paid for.
+    return introductions if all(len(each) >= MIN_INTRODUCTION for each in introductions) else []
 
 
 def weight(introduction: bytes) -> int:

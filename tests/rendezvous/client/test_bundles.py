@@ -1,14 +1,13 @@
 """A download's first introductions: how many circuits they take, and through which relays."""
 
-import pytest
-
 from lab import Weather
 from lab.world import Original, World
 from lanternfish.onion import Circuits
 from lanternfish.rendezvous import descriptors
 from lanternfish.rendezvous.introduction import bundle, unbundle
 from lanternfish.rendezvous.messages import Request
-from lanternfish.wire import Malformed
+from lanternfish.rendezvous.service.intro_circuits import _OwnIntroCircuit
+from lanternfish.wire.reader import sized
 
 FILM = Original.make("film", [5_000_000])
 
@@ -50,5 +49,15 @@ def test_a_bundle_is_read_back_whole_or_not_at_all():
     introductions = [b"a" * 100, b"b" * 110]
     assert unbundle(bundle(introductions)) == introductions
     assert unbundle(bundle(introductions[:1])) == introductions[:1]
-    with pytest.raises(Malformed):
-        unbundle(bundle(introductions)[:-1])
+    assert unbundle(bundle(introductions)[:-1]) == []
+    assert unbundle(bundle([*introductions, b"short"])) == []
+
+
+def test_a_malformed_bundle_does_not_cost_the_introductions_that_share_its_cell(monkeypatch):
+    receive, poison = _OwnIntroCircuit._receive, sized(bytes(8) + b"\xff" * 84)
+    monkeypatch.setattr(
+        _OwnIntroCircuit,
+        "_receive",
+        lambda self, command, cell, now: receive(self, command, poison + cell, now),
+    )
+    assert circuits_of_a_start(monkeypatch)
