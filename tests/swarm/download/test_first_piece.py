@@ -48,16 +48,20 @@ def test_a_download_of_chosen_files_asks_for_nothing_before_it_knows_where_they_
     assert not any(connection.share for connection in pool.connections)
 
 
-def test_a_resumed_download_begins_with_a_piece_that_it_lacks():
+def test_a_hello_does_not_tell_where_a_resumed_download_stands_or_what_a_reader_views():
+    """A hello has no forward secrecy."""
     film = Original.make("film", [5_000_000])
     world = seeded(film)
     reader = world.downloader(film)
     world.sim.run_until(lambda: reader.verified)
+    manifest = reader.download.manifest
     reader.machine.kill()
     reader.machine.restart()
-    pool = reader.download.fetch.pool
-    world.sim.run_until(lambda: pool.connections)
-    assert pool.connections[0].share.piece not in reader.download.held
+    viewer = reader.machine.node.on_demand(film.uri, world.sim.now, lambda now: None, manifest)
+    viewer.want([13], world.sim.now)
+    pools = reader.download.fetch.pool, viewer._fetch.pool
+    world.sim.run_until(lambda: all(pool.connections for pool in pools))
+    assert not any(connection.share for pool in pools for connection in pool.connections)
 
 
 @pytest.mark.parametrize("size", [1, 5000, 100_000, 1 << 18, 1 << 30])

@@ -117,18 +117,12 @@ class Fetch:
     def first_share(self, peer: PeerState, now: float) -> Share | None:
         is_able = peer.descriptor.complete and peer.descriptor.has_parity and parity.AVAILABLE
         is_sparing = self.table.throttle.rate or not self.pool.affords_copies(now)
-        if not is_able or is_sparing or self.pool.connections:
+        # A hello has no forward secrecy, so it must not name a piece that depends on the reader's interests.
+        is_whole = self.wants_every_piece and self.wants_manifest() and not self._scheduler.thrifty
+        if not (is_able and is_whole) or is_sparing or self.pool.connections:
             return None
-        if self._scheduler.awaited:
-            return self._first_piece.next_share(self._scheduler.awaited[0] - self._parts)
-        if self._scheduler.thrifty:
-            return None
-        if (number := self.table.picker.choose(EVERYTHING << self._parts)) is not None:
-            return self._first_piece.next_share(number - self._parts)
-        if self.wants_every_piece and self.wants_manifest():
-            # Downloaders who seed begin with different pieces, so that they have something for each other.
-            return self._first_piece.next_share(self._host.random.randrange(MAX_PIECES) * self.pool.seeds)
-        return None
+        # Downloaders who seed begin with different pieces, so that they have something for each other.
+        return self._first_piece.next_share(self._host.random.randrange(MAX_PIECES) * self.pool.seeds)
 
     def on_open(self, connection: DownloadConnection, enclosure: bytes, now: float) -> None:
         if connection.share:
