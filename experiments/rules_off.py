@@ -1,7 +1,7 @@
 """Plays a workload in the simulator with some of the swarm's rules switched off.
 
     python -m experiments.rules_off youth dash --seed 1
-    python -m experiments.rules_off help+last-gasp short
+    python -m experiments.rules_off help+insurance short
     python -m experiments.rules_off none flash
 
 It is also a plugin for pytest, to show that a rule's test fails without the rule:

@@ -7,7 +7,8 @@ Both comparisons use the production sender and receiver on the model of [congest
 **The problem.** Each repair takes a round trip and is itself lost as often as the original, so the last few
 cells of a transfer take several round trips.
 
-    python -m experiments.congestion.last_flight
+**Superseded.** Parity chunks have since replaced these duplicates: see [start.md](start.md). The script of this
+comparison, `last_flight`, needed the duplicates and was removed with them. It is in the tree of 5b009dc.
 
 Seconds, median / p95 of 100 seeds, and the cells sent beyond those needed. "64 KB" is timed from the first
 cell on a new channel. "Tail" is the end of 1,000 messages at 150 cells/s, timed from when the last one first

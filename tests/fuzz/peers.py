@@ -133,7 +133,6 @@ def transport(script: Script) -> None:
 
     def own_move() -> None:
         supply[:] = [b"message"] * script.byte()
-        sender.copies = script.pick((1, 1, 2))
         if script.byte() > 200:
             sender.withdraw(lambda _: True)
         sender.nudge(loop.now)

@@ -58,22 +58,18 @@ def lie(monkeypatch):
 
 
 @pytest.mark.parametrize("seed", range(5))
-@pytest.mark.parametrize("copies", [1, 2])
-def test_every_message_arrives_through_heavy_loss(seed, copies):
+def test_every_message_arrives_through_heavy_loss(seed):
     path = Path(loss=0.3, burst=3, seed=seed, stock=1000)
-    path.sender.copies = copies
     path.run(60)
     assert len(path.connection.arrivals) == 1000
     assert path.sender.unacknowledged == 0
     assert not path.deaths
 
 
-@pytest.mark.parametrize(("copies", "sprints"), [(1, False), (2, True)])
-def test_only_a_transfer_that_is_ending_outruns_a_low_hint(copies, sprints):
+def test_a_new_connection_does_not_outrun_a_low_hint():
     path = Path(stock=12, fair_rate=2)
-    path.sender.copies = copies
     path.run(1)
-    assert (len(path.connection.arrivals) == 12) == sprints
+    assert len(path.connection.arrivals) < 12
 
 
 @pytest.mark.parametrize(

@@ -89,17 +89,9 @@ class SeederDescriptor:
         )
         public, complete = bool(flags & _PUBLIC), bool(flags & _COMPLETE)
         encoded = encoded[:DESCRIPTOR_SIZE]
+        offers = bool(flags & _PARITY), bool(flags & _BUNDLES)
         return cls(
-            key,
-            connection_key,
-            version,
-            public,
-            complete,
-            intro_circuits,
-            encoded,
-            protocols,
-            has_parity=bool(flags & _PARITY),
-            takes_bundles=bool(flags & _BUNDLES),
+            key, connection_key, version, public, complete, intro_circuits, encoded, protocols, *offers
         )
 
 

@@ -36,8 +36,7 @@ class Up(IntEnum):
     WANT = 1
     CANCEL = 2
     WATCH = 3  # tell me, on this connection, whenever your holdings change
-    ENDGAME = 4  # the download is ending: spend idle time on copies of what is in flight
-    INTRODUCE = 5
+    INTRODUCE = 5  # earlier releases also send 4, which is ignored
 
 
 class Down(IntEnum):

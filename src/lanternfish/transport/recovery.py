@@ -14,19 +14,13 @@ from lanternfish.wire import Malformed
 # A cell is lost once it is this much later than one sent after it, or a quarter of a round trip if less.
 REORDERING = 0.03
 
-# Only a flight this short is sent twice. A longer one would lose both copies of something anyway, and so save
-# no round trip.
-SHORT_FLIGHT = 64
-MAX_LOSSES = 3  # each loss earns a message another copy, up to this many
-
 
 class Message:
-    __slots__ = ("body", "copies", "losses")
+    __slots__ = ("body", "copies")
 
     def __init__(self, body: bytes) -> None:
         self.body: bytes | None = body  # None once it has arrived, or is no longer wanted
         self.copies = 0  # in flight, or waiting to be sent again
-        self.losses = 0
 
 
 class Flight:
@@ -43,13 +37,9 @@ class Flight:
         self.lost: deque[Message] = deque()
         self._cells: deque[tuple[int, int, float, Message]] = deque()  # number, ordinal, when sent, content
         self._skipped: deque[int] = deque()
-        self._spares: list[Message] | None = None
-        self._short = True
 
     def admit(self, body: bytes) -> Message:
         self.unacknowledged += 1
-        self._short = self.unacknowledged <= SHORT_FLIGHT
-        self._spares = None
         return Message(body)
 
     def record(self, message: Message, number: int, now: float) -> None:
@@ -66,20 +56,6 @@ class Flight:
             message = self.lost.popleft()
             message.copies -= 1
             if message.body is not None:
-                return message
-        return None
-
-    def next_spare(self, copies: int) -> Message | None:
-        """The next message to send a spare copy of: one that was lost before, or any of a short flight.
-
-        Each loss earns a message one more copy. The newest go first, as their repair would come last.
-        """
-        if self._spares is None:
-            worthy = [cell[3] for cell in self._cells if self._short or cell[3].losses]
-            self._spares = worthy * (copies + MAX_LOSSES - 1)
-        while self._spares:
-            message = self._spares.pop()
-            if message.body is not None and message.copies < copies + min(message.losses, MAX_LOSSES):
                 return message
         return None
 
@@ -132,7 +108,6 @@ class Flight:
             # are lost.
             overdue = samples[-1].sent + ack.time - samples[-1].arrived if samples else float("inf")
             self._judge(missing, overdue - min(REORDERING, rtt / 4))
-        self._spares = None
         return samples
 
     def _check_skipped(self, top: int, bits: str) -> None:
@@ -145,7 +120,6 @@ class Flight:
         while missing and missing[-1][2] > overdue:
             self._cells.appendleft(missing.pop())
         for _, _, _, message in missing:
-            message.losses += 1
             if message.body is not None and message.copies == 1:
                 self.lost.append(message)
             else:

@@ -33,9 +33,8 @@ TICK = 0.004
 PROMPT_HOLD = 0.025
 MAX_HOLD = 10.0
 
-# Tail-loss probes in each round trip of a stall, of which half may go unanswered. After some round trips they
-# grow rarer. The endgame has more, because only then does the whole download wait for one connection.
-PROBES, ENDGAME_PROBES = 2, 8
+# Tail-loss probes in each round trip of a stall. Half may go unanswered. After a while they grow rarer.
+PROBES = 2
 ROUND_TRIPS_BEFORE_BACKOFF = 4
 
 # An acknowledgement costs relays as much as a data cell. So one comes for every 32 cells, or more if that
@@ -51,17 +50,9 @@ CRAWL_SPACING = 12
 # Where relays give a circuit this much they have room, and it is worth hearing sooner that a path has died.
 ROOMY_RATE, ROOMY_SPACING = 90.0, 16
 
-# In the endgame the download waits for every repair, so losses must be known sooner.
-HURRIED_ACKS = 4  # times as many acknowledgements
-
 # A new connection knows nothing of its path, so it asks for acknowledgements more often.
 FIRST_SPACING = 4
 FIRST_ACK_INTERVAL = 0.2
-
-# However crowded, a relay lets a new circuit send this many cells at once. A connection that opens in the
-# endgame sends them without waiting for the pace.
-SPRINT_CELLS = 16
-SPRINT_GAP = 0.02
 
 # Each new round trip counts for an eighth of the average, as in TCP. Where acknowledgements are seconds
 # apart, it counts for more, so that the average still forgets a passing queue in about RTT_MEMORY seconds.
@@ -92,7 +83,6 @@ class Sender:
         rtt: float,
         controller: Callable[[float, float], Controller] = BacklogController,
     ) -> None:
-        self.copies = 1  # above one, spare copies are sent whenever there is nothing new
         self.rtt = rtt
         self._host = host
         self._sealer = Sealer(keys.send)
@@ -138,14 +128,8 @@ class Sender:
         """How many acknowledgements should have come since the last one that did."""
         return self._flight.sent_before(now - self.rtt) / max(self._spacing, ROOMY_SPACING)
 
-    @property
-    def _sprinting(self) -> bool:
-        return self.copies > 1 and self._flight.sent < SPRINT_CELLS
-
     def nudge(self, now: float) -> None:
-        """Wakes the sender, when there is new data or `copies` has changed."""
-        if self._sprinting:
-            self._next_at = min(self._next_at, now + SPRINT_GAP)
+        """Wakes the sender, when there is new data."""
         if not self._closed:
             self._timer.set_by(max(now, self._next_at))
 
@@ -179,15 +163,12 @@ class Sender:
                 return None
             if body is None and not self._dry:
                 self._controller.paused()
-            if self._dry != (body is None):
-                self._dry = body is None
-                self._plan_feedback()
-            if body is not None:
-                if not flight.unacknowledged:
-                    self._progress_at = now
-                message = flight.admit(body)
-            elif self.copies == 1 or (message := flight.next_spare(self.copies)) is None:
+            self._dry = body is None
+            if body is None:
                 return self._stalled(now)
+            if not flight.unacknowledged:
+                self._progress_at = now
+            message = flight.admit(body)
         self._probe_at = math.inf
         return self._transmit(message, self._header, now)
 
@@ -199,10 +180,7 @@ class Sender:
             self._next_skip = sealer.count + self._host.random.randrange(2 * SKIP_ONE_IN)
         self._flight.record(message, sealer.count, now)
         earliest = now - CATCH_UP - self._host.lag
-        gap = self._controller.sent(now)
-        if gap > SPRINT_GAP and self._sprinting:
-            gap = SPRINT_GAP
-        self._next_at = (self._next_at if self._next_at > earliest else earliest) + gap
+        self._next_at = (self._next_at if self._next_at > earliest else earliest) + self._controller.sent(now)
         self._owes_answer = False
         assert message.body is not None
         return sealer.seal(head + message.body.ljust(MESSAGE, b"\0"))
@@ -215,13 +193,13 @@ class Sender:
     def _stalled(self, now: float) -> bytes | None:
         """Sends a tail-loss probe if one is due. A loss shows only when a later cell arrives."""
         if self._flight.unacknowledged:
-            pause, probes = max(PROMPT_HOLD, 2 / self.rate), PROBES if self.copies == 1 else ENDGAME_PROBES
+            pause = max(PROMPT_HOLD, 2 / self.rate)
             if self._probe_at == math.inf:
-                self._probe_at = now + max(pause, self.rtt / probes / 2)
+                self._probe_at = now + max(pause, self.rtt / PROBES / 2)
             elif now >= self._probe_at and (message := self._flight.next_probe()) is not None:
                 silence = now - self._progress_at
                 self._probe_at = now + max(
-                    pause, max(self.rtt, silence / ROUND_TRIPS_BEFORE_BACKOFF) / probes
+                    pause, max(self.rtt, silence / ROUND_TRIPS_BEFORE_BACKOFF) / PROBES
                 )
                 head = header(DATA, self._spacing, PROMPT_HOLD, self.rtt, self._inbox.delivered)
                 return self._transmit(message, head, now)
@@ -289,8 +267,6 @@ class Sender:
         usual = max(min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), least)
         wanted = max(in_flight / ACKS_A_ROUND_TRIP, ROOMY_SPACING if rate >= ROOMY_RATE else usual)
         wanted = min(wanted, max(FIRST_SPACING, rate * FIRST_ACK_INTERVAL) + self._flight.reported / 2)
-        if self.copies > 1 and self._dry:
-            wanted = max(FIRST_SPACING, wanted / HURRIED_ACKS)
         self._spacing = every = SPACINGS[bisect(SPACINGS, wanted) - 1]
         self._hold = min(MAX_HOLD, max(PROMPT_HOLD, 2 * every / rate))
         self._header = header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)

@@ -4,8 +4,6 @@ It is the Leopard Reed-Solomon code, from a library that has wheels for only som
 without the library neither offers parity nor asks for it, like a release from before the code.
 """
 
-from collections.abc import Mapping
-
 from lanternfish.wire.sizes import CHUNK
 
 try:
@@ -18,13 +16,14 @@ except ImportError:
 PARITY_CHUNKS = 256
 
 
-def encode(parcel: bytes) -> bytes:
-    """Returns the parcel's parity chunks, one after the other."""
+def encode(parcel: bytes) -> list[bytes]:
+    """Returns the parcel's parity chunks."""
     chunks = [parcel[at : at + CHUNK].ljust(CHUNK, b"\0") for at in range(0, len(parcel), CHUNK)]
-    return b"".join(reed_solomon_leopard.encode(chunks, PARITY_CHUNKS))
+    return list(reed_solomon_leopard.encode(chunks, PARITY_CHUNKS))
 
 
-def restore(count: int, chunks: Mapping[int, bytes], parity: Mapping[int, bytes]) -> dict[int, bytes]:
-    """Returns the missing ones of a parcel's `count` chunks. They are wrong if any that was given is."""
-    padded = {index: chunk.ljust(CHUNK, b"\0") for index, chunk in chunks.items()}
-    return dict(reed_solomon_leopard.decode(count, PARITY_CHUNKS, padded, dict(parity)))
+def restore(chunks: list[bytes], parity: dict[int, bytes]) -> list[bytes]:
+    """Fills in the empty ones of a parcel's chunks. They are wrong if any chunk that was given is."""
+    known = {index: chunk.ljust(CHUNK, b"\0") for index, chunk in enumerate(chunks) if chunk}
+    known |= reed_solomon_leopard.decode(len(chunks), PARITY_CHUNKS, known, parity)
+    return [known[index] for index in range(len(chunks))]

@@ -6,10 +6,13 @@ from random import Random
 import pytest
 
 from lanternfish.swarm.download.partial_piece import PartialPiece
+from lanternfish.swarm.messages import CHUNKS_IN_PARCEL
 from lanternfish.wire import parity
 from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
 pytestmark = pytest.mark.skipif(not parity.AVAILABLE, reason="this Python has no wheel of the library")
+
+FIRST = CHUNKS_IN_PARCEL  # the index of a parcel's first parity chunk
 
 
 def chunk(content: bytes, index: int) -> bytes:
@@ -24,7 +27,9 @@ def fill(piece: PartialPiece, parcel: bytes, indexes, sender) -> None:
 
 def test_the_vector_of_the_protocol():
     parcel = bytes(n % 251 for n in range(3000))
-    assert hashlib.sha256(parity.encode(parcel)).hexdigest()[:32] == "674aa2177bb317bed888f8565fd2d94a"
+    assert (
+        hashlib.sha256(b"".join(parity.encode(parcel))).hexdigest()[:32] == "674aa2177bb317bed888f8565fd2d94a"
+    )
 
 
 @pytest.mark.parametrize("size", [1, CHUNK, CHUNK + 1, 200_000, MAX_PARCEL])
@@ -35,7 +40,7 @@ def test_any_chunks_restore_a_parcel_if_there_are_enough(size, lost, peer):
     fill(piece, parcel, [index for index in range(count) if random.random() >= lost], peer())
     spares = parity.encode(parcel)
     for index in random.sample(range(parity.PARITY_CHUNKS), piece.missing.bit_count()):
-        piece.parity[index] = peer(), chunk(spares, index)
+        piece.parity.append((FIRST + index, peer(), spares[index]))
     assert piece.parcel() == parcel
 
 
@@ -43,7 +48,7 @@ def test_wrong_parity_is_blamed_on_its_sender_alone(peer):
     honest, liar = peer(), peer()
     parcel, piece = Random(1).randbytes(10 * CHUNK - 5), PartialPiece(0, 10 * CHUNK - 5)
     fill(piece, parcel, range(8), honest)
-    piece.parity = {3: (honest, chunk(parity.encode(parcel), 3)), 4: (liar, bytes(CHUNK))}
+    piece.parity = [(FIRST + 3, honest, parity.encode(parcel)[3]), (FIRST + 4, liar, bytes(CHUNK))]
     assert piece.parcel() != parcel
     assert piece.reject([range(len(parcel))]) == []
     assert (piece.missing, piece.lacking) == (0b11 << 8, 2)
@@ -55,5 +60,5 @@ def test_wrong_parity_is_blamed_on_its_sender_alone(peer):
 def test_noise_after_the_last_chunk_does_not_spoil_what_is_restored(peer):
     parcel, piece = b"x" * (CHUNK + 1), PartialPiece(0, CHUNK + 1)
     fill(piece, parcel + b"noise", [1], peer())
-    piece.parity = {0: (peer(), chunk(parity.encode(parcel), 0))}
+    piece.parity = [(FIRST, peer(), parity.encode(parcel)[0])]
     assert piece.parcel() == parcel

@@ -147,11 +147,19 @@ def test_the_last_chunks_of_an_awaited_parcel_are_asked_of_several_connections(c
     assert first.asked[0] == second.asked.get(0)
 
 
-def test_any_two_of_three_connections_can_finish_a_download_with_parity(connect, peer):
+def test_the_others_can_finish_a_download_with_parity_if_one_connection_fails(connect, peer):
     connections = [connect(100, peer(parity=True)) for _ in range(5)]
     wanting(1, chunks=4)[1].assign(connections, NOW)
-    assert [connection.outstanding for connection in connections] == [4, 3, 3, 0, 0]
+    assert [connection.outstanding for connection in connections] == [5, 1, 1, 1, 1]
     assert not connections[1].asked[0] & connections[2].asked[0]
+
+
+def test_a_request_that_is_overdue_is_covered_by_parity_from_the_others(connect, peer):
+    _, scheduler = wanting(1, chunks=30)
+    scheduler.assign([withholder := connect(100, peer(parity=True))], NOW)
+    withholder.receiver.rtt = 60
+    scheduler.assign([withholder, honest := connect(20, peer(parity=True))], NOW + 3)
+    assert honest.outstanding > 30
 
 
 @pytest.mark.parametrize("relays_have_room", [True, False])
@@ -160,7 +168,7 @@ def test_the_last_round_trip_is_insured_against_loss_if_relays_have_room(connect
     for connection in connections:
         connection.receiver.loss = 0.2
     _, scheduler = wanting(2)
-    scheduler.endgame_allowed = relays_have_room
+    scheduler.roomy = relays_have_room
     for tick in range(3):
         scheduler.assign(connections, NOW + tick / 10)
     asked = sum(connection.outstanding for connection in connections)
@@ -170,9 +178,9 @@ def test_the_last_round_trip_is_insured_against_loss_if_relays_have_room(connect
 def test_a_parcel_that_parity_completes_is_cancelled_everywhere(connect, peer):
     table, scheduler = wanting(1, chunks=4)
     scheduler.assign(connections := [connect(100, peer(parity=True)) for _ in range(3)], NOW)
-    assert table.receive(connections[0], 0, 0, b"") is None
-    arrivals = [table.receive(connections[1], 0, n, b"") for n in bits.members(connections[1].asked[0])]
-    assert [bool(whole) for whole in arrivals] == [False, False, True]
+    spares = [(each, bits.tail(each.asked[0], 1).bit_length() - 1) for each in connections]
+    assert not any(table.receive(connection, 0, index, b"") for connection, index in spares)
+    assert table.receive(connections[0], 0, 0, b"")
     assert not any(connection.asked for connection in connections)
 
 
@@ -202,10 +210,4 @@ def test_new_connections_each_get_a_share_of_an_awaited_parcel_as_they_open(conn
         scheduler.awaited, table.picker.preferred = [7], 1 << 7
         scheduler.assign(connections, NOW)
     assert not table.open[7].free
-    assert all(50 <= connection.asked[7].bit_count() <= 60 for connection in connections)
-
-
-def test_only_a_seeder_without_parity_is_asked_for_copies_in_the_endgame(connect, peer):
-    earlier, later = connect(100), connect(100, peer(parity=True))
-    wanting(1)[1].assign([earlier, later], NOW)
-    assert earlier.hurried and not later.hurried
+    assert [connection.asked[7].bit_count() for connection in connections] == [56, 56, 56, 56, 39]

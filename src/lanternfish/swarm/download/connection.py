@@ -214,7 +214,6 @@ class DownloadConnection:
         hello = messages.Hello.decode(established.hello)
         self.watching = hello.watch
         self.share = hello.share
-        self.hurried = False
         self.urgent = False  # the next requests leave at once, in two copies
         self.has_parity = peer.descriptor.has_parity and parity.AVAILABLE
         self.asked: dict[int, int] = {}  # chunks by parcel, oldest request first

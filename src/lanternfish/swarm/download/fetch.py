@@ -179,9 +179,7 @@ class Fetch:
                 self.pool.review(self.table.parcels_left * MAX_PARCEL // CHUNK, now)
         if self._manifest_parts is not None:
             self._give_turns(now)
-        # Every connection brings a small manifest anyway, and more copies would use up its credit in the
-        # relays' fair queues.
-        self._scheduler.endgame_allowed = not self.wants_manifest() and self.pool.affords_copies(now)
+        self._scheduler.roomy = self.pool.affords_copies(now)
         self._scheduler.assign(self.pool.connections, now)
 
     def _on_whole(self, partial_piece: PartialPiece) -> None:
@@ -230,7 +228,7 @@ class Fetch:
             return
         # A manifest has one hash, so a wrong one identifies the liar only if it had just one sender.
         self._host.drops["wrong manifest"] += 1
-        senders = list(dict.fromkeys(sender for part in parts for sender in part.contributors))
+        senders = list(dict.fromkeys(sender for part in parts for sender in part.senders if sender))
         if len(senders) == 1:
             self.pool.ban(senders[0], now)
         self._turns = self._turns or ManifestTurns()

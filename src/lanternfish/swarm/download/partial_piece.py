@@ -21,12 +21,11 @@ class PartialPiece:
         "missing",
         "number",
         "parity",
-        "rushed",
         "senders",
         "size",
-        "suspect_parity",
         "suspects",
         "tainted",
+        "unasked_parity",
     )
 
     def __init__(self, number: int, size: int) -> None:
@@ -34,16 +33,15 @@ class PartialPiece:
         self.number = number
         self.size = size
         self.chunks = [b""] * count
-        self.senders: list[PeerState | None] = [None] * count
+        self.senders: list[PeerState | None] = [None] * count  # those of the parity chunks are appended
         self.missing = bits.first(count)
         self.lacking = count  # how many more chunks it needs, of either kind
-        self.parity: dict[int, tuple[PeerState, bytes]] = {}
+        self.parity: list[tuple[int, PeerState, bytes]] = []  # each chunk with its index and its sender
+        self.unasked_parity = PARITY_SET
         self.free = self.missing  # missing, and not expected from anyone
         self.connections: list[DownloadConnection] = []  # those that were asked for some of it
-        self.rushed: list[DownloadConnection] = []  # those that were given their share for a player
         self.tainted = False
         self.suspects: list[tuple[int, PeerState, bytes]] = []
-        self.suspect_parity: dict[int, tuple[PeerState, bytes]] = {}
 
     @property
     def untouched(self) -> bool:
@@ -51,39 +49,20 @@ class PartialPiece:
         asked = any(self.number in connection.asked for connection in self.connections)
         return not (asked or self.tainted or self.parity) and self.free == bits.first(len(self.chunks))
 
-    @property
-    def unasked_parity(self) -> int:
-        """The parity chunks that have not arrived, and are not expected."""
-        taken = bits.of(self.parity) << CHUNKS_IN_PARCEL
-        for connection in self.connections:
-            taken |= connection.asked.get(self.number, 0)
-        return PARITY_SET & ~taken
-
-    @property
-    def contributors(self) -> list[PeerState]:
-        """The peers who sent any of it, each once."""
-        senders = [*self.senders, *(sender for sender, _ in self.parity.values())]
-        return [sender for sender in dict.fromkeys(senders) if sender]
-
     def parcel(self) -> bytes:
         """The parcel's bytes, which have yet to be verified. It may restore some, so call it off the loop."""
         self.chunks[-1] = self.chunks[-1][: self.size - (len(self.chunks) - 1) * CHUNK]
-        chunks = {index: chunk for index, chunk in enumerate(self.chunks) if not self.missing >> index & 1}
-        if self.missing:
-            spares = {index: chunk for index, (_, chunk) in self.parity.items()}
-            chunks |= parity.restore(len(self.chunks), chunks, spares)
-        return b"".join(chunks[index] for index in range(len(self.chunks)))[: self.size]
+        spares = {index - CHUNKS_IN_PARCEL: chunk for index, _, chunk in self.parity}
+        return b"".join(parity.restore(self.chunks, spares) if spares else self.chunks)[: self.size]
 
     def reject(self, wrong: list[range]) -> list[PeerState]:
         """Forgets the chunks under these wrong bytes. Returns the peers who are certainly to blame.
 
         Where several sent parts of one block, its chunks are kept until the truth is known.
         """
-        contributors = self.contributors
-        guilty = contributors if len(contributors) == 1 else []
+        guilty = []
         self.tainted = True
-        self.suspect_parity |= self.parity
-        self.parity = {}
+        self.suspects, self.parity = self.suspects + self.parity, []
         # One wrong chunk spoils all that were restored. So those are fetched before any block is judged.
         for span in [] if self.missing else wrong:
             indexes = range(span.start // CHUNK, chunk_count(span.stop))
@@ -99,9 +78,7 @@ class PartialPiece:
 
     def liars(self) -> list[PeerState]:
         """The peers whose earlier chunks differed, once the parcel has been verified."""
-        liars = [sender for i, sender, chunk in self.suspects if chunk != self.chunks[i]]
-        right = parity.encode(self.parcel()) if self.suspect_parity else b""
-        for index, (sender, chunk) in self.suspect_parity.items():
-            if chunk != right[index * CHUNK : (index + 1) * CHUNK]:
-                liars.append(sender)
-        return liars
+        right = dict(enumerate(self.chunks))
+        if any(index not in right for index, _, _ in self.suspects):
+            right |= enumerate(parity.encode(self.parcel()), CHUNKS_IN_PARCEL)
+        return [sender for index, sender, chunk in self.suspects if chunk != right[index]]

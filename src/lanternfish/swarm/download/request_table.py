@@ -52,6 +52,7 @@ class RequestTable:
         if connection not in partial_piece.connections:
             partial_piece.connections.append(connection)
         partial_piece.free &= ~chunks
+        partial_piece.unasked_parity &= ~chunks
         if not partial_piece.free:
             self.with_free.pop(partial_piece.number, None)
 
@@ -80,17 +81,15 @@ class RequestTable:
             partial_piece.senders[index] = connection.peer
             partial_piece.missing ^= bit
         else:
-            partial_piece.parity[index - CHUNKS_IN_PARCEL] = connection.peer, chunk
+            partial_piece.parity.append((index, connection.peer, chunk))
+            partial_piece.senders.append(connection.peer)
         partial_piece.lacking -= 1
         if partial_piece.free:
             partial_piece.free &= ~bit
         for other in partial_piece.connections:
-            if other is not connection:
-                other.cancel(number, bit)
+            other.cancel(number, bit if partial_piece.lacking else EVERYTHING)
         if partial_piece.lacking:
             return None
-        for other in partial_piece.connections:
-            other.cancel(number, EVERYTHING)
         del self.open[number]
         self.with_free.pop(number, None)
         partial_piece.connections = []

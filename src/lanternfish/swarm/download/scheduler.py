@@ -39,7 +39,7 @@ STRAGGLERS = 24
 
 class Scheduler:
     def __init__(self, table: RequestTable) -> None:
-        self.endgame_allowed = True
+        self.roomy = True  # relays have room for many spare chunks
         self.thrifty = False  # there is no endgame
         self.awaited: list[int] = []  # the parcels that a player waits for, in order
         self._table = table
@@ -74,7 +74,7 @@ class Scheduler:
             self._try_out(connection, now)
             self._chase_stragglers(connection, now)
         if table.open and not table.picker.unstarted and not self.thrifty:
-            endgame.end_game(table, connections, self.endgame_allowed, now)
+            endgame.end_game(table, connections, self.roomy, now)
 
     def _relieve(self, connection: DownloadConnection, timeout: float, now: float) -> None:
         for number, due_at in list(connection.due_at.items()):

@@ -27,8 +27,6 @@ MIN_READ_AHEAD = 24
 NEWS_WHEN_IDLE = 0.7
 NEWS_WHEN_BUSY = 3.0
 
-ENDGAME_COPIES = 2
-
 RATE_KNOWN_AFTER = 3.0  # until then, a connection's rate is mostly its first guess
 
 HARDLY_EVER = 0.1
@@ -101,10 +99,6 @@ class UploadConnection:
         return self._sender.unacknowledged
 
     @property
-    def only_copying(self) -> bool:
-        return self._sender.copies > 1 and not self.busy
-
-    @property
     def delivery(self) -> float | None:
         return self._sender.delivery
 
@@ -165,8 +159,6 @@ class UploadConnection:
                 case Up.WATCH if not self._news_due:
                     # send it all again: other connections may have said otherwise
                     self._told &= ~self._piece_reader.held
-                case Up.ENDGAME:
-                    self._sender.copies = ENDGAME_COPIES
                 case Up.INTRODUCE:
                     self._on_introduction(reader.rest(), now)
         except Malformed:

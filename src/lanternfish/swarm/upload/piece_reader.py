@@ -95,7 +95,7 @@ class PieceReader:
 
     def _read(self, number: int) -> bytes:
         if number >= PARITY:
-            return parity.encode(self._read(number - PARITY))
+            return b"".join(parity.encode(self._read(number - PARITY)))
         if number >= self.parts:
             return self._source.read(number - self.parts)
         return self._source.manifest.encoded[number * MAX_PARCEL : (number + 1) * MAX_PARCEL]

@@ -28,9 +28,6 @@ IDLE_ENOUGH_TO_EVICT = 20.0
 # flight is closed.
 MAX_IN_FLIGHT = 80_000
 
-# The weight of a connection that sends only endgame copies, which come after new chunks.
-COPY_WEIGHT = 0.3
-
 # A lost cell has used our uplink for nothing. So a downloader's part of the uplink goes to those of its
 # connections that lose nearly as little as its best. The best alone would not do: its path may be slow, and
 # what it left unused would go to other downloaders. Below GOOD_ENOUGH, a connection's weight falls with this
@@ -119,9 +116,7 @@ class Seeder:
                 merit for connection, merit in zip(connections, merits, strict=True) if connection.busy
             )
             for connection, merit in zip(connections, merits, strict=True):
-                connection.circuit.weight = (
-                    merit / max(merit, total) * (COPY_WEIGHT if connection.only_copying else 1)
-                )
+                connection.circuit.weight = merit / max(merit, total)
 
 
 def _merits(connections: list[UploadConnection], now: float) -> list[float]:
