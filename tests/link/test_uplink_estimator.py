@@ -2,8 +2,10 @@ from statistics import median
 
 import pytest
 
-from lab import MBIT
+from lab import MBIT, Weather
 from lab.rigs.link import Rig, cells_per_second, delays, neighbours
+from lab.world import Original, World
+from lanternfish.link import uplink
 from lanternfish.link.cell import LOSS_MASK
 from lanternfish.link.meters import WRAP, Baseline, LossMeter
 
@@ -274,3 +276,20 @@ def test_a_remembered_rate_is_soon_corrected_on_a_much_slower_line():
     assert user.up.dropped == dropped
     user.kill()
     assert user.restart().links.uplink.rate < 1.5 * MBIT
+
+
+def test_a_seeder_that_remembers_a_far_faster_line_does_not_keep_its_modem_full():
+    """Its connections send far less than the remembered rate, so the shaper never holds a cell back."""
+    talk, world = Original.make("talk", [12_000_000]), World(1, Weather(rtt=0.19, loss=0.03))
+    seeder = world.seeder(talk, up=2 * MBIT, buffer=1.0).machine
+    seeder.kill()
+    seeder.memory[uplink.MEMORY] = round(200 * MBIT).to_bytes(8)
+    seeder.restart()
+    world.settle()
+    for _ in range(4):
+        world.downloader(talk)
+    world.sim.run(15)
+    for _ in range(100):
+        world.sim.run(0.1)
+        assert seeder.up.idle_at - world.sim.now < 0.3
+    assert int.from_bytes(seeder.memory[uplink.MEMORY]) < 3 * MBIT

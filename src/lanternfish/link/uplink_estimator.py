@@ -209,8 +209,10 @@ class UplinkEstimator:
         if outlived and queued and queued[-1].sent_at - queued[0].sent_at > TELLING_DRAIN / 2:
             capacity = min(capacity, _delivery_rate(queued))
         if self._pressure < 0.5:
+            # A remembered rate may be that of another line, so the first cut does not start from it.
+            trusted = self._best if not self.cuts and self._first_rate > self._best else self.rate
             capacity = max(
-                capacity, self.rate / 2, min(self._capacity or math.inf, self._best / UNPRESSED_FALL)
+                capacity, trusted / 2, min(self._capacity or math.inf, self._best / UNPRESSED_FALL)
             )
         capacity = max(capacity, self._best / DEEPEST_FALL, MIN_RATE)
 
