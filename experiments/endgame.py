@@ -42,7 +42,7 @@ def download(size: int, seed: int) -> tuple[float, float]:
 def seek(pieces: int, seed: int) -> tuple[float, float]:
     world, original = seeded(60_000_000, seed)
     download = world.downloader(original).download
-    world.sim.run(12)
+    world.sim.run(9)
     began, before, verified = world.sim.now, relayed(world), download.verified_bytes
     for piece in range(POSITION, POSITION + pieces):
         while piece not in download.held:
@@ -56,7 +56,7 @@ TRIALS = {
     "200 KB saved": partial(download, 200_000),
     "1 MB saved": partial(download, 1_000_000),
     "15 MB saved": partial(download, 15_000_000),
-    "3 pieces after a seek": partial(seek, 3),
+    "2 pieces after a seek": partial(seek, 2),
     "60 pieces after a seek": partial(seek, 60),
 }
 
