@@ -211,3 +211,12 @@ def test_new_connections_each_get_a_share_of_an_awaited_parcel_as_they_open(conn
         scheduler.assign(connections, NOW)
     assert not table.open[7].free
     assert [connection.asked[7].bit_count() for connection in connections] == [56, 56, 56, 56, 39]
+
+
+def test_a_parcel_that_failed_its_check_moves_whole_from_a_connection_that_withholds_it(connect):
+    table, scheduler = wanting(1, chunks=30)
+    table.start(0).tainted = True
+    scheduler.assign([withholder := connect(100)], NOW)
+    withholder.rate, withholder.receiver.rtt = 2, 60
+    scheduler.assign([withholder, honest := connect(100)], NOW + 1)
+    assert (withholder.outstanding, honest.outstanding) == (0, 30)

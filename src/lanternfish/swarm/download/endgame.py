@@ -23,6 +23,7 @@ RUSH_PARCELS = 3  # of those that a player waits for. A browser wants about this
 # A new connection's rate is a guess, so it takes work only from one that has this part of that rate. If it
 # took none, it could never prove itself while a liar held all that is left.
 STALLED = 0.125
+MOST = 0.6  # of a parcel. It is over a half, so that one cannot move back and forth between connections
 
 
 def end_game(table: RequestTable, connections: list[DownloadConnection], roomy: bool, now: float) -> None:
@@ -83,10 +84,12 @@ def _help(
     """Moves work from the end of the longest backlog, for as long as it would arrive sooner here."""
     for number, chunks in reversed(list(slowest.asked.items())):
         partial_piece = table.open[number]
-        if partial_piece.tainted or not connection.peer.has >> number & 1:
+        if not connection.peer.has >> number & 1:
             continue
         lead = slowest.finish_time() - connection.finish_time(1) - connection.receiver.rtt / 2
-        count = int(lead / (1 / connection.rate + 1 / slowest.rate))
+        count = lead / (1 / connection.rate + 1 / slowest.rate)
+        if partial_piece.tainted:  # It stays with one connection, so it moves whole if most of it should.
+            count = chunks.bit_count() * (count > MOST * chunks.bit_count())
         count = int(min(count, connection.max_outstanding - connection.outstanding))
         if count < 1:
             return
