@@ -47,12 +47,12 @@ def rush(table: RequestTable, connections: list[DownloadConnection], awaited: li
     for number in awaited:
         if table.picker.unstarted >> number & 1 and table.has_room:
             table.start(number)
-        if number in table.open:
-            _insure(table, connections, table.open[number], now)
-        for connection in connections:
-            if connection.due_at.get(number, 0) > now + connection.receiver.rtt:
-                _make_way(table, connection, awaited)
-                connection.due_at[number] = now + connection.receiver.rtt
+        if piece := table.open.get(number):
+            _insure(table, connections, piece, now)
+            for connection in connections if piece.lacking > MOST * len(piece.chunks) else []:
+                if connection.due_at.get(number, 0) > now + connection.receiver.rtt:
+                    _make_way(table, connection, awaited)
+                    connection.due_at[number] = now + connection.receiver.rtt
 
 
 def _insure(table: RequestTable, holders: list[DownloadConnection], piece: PartialPiece, now: float) -> None:
@@ -99,8 +99,8 @@ def _help(
 
 
 def _make_way(table: RequestTable, connection: DownloadConnection, awaited: list[int]) -> None:
-    """Takes back what a seeder has yet to send of other parcels, since it works in the order of asking."""
-    in_flight = int(connection.rate * connection.receiver.rtt)
+    """Takes back other parcels, but for what is already on its way. A seeder works in the order of asking."""
+    in_flight = int(connection.rate * connection.receiver.rtt / 2)
     for number, chunks in [each for each in connection.asked.items() if each[0] not in awaited]:
         if unsent := chunks ^ bits.head(chunks, max(0, in_flight)):
             table.take_back(connection, number, unsent)
