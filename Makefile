@@ -9,10 +9,10 @@ BIN := .venv/bin
 demo: .venv/installed
 	@$(BIN)/python -m lab demo
 
-## Leave such a network running, until Ctrl-C.
+## Leave such a network running until Ctrl-C, and open the invitation to a sample archive on it.
 playground: .venv/installed
 	@rm -rf runs/playground
-	@$(BIN)/python -m lab playground runs/playground
+	@$(BIN)/python -m lab playground runs/playground --browser
 
 test: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --maxprocesses 16 --dist worksteal -m "not slow"

@@ -73,9 +73,12 @@ def demo() -> None:
 
 @lab.command()
 @click.argument("folder", type=PATH)
-def playground(folder: Path) -> None:
-    """Run a small network on this machine until interrupted, with its files in FOLDER."""
-    demonstration.play(folder)
+@click.option("--browser", is_flag=True, help="Open the sample archive's invitation in a browser.")
+def playground(folder: Path, browser: bool) -> None:
+    """Run a small network and a sample archive until interrupted, with its files in FOLDER."""
+    from lab.playground import play  # Pillow is slow to import
+
+    play(folder, browser)
 
 
 @lab.command()

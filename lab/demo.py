@@ -2,8 +2,6 @@
 
 import contextlib
 import random
-import shlex
-import signal
 import subprocess
 import sys
 import tempfile
@@ -38,7 +36,7 @@ WORKLOAD = Workload(
 def demonstrate() -> bool:
     with tempfile.TemporaryDirectory(prefix="lanternfish-demo-") as scratch, network(Path(scratch)) as rack:
         folder = Path(scratch)
-        _say("Downloading as a new user, who knows only the link and the network file.")
+        say("Downloading as a new user, who knows only the link and the network file.")
         download = subprocess.Popen(_get(rack, folder))
         deadline = time.monotonic() + DOWNLOAD_TIMEOUT
 
@@ -51,36 +49,23 @@ def demonstrate() -> bool:
                 sent = _sent(folder)
                 busiest = max((name for name in sent if name.startswith("relay")), key=sent.__getitem__)
                 rack.kill(busiest)
-                _say(f"\nKilled {busiest}, the relay that had carried the most.")
+                say(f"\nKilled {busiest}, the relay that had carried the most.")
             rack.run(until=over)
         finally:
             download.kill()
             download.wait()
         wrong, missing = originals.compare(rack.site.originals / NAME, folder / "downloads" / NAME)
     if download.returncode or wrong or missing:
-        _say(f"The demo failed: status {download.returncode}, {wrong} wrong files, {missing} missing.")
+        say(f"The demo failed: status {download.returncode}, {wrong} wrong files, {missing} missing.")
         return False
-    _say("Every byte matches the seeder's original. The network is stopped, and its files are removed.")
+    say("Every byte matches the seeder's original. The network is stopped, and its files are removed.")
     return True
-
-
-def play(folder: Path) -> None:
-    if folder.exists() and any(folder.iterdir()):
-        raise click.ClickException(f"{folder} is not empty: remove it, or name another folder.")
-    for number in signal.SIGINT, signal.SIGTERM:  # a shell starts background jobs with SIGINT ignored
-        signal.signal(number, signal.default_int_handler)
-    with contextlib.suppress(KeyboardInterrupt), network(folder.absolute()) as rack:
-        _say("The network runs until you press Ctrl-C. In another terminal, try:")
-        click.echo(f"\n  export LANTERNFISH_NETWORK={shlex.quote(str(folder.absolute() / 'network.toml'))}")
-        command = shlex.quote(str(Path(sys.executable).with_name("lanternfish")))
-        click.echo(f"  {command} get {rack.site.links[NAME]} --to downloads\n  {command} share SOME_FOLDER\n")
-        rack.run(until=lambda: False)
 
 
 @contextlib.contextmanager
 def network(folder: Path) -> Iterator[Rack]:
-    _say("Starting 3 directories, 12 relays and a hidden seeder, each a process.")
-    _say("Every link has a round trip of 80-300 ms, and loses 1-5% of its packets each way.")
+    say("Starting 3 directories, 12 relays and a hidden seeder, each a process.")
+    say("Every link has a round trip of 80-300 ms, and loses 1-5% of its packets each way.")
     # All of 127/8 is this machine, so an address of our own keeps us clear of other programs' ports.
     host = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1"
     layout = Layout(Cast(WORKLOAD, WORKLOAD.seed), machines=1)
@@ -110,5 +95,5 @@ def _sent(folder: Path) -> dict[str, int]:
     return {event["who"]: event["sent"] for event in records.read(folder) if event["event"] == "sample"}
 
 
-def _say(text: str) -> None:
+def say(text: str) -> None:
     click.secho(text, bold=True, err=True)
