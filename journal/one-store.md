@@ -36,6 +36,7 @@ before the request is confirmed. No other code needs to remember to stop anythin
 | Trust SQLite with damage? | Yes; or checksums | SQLite does not notice a flipped bit inside a value, or a row that a damaged page no longer counts. So each row has a checksum and each table a sum of them. `tests/library/test_damage.py` flips bits in every byte that is in use. |
 | After damage that may have cost rules | Refuse to start; start afresh; or salvage | Salvage, and share no path until its owner states its exclusions, since the lost row may have been a folder above or inside it. Downloads go on. |
 | WAL, or a rollback journal? | Either | The journal. WAL needs shared memory, which NFS lacks, or an exclusive lock, which was the cause of "database is locked". |
+| How does a download tell rot from an edit? | By size alone; or by size and date | By both, as for a person's own files. With the size alone, correcting one digit in a transcript counted as rot, and a stranger's request to a seeding download was enough to move the correction out of the folder. `store/dates.py` now records each saved file's date. A download that meets an edit stops and names the file. The exception is a file with a second hard link, since the edited version stays in view under that name. |
 | asyncio? | Yes or no | No. It has a clock of its own, so the simulator could not run it, and its cancellation arrives a turn late. |
 
 Paths are keyed by a hash of their name only because earlier releases recorded nothing else. The name is added when the path is next used.

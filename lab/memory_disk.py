@@ -162,6 +162,10 @@ class MemoryDisk:
         first, second = self._find(one), self._find(other)
         return bool(first and second and first.content is second.content)
 
+    def has_other_names(self, path: Path) -> bool:
+        everything = (Path("/", *parts) for parts, _ in walk(self, Path("/")))
+        return sum(self.is_same_file(path, other) for other in everything) > 1
+
     def remove(self, path: Path) -> None:
         self._change("remove", path)
         if self._get(path).children:

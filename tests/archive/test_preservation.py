@@ -18,7 +18,7 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.repair import Repair, deliberate_changes
 from lanternfish.manifest import PIECE, Manifest
 from lanternfish.store import LOCAL, STAGING, Destination, SharedPath, StoreError, staging_name
-from tests.store.rig import contents, put, rot
+from tests.store.rig import contents, edit, put, rot
 
 FILES = {"a 100%": b"0123456789", "data/empty": b"", "data/é.tif": Random(0).randbytes(4 * PIECE), "z": b"z"}
 
@@ -97,6 +97,24 @@ def test_edits_and_removals_are_told_from_rot(archive, kind):
     (path / "data/empty").unlink()
     (path / "z").write_bytes(b"my notes")
     assert deliberate_changes(holding, check(holding).unsound, archive.home / "hashes") == [1, 3]
+
+
+@pytest.mark.parametrize("has_dates", [True, False], ids=["this release", "an earlier release"])
+def test_an_edit_of_a_download_is_told_from_rot_even_if_it_keeps_the_size(archive, has_dates):
+    path = archive.download()
+    if not has_dates:
+        next(path.parent.glob(f"{STAGING}/*/dates")).unlink()
+    rot(path / "a 100%")
+    edit(path / "z")
+    assert deliberate_changes(archive.expected(path), [0, 3], archive.home / "hashes") == [3]
+
+
+def test_a_file_that_was_repaired_can_rot_again(archive):
+    path = archive.download()
+    rot(path / "z")
+    archive.mend(path)
+    rot(path / "z")
+    assert not deliberate_changes(archive.expected(path), [3], archive.home / "hashes")
 
 
 def test_a_change_to_ones_own_file_is_rot_only_if_its_date_is_known_to_be_the_same(archive):
@@ -363,6 +381,7 @@ def test_editions_that_share_a_file_each_notice_its_damage_and_are_mended_apart(
     shared.chmod(0o644)
     rot(shared)
     assert [check(archive.expected(path)).damaged for path in paths] == [[2]] * 3
+    assert not any(deliberate_changes(archive.expected(path), [2], archive.home) for path in paths)
     assert archive.mend(paths[2])[0] == {1}
     assert [check(archive.expected(path)).damaged for path in paths] == [[2], [2], []]
     assert Editions(LOCAL, archive.root, CatalogueUri.of(bytes(range(32)))).latest("maps") is None

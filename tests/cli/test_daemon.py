@@ -229,16 +229,19 @@ def test_bad_requests_are_refused_and_change_nothing(reader, archivist, link):
 
 
 @pytest.mark.parametrize("with_daemon", [False, True])
-def test_getting_again_keeps_an_edited_file_and_says_where(reader, link, with_daemon):
+def test_getting_again_leaves_an_edited_file_and_a_repair_says_where_it_went(reader, link, with_daemon):
     if with_daemon:
         reader.daemon()
     reader.ask("get", link)
     original = reader.has("talks")
     (reader.folder / "talks/short.wav").write_bytes(edit := bytes(300_000))
     again = reader.run("get", link)
+    assert again.returncode == 1 and "short.wav has changed" in again.stderr
+    assert reader.has("talks") == original | {"short.wav": edit}
+    repair = reader.run("verify", "--repair", reader.folder / "talks")
     [kept] = reader.folder.glob(".lanternfish/replaced/*/talks/short.wav")
-    assert again.returncode == 0
-    assert str(kept) in again.stderr
+    assert repair.returncode == 0
+    assert str(kept.parent.parent) in repair.stdout
     assert kept.read_bytes() == edit
     assert reader.has("talks") == original
 

@@ -20,6 +20,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish, Share
 from lanternfish.node.user import UserNode
 from lanternfish.store import pieces
+from lanternfish.store.dates import Dates
 from lanternfish.store.update import Update
 from lanternfish.swarm.download import Witness
 from tests.model.mirroring import AMPLE, TOO_SMALL
@@ -153,6 +154,17 @@ def repair_reverts_an_edit():
 
 
 # Private files are published.
+
+
+@bug(
+    "reading",
+    "was undone without asking",
+    call.get(which=0, only=None, fault=None),
+    call.work_in_the_download(which=0, how="same size"),
+    call.get(which=0, only=None, fault=None),
+)
+def download_reverts_an_edit_of_the_same_size():
+    return [patch.object(Dates, "looks_edited", lambda *_: False)]
 
 
 @bug("sharing", "a file is leaked", call.share("voices", exclude=[COMPLETED], hidden=None, fault=None))

@@ -31,6 +31,7 @@ class Reading(Scene):
         self.fetched: dict[str, bytes] = {}  # the folder's files that came from an edition
         self.handiwork: set[bytes] = set()  # edits, additions and rot
         self.touched: set[str] = set()
+        self.edits: dict[str, bytes] = {}  # these stay in place until their owner asks to undo them
         self.notes: bytes | None = None
 
     # The publisher, who may be hostile.
@@ -107,6 +108,8 @@ class Reading(Scene):
         folder = self.room / NAME
         is_quiet = all(one["state"] in AT_REST for key, one in self.transfers().items() if key[0] == "get")
         before = read_tree(folder)
+        if insist:
+            self.edits.clear()
         entries = self.inspect(folder, fault, insist=insist)
         if not (is_quiet and entries):
             return  # a download, and not the repair, may have changed the files
@@ -131,6 +134,7 @@ class Reading(Scene):
         path = {"add": OWN_NOTES, "notes": "notes.txt"}.get(how) or pick(present or [OWN_NOTES], which)
         self.touched.add(path)
         self.fetched.pop(path, None)
+        self.edits.pop(path, None)
         with self.by_hand():
             if how == "rot" and path in present:
                 self.handiwork.add(self.files.rot(folder / path))
@@ -140,6 +144,8 @@ class Reading(Scene):
                 size = len(present[path]) if how == "same size" and path in present else SMALL + 1
                 content = self.files.content(f"my {path}", size)
                 self.handiwork.add(content)
+                if not self.may_replace:
+                    self.edits[path] = content
                 self.files.write(folder / path, content, in_place=how == "same size")
                 self.notes = content if path == OWN_NOTES else self.notes
 
@@ -171,6 +177,8 @@ class Reading(Scene):
             permitted = [self.fetched[path], *(one.files.get(path) for one in updates)]
             require(fetched[path] in permitted, f"a choice is lost: {path} was replaced without an update")
         self.fetched = fetched
+        for path, content in self.edits.items():
+            require(shown.get(path) == content, f"a change to {path} was undone without asking")
         require(shown.get(OWN_NOTES) == self.notes, "a file is lost: an addition has left the folder")
         for edition in self._saved_editions(listed):
             for path in self.selections[edition.link] - self.touched:
@@ -219,6 +227,7 @@ class Reading(Scene):
         self.selections.setdefault(edition.link, set()).update(paths or edition.files)
         if replace:
             self.may_replace.add(edition.link)
+            self.edits.clear()
         return True
 
     def _await(self, link: str) -> None:

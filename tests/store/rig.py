@@ -56,3 +56,9 @@ def rot(path: Path, offset: int = 0) -> None:
     content[offset] ^= 1
     path.write_bytes(content)
     os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def edit(path: Path) -> None:
+    """Changes a file's bytes and date, but not its size. The clock may be too coarse to change the date."""
+    rot(path)
+    os.utime(path, (path.stat().st_atime, path.stat().st_mtime + 60))

@@ -22,7 +22,7 @@ from lanternfish.store import (
     saved_at,
     staging_name,
 )
-from tests.store.rig import contents, link, linux_only, posix_only, put, rot
+from tests.store.rig import contents, edit, link, linux_only, posix_only, put, rot
 
 SIZES = {"a": 10, "b/c": 20_000, "b/empty": 0, "b/large": 3 * PIECE + 1, "d": 7}
 FILES = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
@@ -89,7 +89,7 @@ def test_a_restart_reads_no_content_and_can_serve_at_once(fetch):
     fetch.fill(fetch.start(), [0, 2])
     store = fetch.start(disk=Watched())
     assert fetch.destination.stored_manifest().encoded == fetch.shared_path.manifest.encoded
-    assert names == {"format", "manifest"}
+    assert names == {"format", "manifest", "dates"}
     assert store.unaudited() == sorted(store.pieces()) == [0, 2]
     assert store.read(2) == fetch.shared_path.read(2)
 
@@ -187,16 +187,36 @@ def test_a_saved_file_that_someone_edited_is_not_overwritten_unasked(fetch):
         fetch.start()
 
 
-def test_each_edit_that_keeps_the_size_is_set_aside_before_it_is_undone(fetch):
+def test_each_rotten_version_is_set_aside_before_it_is_mended(fetch):
     fetch.fill(fetch.start()).publish()
-    copies, edits = [], [b"0123456789", b"9876543210"]
-    for edit in edits:
-        put(fetch.final, {"a": edit})
+    copies, versions = [], []
+    for offset in range(2):
+        rot(fetch.final / "a", offset)
+        versions.append((fetch.final / "a").read_bytes())
         store = fetch.start()
         store.audit(store.unaudited())
         assert contents(fetch.fill(store).publish()) == FILES
         copies += store.set_aside
-    assert [copy.read_bytes() for copy in copies] == edits
+    assert [copy.read_bytes() for copy in copies] == versions
+
+
+@pytest.mark.parametrize("name", ["a", "b/large"])
+def test_an_edit_that_keeps_the_size_is_undone_neither_by_seeding_nor_by_a_restart(fetch, name):
+    store = fetch.fill(fetch.start())
+    edit(store.publish() / name)
+    edited = contents(fetch.final)
+    for step in lambda: store.forget(*store.pieces()), fetch.start:
+        with pytest.raises(StoreError, match="has changed since it was saved"):
+            step()
+        assert contents(fetch.final) == edited
+
+
+def test_rot_is_still_recognised_in_a_copy_whose_dates_all_changed(fetch):
+    os.utime(fetch.fill(fetch.start()).publish() / "a", ns=(1, 1))
+    fetch.start().publish()
+    rot(fetch.final / "a")
+    store = fetch.start()
+    assert store.audit(store.unaudited())
 
 
 def test_a_folder_that_cannot_be_changed_does_not_fill_the_disk_with_copies(fetch):

@@ -39,6 +39,9 @@ def test_a_file_in_view_that_changes_while_the_rest_arrives_is_not_called_saved(
     rot(fetch.final / name)
     if file == LARGE:
         os.utime(fetch.final / name, ns=(1, 1))  # an edit: rot in large files is the keeper's to look for
+        with pytest.raises(StoreError, match="has changed since it was saved"):
+            fetch.fill(store).publish()
+        (fetch.final / name).unlink()
     mend(fetch, fetch.fill(store))
     assert contents(fetch.final) == FILES
 

@@ -36,6 +36,7 @@ MAY_DELETE = {
 MAY_OVERWRITE = MAY_DELETE | {
     "store/destination.py": "a download's record",
     "store/saved.py": "a download's record",
+    "store/dates.py": "a download's record",
     "store/update.py": "a download's record",
     "store/pieces.py": "drafts, which have never been in view",
     "store/places.py": "drafts, which have never been in view",

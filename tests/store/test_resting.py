@@ -7,6 +7,7 @@ import pytest
 
 from lanternfish.manifest import PIECE
 from lanternfish.store import Damaged, Destination, SharedPath, StoreError, below
+from tests.store.rig import rot
 
 
 @pytest.fixture
@@ -41,7 +42,7 @@ def test_it_is_served_but_not_changed_while_another_command_has_the_lock(resting
 
 def test_it_does_not_wake_to_a_ledger_that_another_command_has_changed(resting):
     destination, store, _ = resting
-    store.path.write_bytes(bytes(3 * PIECE))
+    rot(store.path, PIECE)
     with another_command(destination) as other:
         other.open(store.manifest).forget(1)
     with pytest.raises(StoreError, match="has changed"):

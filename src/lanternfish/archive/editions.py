@@ -14,7 +14,8 @@ import hashlib
 from pathlib import Path
 
 from lanternfish.archive.pointer import CatalogueUri
-from lanternfish.store import STAGING, Disk, Holding, below, saved_at
+from lanternfish.store import STAGING, Disk, Holding, below, saved_at, staging_name
+from lanternfish.store.dates import Dates
 from lanternfish.store.removal import Duplicate, displace
 from lanternfish.store.source import read_or_nothing
 
@@ -56,10 +57,15 @@ class Editions:
     def _store_once(self, earlier: Holding, new: Holding) -> None:
         disk, scratch = self._disk, new.path.parent / STAGING / "link"
         originals = {earlier.manifest.files[file][1:]: earlier.path_of(file) for file in earlier.files}
+        linked = {}  # a hard link has the earlier file's date
         for file in new.files:
             _, size, root = new.manifest.files[file]
             if size and (original := originals.get((size, root))):
+                entry = disk.stat(original)
                 displace(disk, new.path_of(file), proof=Duplicate(size, root, original), link_via=scratch)
+                if disk.stat(new.path_of(file)) == entry:
+                    linked[file] = entry
+        Dates(disk, scratch.with_name(staging_name(new.manifest.uri)), new.manifest).record(linked)
 
     def _note(self, name: str) -> Path:
         return self._folder / ".editions" / hashlib.sha256(self._key + name.encode()).hexdigest()[:32]

@@ -31,6 +31,7 @@ from lanternfish.store import (
     saved_at,
     staging_name,
 )
+from lanternfish.store.dates import Dates
 from lanternfish.store.hashes import looks_untouched, recall
 from lanternfish.store.removal import discard, displace, make_folders
 from lanternfish.store.source import has_root
@@ -42,11 +43,12 @@ SALVAGE_BATCH = 64  # pieces in memory at once
 def deliberate_changes(holding: Holding, unsound: Sequence[int], cache: Path) -> list[int]:
     """The unsound files that a person may have edited or removed. A repair must not undo those unasked.
 
-    Rot leaves a file's size and date as they were. No dates are recorded for a download, so there the size
-    alone decides. If the `cache` has lost the dates of a person's own files, every change counts.
+    Rot leaves a file's size and date as they were. If the `cache` has lost the dates of a person's own
+    files, every change counts.
     """
     manifest = holding.manifest
     known = {} if holding.downloaded else recall(LOCAL, cache, holding.path)
+    dates = Dates(LOCAL, _record_of(holding), manifest)
     # A file is also missing while its download mends it, or if a repair was killed between two renames.
     drafts = _record_of(holding) / "draft", below(_scratch_of(holding), manifest.name)
 
@@ -55,7 +57,7 @@ def deliberate_changes(holding: Holding, unsound: Sequence[int], cache: Path) ->
         if not (entry := LOCAL.stat(path)):
             return any(LOCAL.stat(replace(holding, path=draft).path_of(index)) for draft in drafts)
         if holding.downloaded:
-            return entry[:2] == (Kind.FILE, file.size)
+            return not dates.looks_edited(index, entry)
         old = known.get("/".join(file.path) if manifest.is_folder else "")
         if not old or (old.size, Tree(old.tops).root) != (file.size, file.root):
             return False
@@ -131,6 +133,7 @@ class Repair:
         files = [file for file in self.files if self._still_needs_repair(file)]
         for file in files:
             make_folders(LOCAL, self._holding.path_of(file).parent, inside=self._staging.parent)
+        record, entries = _record_of(self._holding), {}
         for file in files:
             path, new = self._holding.path_of(file), mended.path_of(file)
             if entry := LOCAL.stat(path):
@@ -138,8 +141,12 @@ class Repair:
                     shutil.copymode(system.native(path), system.native(new))
                 displace(LOCAL, path, aside=replaced.path_of(file))
                 LOCAL.sync(replaced.path_of(file).parent)
+            entries[file] = LOCAL.stat(new)
             LOCAL.rename(new, path)
             LOCAL.sync(path.parent)
+        if self._holding.downloaded:
+            Dates(LOCAL, record, manifest).record(entries)
+            LOCAL.sync(record)
         discard(LOCAL, self.scratch)
         return kept
 

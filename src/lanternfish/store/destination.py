@@ -8,6 +8,7 @@
     DIR/.lanternfish/ID/pieces.sqlite  the ledger
     DIR/.lanternfish/ID/draft          becomes DIR/NAME
     DIR/.lanternfish/ID/saved          which files have been published
+    DIR/.lanternfish/ID/dates          their modification dates, which tell rot from an edit
     DIR/.lanternfish/ID/leaving-N      while file N is being taken out of view
     DIR/.lanternfish/ID/updating-N     while it is replacing an earlier edition
     DIR/.lanternfish/replaced/         saved files that had changed, as they were before being mended
@@ -53,7 +54,7 @@ class Destination:
         earlier: Callable[[str], Holding | None] | None = None,
         admit: Callable[[Manifest], None] | None = None,
     ) -> None:
-        """With `repair`, a saved file whose size has changed is mended, and not taken for someone's edit.
+        """With `repair`, a saved file is mended even if its size or date shows that somebody has edited it.
 
         Without `begin`, the download must be there already, and nothing is made in its absence.
 

@@ -62,6 +62,9 @@ class Disk(Protocol):
 
     def is_same_file(self, one: Path, other: Path) -> bool: ...
 
+    def has_other_names(self, path: Path) -> bool:
+        """Whether the file has more than one hard link."""
+
     def remove(self, path: Path) -> None:
         """Removes a file or an empty folder."""
 
@@ -150,6 +153,9 @@ class LocalDisk:
     def is_same_file(self, one: Path, other: Path) -> bool:
         there = self.stat(one) and self.stat(other)
         return bool(there and os.path.samestat(os.lstat(system.native(one)), os.lstat(system.native(other))))
+
+    def has_other_names(self, path: Path) -> bool:
+        return os.lstat(system.native(path)).st_nlink > 1
 
     def remove(self, path: Path) -> None:
         system.remove(path)

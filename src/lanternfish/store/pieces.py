@@ -11,15 +11,24 @@ import threading
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
-from lanternfish.manifest import PIECE, Manifest, Tree, merkle
+from lanternfish.manifest import PIECE, Manifest, Tree, merkle, shown
 from lanternfish.store.checksums import Checksums
+from lanternfish.store.dates import Dates
 from lanternfish.store.disk import Disk, Stat
 from lanternfish.store.ledger import Ledger
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.places import Places
 from lanternfish.store.removal import discard
 from lanternfish.store.saved import Part, note_saved, part_of, saved_at
-from lanternfish.store.source import Damaged, hash_pieces, read_or_nothing, read_parcel, require
+from lanternfish.store.source import (
+    Damaged,
+    StoreError,
+    has_root,
+    hash_pieces,
+    read_or_nothing,
+    read_parcel,
+    require,
+)
 from lanternfish.store.update import Update
 
 
@@ -62,6 +71,7 @@ class PieceStore:
         self._checksums = Checksums(disk, manifest, places.path_of)
         self._as_left: dict[int, Stat | None] = {}  # large files as we left them, to notice other writers
         drafts = self._take_stock()
+        self._refuse_if_edited(sorted(places.in_view))
         self._note(file for file in [*drafts, *places.in_view] if manifest.files[file].size > PIECE)
 
     def pieces(self) -> PieceSet:
@@ -154,6 +164,8 @@ class PieceStore:
         files = {span.file for piece in pieces for span in self.manifest.spans(piece)}
         with self._moving:
             leaving = [f for f in sorted(files & self._places.in_view) if not self._small_and_sound(f)]
+            self._places.require_plain(leaving)
+            self._refuse_if_edited(leaving)
             # The draft will be a copy, which nobody has read back.
             self._as_left.update(dict.fromkeys(f for f in leaving if self.manifest.files[f].size > PIECE))
             # This comes first: a published file that the ledger does not list is taken for somebody else's.
@@ -178,6 +190,26 @@ class PieceStore:
         latest = saved_at(self.path, self._disk) if self._disk.stat(self.path) else None
         if latest and latest.manifest.uri != self.manifest.uri and not self._update:
             raise self._places.occupied(self.path)
+
+    def _refuse_if_edited(self, files: Iterable[int]) -> None:
+        """Refuses to go on with a saved file that a person has changed, since mending would undo the change.
+
+        A file with a second hard link may be mended: the changed version stays in view under its other name.
+        """
+        disk, dates = self._disk, Dates(self._disk, self._staging, self.manifest)
+        for file in () if self._repair else files:
+            path, (_, size, root) = self._places.path_of(file), self.manifest.files[file]
+            if not ((entry := disk.stat(path)) and dates.looks_edited(file, entry)):
+                continue
+            if not (disk.has_other_names(path) or has_root(disk, path, size, root)):
+                self._refuse_if_superseded()
+                raise self._edited(path)
+
+    def _edited(self, path: Path) -> StoreError:
+        return StoreError(
+            f"{shown(path)} has changed since it was saved, and was left as it is. To fetch the original"
+            f" again, move your version away, or run `lanternfish verify --repair {shown(self.path)}`"
+        )
 
     def _small_and_sound(self, index: int) -> bool:
         """Whether a small file is intact.
@@ -214,6 +246,8 @@ class PieceStore:
                 size = files[file].size
                 if size <= PIECE or (file not in places.in_view and drafts.get(file) != size):
                     self._doubt(file)
+            # These come before the audit, so that the date of an edit is never recorded as a sound file's.
+            entries = {file: self._disk.stat(places.path_of(file)) for file in self._files}
             self._doubt_changed(self._as_left)
             wanted = self.wanted()
             self.audit(wanted.among(self._unaudited))
@@ -225,6 +259,7 @@ class PieceStore:
                 for file in empty:
                     self._disk.write(places.path_of(file), 0, b"", 0)
                 places.sync([*map(places.path_of, empty), *folders])
+            Dates(self._disk, self._staging, self.manifest).record(entries)
             if self._update:
                 self._update.make_way()
             places.show(self._files)
@@ -257,8 +292,11 @@ class PieceStore:
             self._refuse_if_superseded()
         for file, size in found.items():
             if size != files[file].size:
-                if not (self._repair and file in ours):
+                if file not in ours:
                     raise places.occupied(places.under(places.final, file))
+                if not self._repair:
+                    self._refuse_if_superseded()
+                    raise self._edited(places.under(places.final, file))
                 self._doubt(file)
         self._adopt([file for file in found if file not in ours and file not in places.in_view], found)
         for file in found:

@@ -2,7 +2,7 @@
 
 A file under its own name is "in view". One that has been in view is never written to again: it may be open in
 an editor, or have another name elsewhere. It gets there by a rename once it is whole and synced. If it is
-found damaged, which may be somebody's edit, the file itself is set aside, and a copy of it becomes the draft.
+found damaged, the file itself is set aside, and a copy of it becomes the draft.
 """
 
 import contextlib
@@ -100,13 +100,19 @@ class Places:
         if everything:
             discard(self._disk, self.draft)
 
+    def require_plain(self, files: Sequence[int]) -> None:
+        """Refuses if something else, such as a symbolic link, has replaced one of the files or folders."""
+        for folder in self.folders(self.final, files)[1:]:
+            self._expect(folder, Kind.FOLDER)
+        for file in files:
+            self._expect(self.under(self.final, file), Kind.FILE)
+
     def take_back(self, files: Iterable[int]) -> None:
         disk = self._disk
         self.settle()
         for file in [file for file in files if file in self.in_view]:
-            for folder in self.folders(self.final, [file])[1:]:
-                self._expect(folder, Kind.FOLDER)
-            if found := self._expect(self.under(self.final, file), Kind.FILE):
+            self.require_plain([file])
+            if found := disk.stat(self.under(self.final, file)):
                 marker = self.draft.with_name(f"{_LEAVING}{file}")
                 disk.write(marker, 0, b"", 0)
                 self.sync([marker, marker.parent])

@@ -75,18 +75,20 @@ def test_rot_during_a_long_wait_for_the_last_pieces_is_found(monkeypatch):
     assert reader.machine.reported("repairing")[0]["pieces"] == 1
 
 
-def test_getting_again_says_where_an_edited_file_is_kept():
+def test_getting_again_says_where_a_rotten_file_is_kept():
     world, note = World(1, LOSSY), Original.make("note", [1000])
     world.seeder(note)
     world.settle()
     reader = world.downloader(note)
     world.sim.run_until(lambda: reader.saved_at)
-    reader.disk.put(OUT / "note", dict.fromkeys(note.files, b"e" * 1000))
+    [name] = note.files
+    reader.disk.rot(OUT / "note" / name, 0)
+    rotten = reader.disk.contents(OUT / "note" / name)
     reader.machine.restart()
     world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
     world.sim.run_until(lambda: len(reader.machine.reported("saved")) == 2)
     [told] = reader.machine.reported("set_aside")
-    assert reader.disk.contents(Path(told["path"])) == {"": b"e" * 1000}
+    assert reader.disk.contents(Path(told["path"])) == rotten
     assert told["path"] in told["message"]
 
 
