@@ -50,6 +50,7 @@ class Destination:
         disk: Disk = LOCAL,
         repair: bool = False,
         begin: bool = True,
+        fetch_missing: bool = True,
         replace: str | None = None,
         earlier: Callable[[str], Holding | None] | None = None,
         admit: Callable[[Manifest], None] | None = None,
@@ -57,6 +58,8 @@ class Destination:
         """With `repair`, a saved file is mended even if its size or date shows that somebody has edited it.
 
         Without `begin`, the download must be there already, and nothing is made in its absence.
+
+        Without `fetch_missing`, a chosen file that is not there is taken to have been removed on purpose.
 
         `replace` names the download in this directory of which this is a new edition. `earlier` finds an
         edition elsewhere, which is only read. Pieces are taken from no other collection.
@@ -71,6 +74,7 @@ class Destination:
         self.directory = disk.resolve(directory)
         self._disk = disk
         self._repair = repair
+        self._fetch_missing = fetch_missing
         self._staging = self.directory / STAGING / staging_name(uri)
         self._ledger = Ledger(disk, self._staging)
         self._rested_with: int | None = None  # while at rest, a hash of what the ledger lists
@@ -132,7 +136,9 @@ class Destination:
             update = Update.begin(disk, manifest, self._staging)
         if files is not None and not update:
             files = {*files, *self._inherited_files(manifest)}
-        store = PieceStore(disk, manifest, self._ledger, places, files, self._repair, update)
+        store = PieceStore(
+            disk, manifest, self._ledger, places, files, self._repair, update, self._fetch_missing
+        )
         if self._stored() != manifest.encoded:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
         if stored_format(disk, self._staging) < FORMAT:

@@ -47,12 +47,14 @@ class PieceStore:
         files: Collection[int] | None,
         repair: bool,
         update: Update | None = None,
+        fetch_missing: bool = True,
     ) -> None:
         self.manifest = manifest
         self.path = places.final
         self.set_aside = places.set_aside  # the saved files that had changed, at their new places
         self.replaced: Path | None = None  # what is left of an earlier edition, once this one is saved
         self.part: Part | None = None  # how much of the collection is saved, unless all of it is
+        self.fetch_missing = fetch_missing  # if not, a chosen file that has gone counts as an edit
         self._update = update
         self._disk = disk
         self._ledger = ledger
@@ -71,7 +73,7 @@ class PieceStore:
         self._checksums = Checksums(disk, manifest, places.path_of)
         self._as_left: dict[int, Stat | None] = {}  # large files as we left them, to notice other writers
         drafts = self._take_stock()
-        self._refuse_if_edited(sorted(places.in_view))
+        self._refuse_if_edited(sorted(places.in_view.union(() if fetch_missing else self._files)))
         self._note(file for file in [*drafts, *places.in_view] if manifest.files[file].size > PIECE)
 
     def pieces(self) -> PieceSet:
@@ -199,7 +201,12 @@ class PieceStore:
         disk, dates = self._disk, Dates(self._disk, self._staging, self.manifest)
         for file in () if self._repair else files:
             path, (_, size, root) = self._places.path_of(file), self.manifest.files[file]
-            if not ((entry := disk.stat(path)) and dates.looks_edited(file, entry)):
+            if not ((entry := disk.stat(path)) or self.fetch_missing):
+                raise StoreError(
+                    f"{shown(self._places.under(self.path, file))} has gone since it was saved. To fetch it"
+                    " again, run the same `lanternfish get`"
+                )
+            if not (entry and file in self._places.in_view and dates.looks_edited(file, entry)):
                 continue
             if not (disk.has_other_names(path) or has_root(disk, path, size, root)):
                 self._refuse_if_superseded()

@@ -91,7 +91,7 @@ class DownloadTask(TransferTask):
                     download.choose(await self._chosen_files(manifest), host.now)
                 self.client.changed()
                 await self._until_saved(download)
-                while request.seed:  # and whenever seeding finds damage, the download mends it
+                while request.seed:  # and whenever seeding finds rot, the download mends it
                     await self.news.until(lambda: not download.saved)
                     await self._until_saved(download)
 
@@ -147,9 +147,14 @@ class DownloadTask(TransferTask):
                         f"To begin again there: lanternfish resume {self.id}"
                     )
         remember_disk(home, folder)
-        return _Claim(
-            Destination(self._uri, folder, begin=not staged, replace=request.replace), mount, staged
+        destination = Destination(
+            self._uri,
+            folder,
+            begin=not staged,
+            replace=request.replace,
+            fetch_missing=asked_again or not (staged and known.saved),
         )
+        return _Claim(destination, mount, staged)
 
     async def _chosen_files(self, manifest: Manifest) -> list[int] | None:
         """Turns the request's patterns into files, or waits for its owner to choose some."""
@@ -173,6 +178,7 @@ class DownloadTask(TransferTask):
     async def _until_saved(self, download: Download) -> None:
         path = str(await self.news.until(lambda: download.saved))
         assert download.store
+        download.store.fetch_missing = False
         library, request, chosen = self.client.library, self.request, download.store.chosen
         if request.files and not set(chosen) <= set(
             request.files

@@ -1,0 +1,54 @@
+"""What a daemon does and says once a download has been saved, and its folder or its request changes."""
+
+import os
+
+import pytest
+
+from lab.rigs.daemon import SimulatedDaemon
+from tests.client.test_reconciling import VOICES, owner, voices, world  # noqa: F401
+from tests.store.rig import contents, edit, put
+
+# ruff: noqa: F811
+
+
+@pytest.fixture
+def reader(world, tmp_path):
+    return SimulatedDaemon(world, tmp_path / "reader")
+
+
+@pytest.fixture
+def get(owner, voices, reader):
+    return {"link": owner.do("share", path=voices)["link"], "to": str(reader.folder / "room")}
+
+
+@pytest.fixture
+def folder(reader):
+    return reader.folder / "room" / "voices"
+
+
+def later_edition(owner, voices, get):
+    put(owner.folder / "holdings" / "voices", {"more": b"added later"})
+    return get | {"link": owner.do("share", path=voices)["link"]}
+
+
+def checked(reader, folder, **options):
+    events = reader.stream("inspect", path=str(folder), repair=False, **options)
+    return [event["entry"] for event in events if event["event"] == "fixity"][-1]
+
+
+@pytest.mark.parametrize("change", [edit, os.unlink])
+def test_seeding_undoes_neither_an_edit_nor_a_removal(world, owner, reader, get, folder, tmp_path, change):
+    id = reader.do("get", seed=True, **get)["id"]
+    change(folder / "tape")
+    changed = contents(folder)
+    owner.kill()
+    SimulatedDaemon(world, tmp_path / "stranger").call("get", link=get["link"], to=str(tmp_path / "theirs"))
+    world.sim.run_until(lambda: reader.client.transfers[id].error)
+    for restarted in owner, reader:
+        restarted.start()
+        world.sim.run(150)
+        assert contents(folder) == changed
+        assert "tape has" in reader.call("summary", id=id)["error"]
+    (folder / "tape").unlink(missing_ok=True)
+    reader.do("get", **get)
+    assert contents(folder) == VOICES
