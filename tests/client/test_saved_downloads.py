@@ -52,3 +52,14 @@ def test_seeding_undoes_neither_an_edit_nor_a_removal(world, owner, reader, get,
     (folder / "tape").unlink(missing_ok=True)
     reader.do("get", **get)
     assert contents(folder) == VOICES
+
+
+def test_discarding_the_rest_keeps_the_record_of_what_was_saved(owner, reader, get, folder):
+    id = reader.do("get", only=["tape"], **get)["id"]
+    reader.call("pause", id=id)
+    reader.call("choose", id=id, files=None)
+    reader.client.transfers[id].note(saved=None)  # as its next round does
+    reader.call("remove", id=id, discard=True)
+    rot(folder / "tape")
+    entry = checked(reader, folder)
+    assert entry["damaged"] == ["tape"] and entry["part"]["files"] == 1

@@ -204,11 +204,15 @@ class Destination:
         self._unlock()
 
     def discard(self) -> None:
-        """Closes, and removes the records and whatever is unfinished. Saved files stay."""
+        """Closes, and removes whatever is unfinished. Saved files stay, and so does the record of them."""
         self.wake()
         self._ledger.close()
         try:
-            self._clear()
+            manifest = self._disk.stat(self._staging / "saved") and self.stored_manifest()
+            if manifest and self._disk.stat(below(self.directory, manifest.name)):
+                discard(self._disk, self._staging / "draft")
+            else:
+                self._clear()
         finally:
             self._unlock()
 
