@@ -63,3 +63,13 @@ def test_discarding_the_rest_keeps_the_record_of_what_was_saved(owner, reader, g
     rot(folder / "tape")
     entry = checked(reader, folder)
     assert entry["damaged"] == ["tape"] and entry["part"]["files"] == 1
+
+
+def test_a_copy_is_checked_against_the_later_edition_whatever_its_dates(owner, voices, reader, get, folder):
+    reader.do("get", **get)
+    [earlier] = folder.parent.glob(f"{STAGING}/*")
+    reader.do("get", **later_edition(owner, voices, get))
+    for path in earlier.iterdir():
+        os.utime(path, (4e9, 4e9))
+    rot(folder / "more")
+    assert checked(reader, folder)["damaged"] == ["more"]

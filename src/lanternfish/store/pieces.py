@@ -19,7 +19,7 @@ from lanternfish.store.ledger import Ledger
 from lanternfish.store.pieceset import PieceSet
 from lanternfish.store.places import Places
 from lanternfish.store.removal import discard
-from lanternfish.store.saved import Part, note_saved, part_of, saved_at
+from lanternfish.store.saved import Part, note_saved, part_of, retire_others, saved_at
 from lanternfish.store.source import (
     Damaged,
     StoreError,
@@ -270,7 +270,10 @@ class PieceStore:
             if self._update:
                 self._update.make_way()
             places.show(self._files)
+        is_first = not self._disk.stat(self._staging / "saved")
         note_saved(self._disk, self._staging, self.manifest, self._files)
+        if is_first:
+            retire_others(self._disk, self._staging, self.manifest.name)
         if self._update:
             self.replaced, self._update = self._update.finish(places.in_view), None
         self.part = part_of(self.manifest, places.in_view)

@@ -11,12 +11,15 @@ from pathlib import Path
 from typing import TypedDict
 
 from lanternfish.manifest import MAX_MANIFEST, Manifest, ShareUri, shown
+from lanternfish.manifest.encoding import name_in
 from lanternfish.store.disk import LOCAL, Disk, Kind, below
+from lanternfish.store.removal import discard
 from lanternfish.store.source import STAGING, StoreError, read_or_nothing
 from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, read_stamp
 
 FORMAT = 1  # of a staging folder
 _RECORD_NAME = re.compile("[0-9a-f]{32}")
+_NAME_TAIL = 512  # a manifest's name lies within this many bytes of its end
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +81,18 @@ def note_saved(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[in
     disk.write(path, 0, bytes(marks), count)
     disk.sync(path)
     disk.sync(staging)
+
+
+def retire_others(disk: Disk, staging: Path, name: str) -> None:
+    """Ends other editions' claims to a name. Their dates tell the latest only until a copy is made."""
+    for record in records_in(staging.parent.parent, disk):
+        if record.saved and record.path != staging and (entry := disk.stat(record.path / "manifest")):
+            tail = read_or_nothing(
+                disk, record.path / "manifest", max(0, entry.size - _NAME_TAIL), _NAME_TAIL
+            )
+            if name_in(tail) == name and stored_format(disk, record.path) <= FORMAT:
+                discard(disk, record.path / "saved")
+                disk.sync(record.path)
 
 
 def saved_at(path: Path, disk: Disk = LOCAL, *, since: int = 0) -> Holding | None:
