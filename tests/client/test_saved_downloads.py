@@ -73,3 +73,23 @@ def test_a_copy_is_checked_against_the_later_edition_whatever_its_dates(owner, v
         os.utime(path, (4e9, 4e9))
     rot(folder / "more")
     assert checked(reader, folder)["damaged"] == ["more"]
+
+
+def test_a_download_is_called_saved_only_while_its_folder_is_there(world, reader, get, folder):
+    id = reader.do("get", **get)["id"]
+    folder.rename(folder.with_name("away"))
+    world.sim.run(20)
+    summary = reader.call("summary", id=id)
+    assert (summary["state"], summary["saved"], summary["waiting"]["stage"]) == ("waiting", None, "disk")
+    folder.with_name("away").rename(folder)
+    world.sim.run(20)
+    assert reader.call("summary", id=id)["state"] == "saved"
+    shutil.rmtree(folder)
+    world.sim.run(20)
+    assert reader.do("get", **get)["state"] == "saved" and contents(folder) == VOICES
+
+
+def test_a_later_edition_does_not_inherit_the_result_of_a_check(owner, voices, reader, get, folder):
+    reader.do("get", **get)
+    assert checked(reader, folder)["intact"]
+    assert reader.do("get", **later_edition(owner, voices, get))["fixity"]["state"] == "unchecked"

@@ -429,6 +429,8 @@ class Client:
         for task in self.transfers.values():
             if task.failure and now >= task.failed_at + RETRY_AFTER and not task.transfer.paused:
                 task.failure = None
+            if isinstance(task, DownloadTask):
+                task.survey(now)
         self.reconcile(now)
         if self.library.has_unsaved_resume_data:
             self.host.run("library", self.library.save_resume_data, ignore, ignore)

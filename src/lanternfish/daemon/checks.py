@@ -56,11 +56,14 @@ class Checks:
         self._paths[errand] = path
         return errand
 
-    def describe(self, paths: Sequence[str]) -> dict[str, Any] | None:
-        """The worst of their last results, and of those the oldest."""
+    def describe(self, paths: Sequence[str], download: str | None = None) -> dict[str, Any] | None:
+        """The worst of their last results, and of those the oldest. `download` is a staging folder's name."""
         if not paths:
             return None
-        results = [self._results.get(path) or _result(path, "unchecked") for path in paths]
+        results = [dict(self._results.get(path) or _result(path, "unchecked")) for path in paths]
+        for result in results:
+            if (subject := result.pop("download", None)) and download and subject != download:
+                result.update(_result(result["path"], "unchecked"))
         schedules = list(filter(None, map(self._client.choices.schedules.get, paths)))
         running = any(errand.running and path in paths for errand, path in self._paths.items())
         worst = min(results, key=lambda one: (WORST_FIRST.index(one["state"]), one["time"] or ""))
@@ -146,6 +149,7 @@ def _note(results: dict[str, dict[str, Any]], entry: Entry) -> None:
             "time": entry["time"],
             "message": message,
             "part": entry.get("part"),
+            "download": entry.get("download"),
         }
 
 

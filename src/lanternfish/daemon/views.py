@@ -116,7 +116,8 @@ class Views:
         pace = rates.mean(SETTLING_TIME) if under_way and not activity.get("waiting") else 0
         if rates.mean(3) * COLLAPSE < pace:
             pace = 0
-        saved = known.saved if transfer.settled else None
+        is_away = isinstance(transfer, DownloadTask) and transfer.absence
+        saved = known.saved if transfer.settled and not is_away else None
         if isinstance(transfer, DownloadTask) and saved and transfer.request.files and not known.part:
             transfer.look_inside(now)
         return {
@@ -168,6 +169,8 @@ class Views:
             return {"state": "failed", "waiting": {"stage": "failed", "cause": error, "retry_s": retry_s}}
         if transfer.running:
             return transfer.activity(now)
+        if isinstance(transfer, DownloadTask) and (absence := transfer.absence):
+            return {"state": "waiting", "waiting": absence.described()}
         if transfer.finished:
             return {"state": "saved"}
         if transfer.transfer.paused:

@@ -1,6 +1,7 @@
 """A download that a person has asked for: claiming its folder, choosing its files, and saving them."""
 
 import contextlib
+import math
 from collections.abc import Collection
 from fnmatch import fnmatchcase
 from functools import partial
@@ -45,6 +46,10 @@ VISIT_TIME = 20
 # A download whose disk is away looks for it this often.
 LOOK_AGAIN = 3.0
 
+# A finished download's folder is looked for this often, and less often the more transfers there are.
+SURVEY_INTERVAL = 5
+SURVEY_TIME_PER_TRANSFER = 0.02
+
 
 class _Claim(NamedTuple):
     destination: Destination
@@ -58,12 +63,15 @@ class DownloadTask(TransferTask):
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._uri = ShareUri.parse(self.request.link)
+        self.staging = Path(self.path, STAGING, staging_name(self._uri))
         self._queue = store_queue(self._uri)  # the download's own, so that our jobs follow its last one
         self._download: Download | None = None
         self._absence: events.Waiting | None = None  # the wait for a disk or a folder that has gone
         self._manifest: Manifest | None = None
         self._held: Collection[int] = ()  # while there is no download to ask
         self._looked = False
+        self._is_away = False  # what it had saved, when that was last looked for
+        self._survey_at = 0.0
         self._visit = _Visit(self._uri)
         self._visit_timer = self.host.timer(self._end_visit)
         self._look_for_replaced_editions()
@@ -115,7 +123,7 @@ class DownloadTask(TransferTask):
                 self.client.reconcile(
                     self.host.now
                 )  # to wait its turn, as the disk may have brought back thousands
-        self._absence = None
+        self._absence, self._is_away = None, False
         if asked_again:
             self.note(round=self.transfer.round, saved=None, notice=None)
         if not found.was_staged:
@@ -221,12 +229,37 @@ class DownloadTask(TransferTask):
         if earlier := [task for task in downloads if task.resume_data.saved and self.replaces(task)]:
             self.host.run(self._queue, find, found, ignore)
 
+    def survey(self, now: float) -> None:
+        """Looks whether a finished download is still in its place, if that is due."""
+
+        def look() -> bool:
+            return not (LOCAL.stat(self.staging / "saved") and LOCAL.stat(Path(saved)))
+
+        def found(is_away: bool, now: float) -> None:
+            self._is_away = is_away and self.finished
+            self._survey_at = now + SURVEY_INTERVAL + SURVEY_TIME_PER_TRANSFER * len(self.client.transfers)
+
+        if self.finished and now >= self._survey_at:
+            saved = self.resume_data.saved or ""
+            self._survey_at = math.inf
+            self.host.run(f"survey {self.resume_data.mount}", look, found, lambda _, now: found(True, now))
+
+    @property
+    def absence(self) -> events.Waiting | None:
+        """Why a finished download must not be shown as saved."""
+        if not (self._is_away and self.finished):
+            return None
+        cause = (
+            f"it is no longer at {self.resume_data.saved}, or another edition has taken its place."
+            f" Reconnect its disk, get it again, or forget it: lanternfish remove {self.id}"
+        )
+        return events.Waiting("disk", cause, None, self.link)
+
     async def require_matches(self, patterns: list[str]) -> None:
         """Refuses patterns before they are committed, if the list of files is known by then."""
 
         def unmatched() -> str | None:
-            staging = Path(self.path, STAGING, staging_name(self._uri))
-            manifest = self._manifest or Record(LOCAL, staging, None).manifest()
+            manifest = self._manifest or Record(LOCAL, self.staging, None).manifest()
             return _unmatched(manifest, _match(manifest, patterns)) if manifest else None
 
         if refusal := await self.host.job(self._queue, unmatched):
@@ -318,7 +351,7 @@ class DownloadTask(TransferTask):
 
     @property
     def places(self) -> list[str]:
-        return [saved] if (saved := self.resume_data.saved) else []
+        return [saved] if (saved := self.resume_data.saved) and not self.absence else []
 
     @property
     def seeded(self) -> Collection[str]:

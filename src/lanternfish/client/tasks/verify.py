@@ -21,7 +21,7 @@ from lanternfish.library.requests import VerifyOptions
 from lanternfish.library.validation import with_absolute_log
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
-from lanternfish.store import Holding, Rules, StoreError, part_of
+from lanternfish.store import Holding, Rules, StoreError, part_of, staging_name
 from lanternfish.store.selection import some
 from lanternfish.swarm.download import store_queue
 
@@ -96,6 +96,7 @@ class Inspection:
         self._cache = library.home.folder("hashes")
         self._rules: Rules | None = None
         self._left_alone: list[int] = []
+        self._subject: dict[str, str] = {}
 
     def check(self) -> Entry:
         path, options, baselines = self._path, self.options, self._library.home.folder("fixity")
@@ -105,6 +106,8 @@ class Inspection:
         self.holding = expected_at(
             path, baselines, self._cache, accept=options.accept, shared=shared, rules=rules
         )
+        if self.holding.downloaded:  # the result must not be shown for another edition at the same path
+            self._subject = {"download": staging_name(self.holding.manifest.uri)}
         findings = check(self.holding)
         if options.accept:
             self._left_alone = findings.unsound
@@ -173,6 +176,6 @@ class Inspection:
             "event": event,
             "time": datetime.now(UTC).isoformat(timespec="seconds"),
             "path": str(self._path),
-        }
+        } | self._subject
         self._log.add(entry | fields)
         return entry | fields
