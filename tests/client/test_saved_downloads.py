@@ -93,3 +93,8 @@ def test_a_later_edition_does_not_inherit_the_result_of_a_check(owner, voices, r
     reader.do("get", **get)
     assert checked(reader, folder)["intact"]
     assert reader.do("get", **later_edition(owner, voices, get))["fixity"]["state"] == "unchecked"
+
+
+def test_a_later_edition_says_that_it_has_ended_the_seeding(owner, voices, reader, get):
+    reader.do("get", seed=True, **get)
+    assert "no longer seeded" in reader.do("get", **later_edition(owner, voices, get))["notice"]

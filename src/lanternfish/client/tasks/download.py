@@ -15,7 +15,7 @@ from lanternfish.client.task import TransferTask, closing
 from lanternfish.host import ignore
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.library import is_staged
-from lanternfish.library.requests import Get
+from lanternfish.library.requests import Get, visibility_of
 from lanternfish.library.roles import roles_of
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.runtime.disks import missing_disk, remember_disk
@@ -193,6 +193,12 @@ class DownloadTask(TransferTask):
         ):  # an update keeps the files that were saved
             await self.client.commit(partial(library.settle_patterns, self.id, [], list(chosen)))
         if (superseded := self._superseded(path)) or request.replace:
+            if not request.seed and any(
+                visibility_of(self.client.transfers[id].transfer.request) for id in superseded
+            ):
+                notice = "The earlier edition is no longer seeded. To seed this one, get it with --seed."
+                self.note(notice=" ".join(filter(None, [self.resume_data.notice, notice])))
+                self.report(events.Changed(request.link, notice))
             await self.client.commit(partial(library.settle_update, self.id, self.transfer.round, superseded))
         if download.saved:
             self.note(saved=path, part=download.store.part)
