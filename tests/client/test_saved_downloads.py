@@ -98,3 +98,10 @@ def test_a_later_edition_does_not_inherit_the_result_of_a_check(owner, voices, r
 def test_a_later_edition_says_that_it_has_ended_the_seeding(owner, voices, reader, get):
     reader.do("get", seed=True, **get)
     assert "no longer seeded" in reader.do("get", **later_edition(owner, voices, get))["notice"]
+
+
+def test_a_mistaken_update_costs_the_download_nothing(reader, get):
+    for _ in range(2):
+        with pytest.raises(Refused, match="not to an edition of maps"):
+            reader.do("get", replace="maps", **get)
+        assert reader.do("get", **get)["state"] == "saved"

@@ -389,7 +389,11 @@ class Library:
                     return old
                 files, only = _union(before.files, again.files), before.only + again.only
                 merged = replace(again, files=files, only=only, seed=before.seed or again.seed)
-                merged = replace(merged, replace=again.replace or before.replace)
+                name = self.resume_data.get(id, ResumeData()).name
+                if name and again.replace not in (None, name):
+                    raise Refused(f"This link is to {name}, and not to an edition of {shown(again.replace)}.")
+                if not again.replace and name in (None, before.replace):  # it remains an update
+                    merged = replace(merged, replace=before.replace)
                 if not staged or self._is_saved(id):  # and a new round checks again whatever was saved
                     return replace(old, request=merged, round=old.round + 1)
                 return _widened(old, merged)
