@@ -105,3 +105,9 @@ def test_a_mistaken_update_costs_the_download_nothing(reader, get):
         with pytest.raises(Refused, match="not to an edition of maps"):
             reader.do("get", replace="maps", **get)
         assert reader.do("get", **get)["state"] == "saved"
+
+
+def test_an_update_of_one_file_keeps_the_others(owner, voices, reader, get, folder):
+    reader.do("get", **get)
+    reader.do("get", replace="voices", only=["more"], **later_edition(owner, voices, get))
+    assert contents(folder) == VOICES | {"more": b"added later"}

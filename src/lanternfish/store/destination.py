@@ -134,7 +134,7 @@ class Destination:
         update = Update.under_way(disk, manifest, self._staging, wanted=bool(self.replace))
         if self.replace and not update:
             update = Update.begin(disk, manifest, self._staging)
-        if files is not None and not update:
+        if files is not None:
             files = {*files, *self._inherited_files(manifest)}
         store = PieceStore(
             disk, manifest, self._ledger, places, files, self._repair, update, self._fetch_missing
