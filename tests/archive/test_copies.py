@@ -126,3 +126,11 @@ def test_after_a_power_cut_a_copy_is_whole_or_gone(seed):
             assert disk.contents(PLACE / MAPS.name) == MAPS.files
         else:
             assert not disk.stat(PLACE) and disk.names(FOLDER) == [".mirror"]
+
+
+def test_a_withdrawn_copy_is_not_whole_even_to_a_mount_that_follows_its_folder():
+    disk, copies = mirrored()
+    copies.withdraw(MAPS.uri)
+    assert disk.contents(PLACE.with_suffix(".withdrawn") / MAPS.name).keys() < MAPS.files.keys()
+    copies.put_back(MAPS.uri)
+    assert disk.contents(PLACE / MAPS.name) == MAPS.files

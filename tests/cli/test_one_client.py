@@ -5,6 +5,7 @@ import os
 import pytest
 
 from lanternfish.cli.options import TESTING_WARNING
+from tests.store.rig import rot
 
 pytestmark = pytest.mark.slow
 
@@ -32,7 +33,7 @@ def test_a_repair_and_a_listing_are_the_daemons_work(archivist, reader):
     daemon = reader.daemon()
     assert reader.ask("files", link)["path"] == "tape"
     reader.ask("get", link)
-    (reader.folder / "talks/tape").write_bytes(bytes(200_000))
+    rot(reader.folder / "talks/tape")
     assert reader.ask("verify", "talks")["event"] == "repaired"
     assert reader.has("talks") == archivist.has("talks")
     assert len(daemon.said("listed")) == 1 and any("repair-" in one["path"] for one in daemon.said("saved"))

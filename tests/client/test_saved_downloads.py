@@ -1,12 +1,15 @@
 """What a daemon does and says once a download has been saved, and its folder or its request changes."""
 
 import os
+import shutil
 
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.runtime import Refused
+from lanternfish.store import STAGING
 from tests.client.test_reconciling import VOICES, owner, voices, world  # noqa: F401
-from tests.store.rig import contents, edit, put
+from tests.store.rig import contents, edit, put, rot
 
 # ruff: noqa: F811
 

@@ -9,7 +9,8 @@
 The mark is made before the folder and removed after it, so no crash loses track of a copy.
 
 A copy changes its name before another seeder is sought. Any program that was serving those very files then
-fails to read them, and so cannot pass for a second copy.
+fails to read them, and so cannot pass for a second copy. A bind mount or a network export follows a folder
+that is renamed, so one file also moves out of the folder, to DIR/ID.withdrawn/.lanternfish/apart.
 """
 
 import hashlib
@@ -21,13 +22,14 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.store import STAGING, Destination, Disk, Holding, Kind, StoreError, below, staging_name, walk
 from lanternfish.store.quota import Quota
-from lanternfish.store.removal import Witnessed, discard, displace, remove_if_empty
+from lanternfish.store.removal import Witnessed, discard, displace, make_folders, remove_if_empty
 from lanternfish.store.saved import Record, records_in
 
 WITHDRAWN = ".withdrawn"
 _MARKS = ".mirror"
 _KEEP = ".keep"
 _LEAVING = ".leaving"
+_APART = Path(STAGING, "apart")
 
 BLOCK = 4096  # what a file system may waste on each file or folder
 RECORDS = 64 << 10  # a download's folders and its empty ledger
@@ -135,6 +137,12 @@ class Copies:
         Destination(uri, place, disk=disk, begin=False).close()
         disk.rename(place, _withdrawn(place))
         disk.sync(disk.resolve(self._folder))
+        if (first := _first_file(_withdrawn(place), manifest)) and disk.stat(first):
+            try:
+                disk.rename(first, _withdrawn(place) / _APART)
+            except OSError:
+                self._recover(place)
+                raise
         return manifest
 
     def put_back(self, uri: ShareUri) -> None:
@@ -154,6 +162,11 @@ class Copies:
     def _recover(self, place: Path) -> None:
         """Finishes deleting a withdrawn copy if that has begun, and gives what is left its name back."""
         disk, withdrawn, leaving = self._disk, _withdrawn(place), self._mark(place, _LEAVING)
+        manifest = self._manifest(withdrawn) if disk.stat(withdrawn / _APART) else None
+        if manifest and (first := _first_file(withdrawn, manifest)) and not disk.stat(first):
+            make_folders(disk, first.parent, inside=withdrawn)
+            disk.rename(withdrawn / _APART, first)
+            disk.sync(first.parent)
         if disk.stat(leaving):
             if manifest := self._manifest(withdrawn):
                 files = range(len(manifest.files))
@@ -210,3 +223,9 @@ class Copies:
 
 def _withdrawn(place: Path) -> Path:
     return place.with_suffix(WITHDRAWN)
+
+
+def _first_file(place: Path, manifest: Manifest) -> Path | None:
+    """The first file that has content, without which no seeder can serve every piece."""
+    holding = Holding(below(place, manifest.name), manifest, ())
+    return next((holding.path_of(index) for index, file in enumerate(manifest.files) if file.size), None)
