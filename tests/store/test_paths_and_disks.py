@@ -175,3 +175,10 @@ def test_a_bind_mount_is_told_from_its_bare_mount_point(tmp_path, monkeypatch):
     (table := tmp_path / "mounts").write_text(f"/dev/sda {tmp_path}/my\\040disk ext4 rw 0 0\n")
     monkeypatch.setattr(mounts, "_MOUNTS", table)
     assert Path(mount_point(point / "not/yet")) == point != Path(bare)
+
+
+def test_a_rotten_file_that_is_not_chosen_this_time_comes_back_into_view(fetch):
+    rot(fetch.fill(fetch.start()).publish() / "b/large")
+    store = fetch.start([0])
+    assert store.audit(store.unaudited())
+    assert contents(fetch.fill(store).publish()) == FILES

@@ -73,7 +73,9 @@ class PieceStore:
         self._checksums = Checksums(disk, manifest, places.path_of)
         self._as_left: dict[int, Stat | None] = {}  # large files as we left them, to notice other writers
         drafts = self._take_stock()
-        self._refuse_if_edited(sorted(places.in_view.union(() if fetch_missing else self._files)))
+        if files is not None:  # one that was saved earlier may be found rotten, and must then come back
+            self._files = sorted(places.in_view.union(files))
+        self._refuse_if_edited(sorted(places.in_view) if fetch_missing else self._files)
         self._note(file for file in [*drafts, *places.in_view] if manifest.files[file].size > PIECE)
 
     def pieces(self) -> PieceSet:
@@ -172,11 +174,6 @@ class PieceStore:
             self._as_left.update(dict.fromkeys(f for f in leaving if self.manifest.files[f].size > PIECE))
             # This comes first: a published file that the ledger does not list is taken for somebody else's.
             self._places.take_back(leaving)
-        # One that was saved earlier and is not chosen now returns too, if its pieces are fetched anyway.
-        if unchosen := [file for file in leaving if file not in self._files]:
-            wanted = self.wanted()
-            returning = [f for f in unchosen if all(p in wanted for p in self.manifest.pieces_of(f))]
-            self._files = sorted([*self._files, *returning])
         self._places.sync(filter(self._disk.stat, self._places.folders(self._places.draft, files)))
         self._ledger.remove(pieces)
         self._held.difference_update(pieces)
