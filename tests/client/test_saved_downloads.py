@@ -114,3 +114,18 @@ def test_an_update_of_one_file_keeps_the_others(owner, voices, reader, get, fold
     reader.do("get", **get)
     reader.do("get", replace="voices", only=["more"], **later_edition(owner, voices, get))
     assert contents(folder) == VOICES | {"more": b"added later"}
+
+
+def test_a_mirrors_rotten_copy_stays_in_its_verdict(world, owner, voices, reader):
+    maps = str(put(owner.folder / "maps", {"map": b"map"}))
+    link = owner.do("publish", paths=[voices, maps], title="Harbour")["link"]
+    id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"))["id"]
+    owner.kill()
+    rot(next(reader.folder.rglob("tape")))
+    reader.start()
+    world.sim.run(30)
+    reader.call("verify", id=id, patience=5)
+    world.sim.run(90)
+    summary = reader.call("summary", id=id)
+    assert summary["at_risk"] and summary["fixity"]["state"] == "damaged" and "voices" in summary["notice"]
+    assert summary["verified_bytes"] < summary["total_bytes"]

@@ -29,7 +29,8 @@ from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.manifest import ShareUri, shown
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.disks import WaryDisk, missing_disk, remember_disk
-from lanternfish.store import Disk, StoreError
+from lanternfish.store import Destination, Disk, StoreError, saved_in
+from lanternfish.store.selection import some
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
@@ -60,8 +61,10 @@ class CatalogueMirror:
         self.public = public
         self.started: set[ShareUri] = set()  # those that are being fetched or seeded
         self.saved: dict[ShareUri, Path] = {}  # where those are that are whole, and being seeded
+        self.places: dict[ShareUri, Path] = {}  # where those are that are wanted, and were ever whole
         self._user = user
         self._host = user.host
+        self._disk = disk
         self._link = str(uri)
         self._report = report
         self._items: dict[ShareUri, Item] = {}
@@ -101,6 +104,7 @@ class CatalogueMirror:
         """Fetches and seeds these, in order, and stops with any other."""
         self._wanted = dict.fromkeys(uris)
         self._keepers.keep_only(self._wanted)
+        self.places = {uri: path for uri, path in self.places.items() if uri in self._wanted}
         for uri in self._wanted:
             if uri not in self._keepers:
                 self._keepers.spawn(uri, self._keep_copy(uri))
@@ -160,8 +164,14 @@ class CatalogueMirror:
             too_slow = turn.is_over(fetching.download.verified_bytes, host.now)
             return self._slots.contended and (too_slow or fetching.idle_time() > STALL_TIMEOUT)
 
+        def claim() -> Destination:
+            destination = self._copies.claim(uri, self._editions.latest, keep=not self._curator)
+            with contextlib.suppress(OSError):
+                held.extend(holding.path for holding in saved_in(destination.directory, self._disk))
+            return destination
+
         host = self._host
-        claim = partial(self._copies.claim, uri, self._editions.latest, keep=not self._curator)
+        held: list[Path] = []
         with contextlib.ExitStack() as seeding:
             with await self._slots.acquire():
                 self.started.add(uri)
@@ -169,11 +179,13 @@ class CatalogueMirror:
                 largest = self._items[uri].bytes if self._curator else math.inf
                 fetching = await Fetching.begin(self._user, uri, claim, CLAIMS, seed=True, public=self.public)
                 seeding.enter_context(fetching)
+                if held:
+                    self.places[uri] = held[0]
                 turn = Turn(uri.manifest_size, host.now)
                 path = await fetching.until_saved(must_make_way, REVIEW_INTERVAL, largest)
             download = fetching.download
             while path and not download.closed:  # whenever seeding finds damage, the download mends it
-                self.saved[uri] = path
+                self.saved[uri] = self.places[uri] = path
                 self._news.notify()
                 # If this fails it costs only room, and the next start tries again.
                 host.run("editions", partial(self._editions.add, path), ignore, ignore)
@@ -191,8 +203,8 @@ class MirrorTask(TransferTask):
         self._uri = CatalogueUri.parse(self.request.link)
         self._mirror: CatalogueMirror | None = None  # it stays after a stop, for what it knew
         self._outcome: Mirrored | None = None
-        self._places: dict[ShareUri, Path] = {}  # of all that was whole when it was last counted
-        self._counted_at = -math.inf
+        self._places: dict[ShareUri, Path] = {}  # as they were last counted
+        self._holdings: str | None = None
 
     async def run(self) -> None:
         client, request, home = self.client, self.request, self.client.library.home
@@ -215,7 +227,15 @@ class MirrorTask(TransferTask):
                 public=request.public,
                 limit=request.disk,
             )
-            await self._mirror.run()
+            with TaskGroup(self.host) as group:
+                group.spawn("counting", self._keep_counting())
+                await self._mirror.run()
+
+    async def _keep_counting(self) -> None:
+        """Counting looks at every collection, so while thousands are being saved it is not done for each."""
+        while True:
+            await self.host.sleep(REVIEW_INTERVAL)
+            self._count()
 
     def stop(self, now: float) -> None:
         super().stop(now)
@@ -227,19 +247,23 @@ class MirrorTask(TransferTask):
             self._outcome = event if isinstance(event, Mirrored) else None
             self.client.changed()
         elif isinstance(event, Holdings):
-            self.note(notice=event.message)
-        # Counting looks at every collection, so while thousands are being saved it is not done for each.
-        due = (
-            isinstance(event, NewEdition | Mirrored | Holdings)
-            or self.host.now >= self._counted_at + REVIEW_INTERVAL
+            self._holdings = event.message
+        if isinstance(event, NewEdition | Mirrored | Holdings):
+            self._count()
+
+    def _count(self) -> None:
+        if not (self.running and (mirror := self._mirror) and mirror.title is not None):
+            return
+        self._places = dict(mirror.places)
+        names = [shown(path.name) for uri, path in mirror.places.items() if uri not in mirror.saved]
+        unsound = f"Being checked, or in need of repair: {some(names, 3)}." if names else None
+        verified, total = mirror.progress
+        self.note(
+            name=shown(mirror.title)[:MAX_TITLE] or None,
+            verified_bytes=verified,
+            total_bytes=total,
+            notice=" ".join(filter(None, [unsound, self._holdings])) or None,
         )
-        if due and self.running and self._mirror and self._mirror.title is not None:
-            self._counted_at = self.host.now
-            self._places = dict(self._mirror.saved)
-            verified, total = self._mirror.progress
-            self.note(
-                name=shown(self._mirror.title)[:MAX_TITLE] or None, verified_bytes=verified, total_bytes=total
-            )
 
     def recap(self) -> list[Event]:
         """Only the catalogue's own events. The latest of another kind would be about a random collection."""
