@@ -1,9 +1,10 @@
 """The daemon's scheduled fixity checks. The library says which are to be made, and the logs how they went."""
 
 import contextlib
+import heapq
 import logging
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -120,15 +121,15 @@ class Checks:
 
 
 def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
-    results: dict[str, dict[str, Any]] = {}
-    for path in paths:
+    def entries(path: Path) -> Iterator[Entry]:
         with contextlib.suppress(OSError):
-            for entry in Log(path).entries():
-                with contextlib.suppress(
-                    KeyError, TypeError, ValueError, OverflowError
-                ):  # a line that has rotted
-                    due_at(entry["time"], 0, 0)
-                    _note(results, entry)
+            yield from Log(path).entries()
+
+    results: dict[str, dict[str, Any]] = {}
+    for entry in heapq.merge(*map(entries, paths), key=lambda entry: entry["time"]):
+        with contextlib.suppress(KeyError, TypeError, ValueError, OverflowError):  # a line that has rotted
+            due_at(entry["time"], 0, 0)
+            _note(results, entry)
     return results
 
 
