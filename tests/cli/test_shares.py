@@ -77,3 +77,11 @@ def test_beside_a_daemon_a_refused_share_of_two_paths_shares_neither(archivist):
     archivist.daemon()
     assert "holds no files" in archivist.refusal("share", good, empty)
     assert archivist.ask("list")["transfers"] == []
+
+
+def test_a_share_that_is_stopped_before_it_has_a_link_fails(archivist):
+    with open(archivist.folder / "scan", "wb") as file:
+        file.truncate(2 << 30)
+    sharing = archivist.start("share", archivist.folder / "scan")
+    sharing.wait_for("reading")
+    assert sharing.terminate() == 1

@@ -72,8 +72,7 @@ def get(
         emit({"event": "added"} | added) if common.json else result(added["id"])
         return
     with _progress(common) as show:
-        if not perform(common, "get", [request], limits, show):
-            raise Refused("Stopped before the end. Run the same command again to resume.")
+        perform(common, "get", [request], limits, show)
 
 
 @click.command()

@@ -55,13 +55,15 @@ def agree_on_network(common: Common, daemon: Remote, its_network: str) -> None:
 
 def perform(
     common: Common, command: str, requests: "Sequence[TransferRequest]", limits: "Limits", show: Show
-) -> bool:
-    """Adds transfers, and returns whether all did what was asked before a signal came.
+) -> None:
+    """Adds transfers. Raises Refused at the first failure, or if a signal comes before all have succeeded.
 
-    Raises Refused at the first failure. Without a daemon to go on seeding, it does so itself until stopped.
+    Without a daemon to go on seeding, it does so itself until stopped.
     """
     if (daemon := daemon_of(common)) is None:
-        return perform_here(common, command, limits, show, requests=requests)
+        if not perform_here(common, command, limits, show, requests=requests):
+            raise Refused("Stopped before the end. Run the same command again to resume.")
+        return
     from lanternfish.library.requests import Share, ShareAll
 
     shares = [request for request in requests if isinstance(request, Share)]
@@ -69,13 +71,14 @@ def perform(
     ids = [summary["id"] for summary in added]
     for id in [] if common.json else ids:
         remark(f"The daemon has this, as {id}. It carries on until you say `lanternfish remove`.")
-    return _show_all(itertools.chain.from_iterable(map(daemon.follow, ids)), show)
+    if not _show_all(itertools.chain.from_iterable(map(daemon.follow, ids)), show):
+        raise Refused("Stopped waiting, while the daemon carries on. Run the same command again to resume.")
 
 
 def perform_errand(
     common: Common, command: str, request: "ErrandRequest", limits: "Limits", show: Show
 ) -> bool:
-    """Like `perform`, for work that ends with the command."""
+    """For work that ends with the command. Returns whether that was done before a signal came."""
     from lanternfish.client.tasks.errands import work_for
 
     if daemon := daemon_of(common):
@@ -106,6 +109,10 @@ def perform_here(
         client.stop(now)
         process.finish(now)
 
+    async def note_success() -> None:
+        nonlocal done
+        done = bool(await client.news.until(lambda: all(task.settled for task in tasks)))
+
     async def stop_when_over() -> None:
         await client.news.until(
             lambda: any(task.refusal for task in tasks) or all(task.finished for task in tasks)
@@ -120,6 +127,7 @@ def perform_here(
         client = process.enter_context(contextlib.closing(runner)).client
         tasks: list[Task] = [client.begin(errand)] if errand else [client.transfers[id] for id in ids]
         client.listeners.append(lambda event, _: show(to_json(event), monotonic()))
+        client.host.spawn(note_success())
         client.host.spawn(stop_when_over())
         process.run(client, on_signal=stop)
     if errors:
