@@ -1,11 +1,13 @@
 """What a check of one's own collection holds it to, and what it says."""
 
 import json
+import shutil
 from pathlib import Path
 
-from tests.client.test_reconciling import owner, voices, world  # noqa: F401
+from lab.rigs.daemon import SimulatedDaemon
+from tests.client.test_reconciling import VOICES, owner, voices, world  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, reader  # noqa: F401
-from tests.store.rig import rot
+from tests.store.rig import edit, put, rot
 
 # ruff: noqa: F811
 
@@ -21,3 +23,47 @@ def test_the_latest_result_is_shown_whichever_log_has_it(world, owner, voices):
     owner.start()
     world.sim.run(5)
     assert owner.call("summary", id="voices")["fixity"]["state"] == "damaged"
+
+
+def test_a_file_that_is_excluded_later_goes_on_being_checked(world, owner, voices, tmp_path):
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    put(Path(voices), {"more": b"public"})
+    owner.do("share", path=voices, exclude=["*.csv"])
+    friend = SimulatedDaemon(world, tmp_path / "friend")
+    friend.do("share", path=str(shutil.copytree(voices, friend.folder / "voices")), exclude=["*.csv"])
+    for name in "interviews/names.csv", "more":
+        rot(Path(voices, name))
+    assert checked(owner, voices)["damaged"] == ["interviews/names.csv", "more"]
+    assert "names.csv is not part" in owner.stream("inspect", path=voices)[-1]["entry"]["message"]
+    assert Path(voices, "more").read_bytes() == b"public"
+
+
+def test_a_check_counts_the_files_that_it_leaves_out(owner, voices):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    assert checked(owner, voices)["left_out"] == 1
+
+
+def test_a_repair_does_not_revert_a_change_that_has_been_published(world, owner, voices, tmp_path):
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    friend = SimulatedDaemon(world, tmp_path / "friend")
+    friend.do("share", path=str(put(friend.folder / "voices", VOICES)))
+    put(Path(voices), {"interviews/names.csv": b"redacted"})
+    owner.do("share", path=voices)
+    Path(voices, "tape").unlink()
+    assert "--accept" in owner.stream("inspect", path=voices, insist=True)[-1]["entry"]["message"]
+    assert Path(voices, "interviews/names.csv").read_bytes() == b"redacted" and Path(voices, "tape").exists()
+
+
+def test_accepting_an_edit_does_not_accept_rot_beside_it(owner, reader, get, folder):
+    reader.do("get", **get)
+    checked(reader, own := put(reader.folder / "own", {"tape": b"tape", "interviews/notes": b"notes"}))
+    shutil.rmtree(reader.home / "hashes")
+    for path in folder, own:
+        edit(path / "interviews/notes")
+        rot(path / "tape")
+        for _ in range(2):
+            assert "tape changed" in checked(reader, path, accept=True)["message"]
+        rot(path / "tape")
+        assert checked(reader, path, accept=True)["intact"]

@@ -7,13 +7,13 @@ import contextlib
 import hashlib
 import json
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
 from lanternfish import system
 from lanternfish.archive.downloads import download_at, refuse_near_downloads, spelled
-from lanternfish.manifest import HASH, MAX_MANIFEST, Manifest, Tree
+from lanternfish.manifest import HASH, MAX_MANIFEST, BadManifest, Manifest, Tree, shown
 from lanternfish.manifest.names import likeness
 from lanternfish.store import (
     LOCAL,
@@ -28,6 +28,9 @@ from lanternfish.store import (
     staging_name,
     walk,
 )
+from lanternfish.store.dates import Dates
+from lanternfish.store.hashes import recall
+from lanternfish.store.selection import some
 from lanternfish.store.source import DAMAGE, hash_pieces, read_or_nothing
 
 
@@ -53,8 +56,8 @@ def expected_at(
 ) -> Holding:
     """A download is held to its manifest. Anything else is held to a baseline, made at its first check.
 
-    The baseline is the manifest under which it was last `shared`, or failing that, what is there. A later
-    link that adds files becomes the baseline, unless that would hide a change to an earlier file.
+    The baseline is the manifest under which it was last `shared`, or failing that, what is there. The files
+    that a later link adds join the baseline, so sharing again hides no change to an earlier file.
     With `accept`, files that were edited, added or removed since then make a new baseline, which
     follows the `rules` by which the path is shared.
     """
@@ -67,6 +70,8 @@ def expected_at(
     # Early versions made baselines of downloads that they failed to recognise, so those are vetted too.
     if not (accept or (baseline and (LOCAL.stat(vetted) or saved_at(path)))):
         refuse_near_downloads(spelled(LOCAL.resolve(path)))
+    if accept:
+        _refuse_to_accept_rot(path, record, cache)
     # The note names the latest link that the baseline takes account of.
     noted = read_or_nothing(LOCAL, vetted, 0, HASH)
     link = staging_name(shared.uri).encode() if shared else b""
@@ -75,11 +80,9 @@ def expected_at(
         _save_baseline(record, manifest)
     else:
         manifest = _load_baseline(record)
-        if shared and link != noted and _extends(shared, manifest, LOCAL.resolve(path)):
-            manifest = shared
-            _save_baseline(record, manifest)
-        else:
-            link = noted
+        if shared and link != noted and (larger := _extended(manifest, shared)):
+            _save_baseline(record, manifest := larger)
+        link = link or noted
     if link != noted or not LOCAL.stat(vetted):
         LOCAL.write(vetted, 0, link, len(link))
         LOCAL.sync(vetted)
@@ -105,13 +108,35 @@ def _load_baseline(record: Path) -> Manifest:
     return Manifest(stored[HASH:])
 
 
-def _extends(shared: Manifest, baseline: Manifest, path: Path) -> bool:
-    """Whether a link adds files to the baseline, and the baseline's files that it leaves out are intact."""
-    if {file.path for file in shared.files} <= {file.path for file in baseline.files}:
-        return False
-    carried_over = set(shared.files)
-    left_out = [index for index, file in enumerate(baseline.files) if file not in carried_over]
-    return not check(Holding(path, baseline, left_out)).unsound
+def _extended(baseline: Manifest, shared: Manifest) -> Manifest | None:
+    """The baseline with the files that a link adds, if there are any and their names fit beside its own."""
+    known = {file.path for file in baseline.files}
+    if baseline.is_folder and (added := [file for file in shared.files if file.path not in known]):
+        with contextlib.suppress(BadManifest):
+            return Manifest.build(baseline.name, [*baseline.files, *added])
+    return None
+
+
+def _refuse_to_accept_rot(path: Path, record: Path, cache: Path) -> None:
+    """The cache of hashes keeps rot out of a new baseline. This does so for files that the cache lacks."""
+    baseline, suspects = LOCAL.stat(record), []
+    with contextlib.suppress(StoreError):  # accepting is the way out of a damaged record
+        if old := download_at(path, since=baseline.modified if baseline else 0):
+            dates = Dates(LOCAL, path.parent / STAGING / staging_name(old.manifest.uri), old.manifest)
+            entries = ((file, LOCAL.stat(old.path_of(file))) for file in old.files)
+            suspects = [file for file, entry in entries if entry and not dates.looks_edited(file, entry)]
+        elif baseline and not recall(LOCAL, cache, LOCAL.resolve(path)):
+            old = Holding(LOCAL.resolve(path), _load_baseline(record), ())
+            for index, file in enumerate(old.manifest.files):
+                entry = LOCAL.stat(old.path_of(index))
+                if entry and entry.size == file.size and entry.modified < baseline.modified:
+                    suspects.append(index)
+    if suspects and old and (rotten := check(replace(old, files=suspects)).damaged):
+        names = some([shown("/".join(old.manifest.files[file].path)) for file in rotten], 3)
+        raise StoreError(
+            f"{names} changed while its size and date did not, as with rot, so nothing was accepted; `touch`"
+            " it and accept again, or first mend it by verifying without --accept"
+        )
 
 
 def is_known(path: Path, baselines: Path) -> bool:

@@ -182,6 +182,8 @@ def _lines(entry: dict[str, Any]) -> list[str]:
     else:
         lines = [f"{path}: {verdict} ({describe_size(entry['file_count'], entry['bytes'])})"]
     lines += _listing({kind: entry[kind] for kind in ("damaged", "missing", "added")})
+    if left_out := entry.get("left_out"):
+        lines.append(f"  Not checked, since they are hidden or excluded: {left_out:,} more.")
     if entry["intact"] is None:
         lines.append("  It was neither downloaded nor shared here, so this proves nothing yet.")
     if entry["first"]:

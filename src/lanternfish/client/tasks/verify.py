@@ -19,6 +19,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.links import last_shared
 from lanternfish.library.requests import VerifyOptions
 from lanternfish.library.validation import with_absolute_log
+from lanternfish.manifest import Manifest
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import Holding, Rules, StoreError, part_of, staging_name
@@ -53,7 +54,7 @@ async def inspect(path: Path, options: VerifyOptions, errand: Errand) -> None:
 
 async def repair(inspection: "Inspection", errand: Errand) -> None:
     """Fetches sound copies on the side, and then exchanges the damaged files for them."""
-    host, uri = errand.host, inspection.holding.manifest.uri
+    host, uri = errand.host, inspection.source.manifest.uri
     with errand.client.keeping_away_from(str(uri)):
         await host.job(store_queue(uri), ignore)  # a stopped download lets go of its files in its last job
         if (mending := await host.job(QUEUE, inspection.prepare_repair)) is not None:
@@ -86,6 +87,7 @@ class Inspection:
     """The steps of one check that need no network. Each blocks, and returns the entry that it has logged."""
 
     holding: Holding
+    source: Holding  # the files to repair, in the link by which they are fetched
 
     def __init__(self, library: Library, path: Path, options: VerifyOptions) -> None:
         self.options = options
@@ -96,6 +98,7 @@ class Inspection:
         self._cache = library.home.folder("hashes")
         self._rules: Rules | None = None
         self._left_alone: list[int] = []
+        self._unlinked: list[int] = []  # unsound, and not part of that link
         self._subject: dict[str, str] = {}
 
     def check(self) -> Entry:
@@ -112,9 +115,8 @@ class Inspection:
         if options.accept:
             self._left_alone = findings.unsound
         elif options.repair and findings.unsound:
-            if not options.insist:
-                self._left_alone = deliberate_changes(self.holding, findings.unsound, self._cache)
-            self.to_repair = sorted(set(findings.unsound) - set(self._left_alone))
+            self._plan_repair(findings.unsound, shared)
+        own = [name for name in findings.added if not (rules and rules.leaves_out(tuple(name.split("/"))))]
         # A first check of files that were never shared has compared them only with themselves.
         compared = not first or shared is not None
         manifest, files = self.holding.manifest, self.holding.files
@@ -126,17 +128,32 @@ class Inspection:
             bytes=sum(manifest.files[file].size for file in files),
             damaged=self._names(findings.damaged),
             missing=self._names(findings.missing),
-            added=[
-                name for name in findings.added if not (rules and rules.leaves_out(tuple(name.split("/"))))
-            ],
+            added=own,
+            left_out=len(findings.added) - len(own),
             part=part_of(manifest, files),
         )
 
+    def _plan_repair(self, unsound: list[int], shared: Manifest | None) -> None:
+        """Decides which files are repaired, and by which link they are fetched."""
+        holding, files = self.holding, self.holding.manifest.files
+        latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
+        shared = None if holding.downloaded else shared
+        self._left_alone = deliberate_changes(holding, unsound, self._cache)
+        if self.options.insist:  # a change that has been published is its owner's choice, even then
+            self._left_alone = [file for file in self._left_alone if shared and files[file] not in latest]
+        self.to_repair = sorted(set(unsound) - set(self._left_alone))
+        self.source = replace(holding, files=self.to_repair)
+        issued = self._library.database.choices.links_of(str(holding.path))
+        linked = [file for file in self.to_repair if files[file] in latest]
+        if shared and linked and all(one.link != str(holding.manifest.uri) for one in issued):
+            self._unlinked, self.to_repair = sorted(set(self.to_repair) - set(linked)), linked
+            self.source = Holding(holding.path, shared, [latest[files[file]] for file in linked])
+
     def prepare_repair(self) -> Repair | None:
         """Returns None if the collection's own download has mended the files meanwhile."""
-        if not (files := check(replace(self.holding, files=self.to_repair)).unsound):
+        if not (files := check(self.source).unsound):
             return None
-        mending = Repair(self.holding, files, self._cache, self._rules)
+        mending = Repair(self.source, files, self._cache, self._rules)
         mending.prepare()
         return mending
 
@@ -151,6 +168,9 @@ class Inspection:
 
     def conclude(self) -> Entry | None:
         """Says which unsound files were left as they are, if any."""
+        if names := self._names(self._unlinked):
+            message = f"{some(names, 3)} is not part of its latest link, so it must be restored from a backup"
+            return self._record("failed", message=message, changed=names + self._names(self._left_alone))
         if not (names := self._names(self._left_alone)):
             return None
         if self.options.accept:
@@ -159,10 +179,13 @@ class Inspection:
                 " alone; `touch` them and accept again, or mend them by verifying without --accept"
             )
             return self._record("failed", message=message)
-        message = (
-            f"{some(names, 3)} may have been changed on purpose, so nothing was undone there; keep the"
-            " changes with --accept, or undo them with --repair"
-        )
+        if self.options.insist:
+            message = f"you have shared it since {some(names, 3)} changed, so that stays; use --accept"
+        else:
+            message = (
+                f"{some(names, 3)} may have been changed on purpose, so nothing was undone there; keep the"
+                " changes with --accept, or undo them with --repair"
+            )
         return self._record("failed", message=message, changed=names)
 
     def fail(self, error: Exception) -> Entry:
