@@ -109,3 +109,17 @@ def test_a_wildcard_that_the_shell_has_expanded_is_refused(tmp_path, paths):
     library, rules = Library(Home(tmp_path / "home")), Rules(exclude=("voices/a.csv",))
     with pytest.raises(Refused, match="in quotes"):
         library.resolve([str(tmp_path / path) for path in paths], rules, tmp_path)
+
+
+def test_an_inner_shares_exclusion_holds_above_although_a_folder_ends_in_a_dot(owner, voices):
+    put(owner.folder / "holdings" / "voices", {"Smith Jr./address": b"private"})
+    owner.do("share", path=str(owner.folder / "holdings"))
+    owner.do("share", path=voices, exclude=[f"{voices}/Smith Jr./address"])
+    assert "address" not in settle(owner)
+
+
+@pytest.mark.parametrize("pattern", ["**/*.csv", "**/a/**/b.csv"])
+def test_two_stars_may_stand_for_no_folder(pattern):
+    rules = Rules(exclude=(pattern,))
+    assert rules.excludes(("a", "b.csv")) and rules.excludes(("x", "a", "y", "b.csv"))
+    assert rules.excludes(("top.csv",)) == (pattern == "**/*.csv")

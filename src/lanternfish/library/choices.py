@@ -175,9 +175,10 @@ class RulesInForce(Rules):
     ] = ()  # outer folders' patterns that exclude the whole path, and are not waived
 
     def excludes(self, parts: Parts) -> bool:
-        whole = self.top + tuple(map(likeness, parts)) if self.others else ()
+        whole = self.top + parts
+        folded = tuple(map(likeness, whole)) if self.others else ()
         return Rules.excludes(self, parts) or any(
-            whole[: len(top)] == top and rules.excludes(whole[len(top) :]) for top, rules in self.others
+            folded[: len(top)] == top and rules.excludes(whole[len(top) :]) for top, rules in self.others
         )
 
 
@@ -231,7 +232,7 @@ class Choices:
 
     def in_force(self, root: str, own: Rules, proposer: str | None = None) -> RulesInForce:
         """With `proposer`, all paths are taken to be as that transfer has proposed."""
-        top, others, barred_by = _folded(root), [], []
+        top, others, barred_by = named(PurePath(root).parts), [], []
         waived = self.paths.get(key_of(root), OwnPath()).as_proposed_by(proposer).waived
         for other_root, path in self._related_to(root).items():
             rules, other, patterns = path.as_proposed_by(proposer).rules, _folded(other_root), []

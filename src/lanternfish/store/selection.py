@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
+from functools import lru_cache
+from itertools import product
 from pathlib import Path
 
 from lanternfish.manifest import shown
@@ -18,6 +20,7 @@ SYSTEM_NAMES = frozenset(
     | {"__macosx", "icon\r", "lost+found"}
 )
 FROM_TOP = "//"  # begins a pattern that matches only from the top of the collection
+MAX_DOUBLE_STARS = 4  # in a pattern; any further one stands for at least one folder
 MAX_NAMED = 1000  # in a refusal; the rest are counted
 
 
@@ -51,7 +54,7 @@ class Rules:
         for typed in filter(None, self.exclude):
             pattern = likeness(typed.removeprefix("./").strip("/"))
             texts = paths if typed.startswith(FROM_TOP) else paths_and_names
-            if any(fnmatchcase(text, pattern) or text == pattern for text in texts):
+            if any(fnmatchcase(text, one) or text == one for one in _variants(pattern) for text in texts):
                 return True
         return False
 
@@ -62,6 +65,13 @@ class Rules:
 
 AS_BEFORE = Rules()
 EVERYTHING = Rules(hidden=True)
+
+
+@lru_cache(maxsize=1024)
+def _variants(pattern: str) -> tuple[str, ...]:
+    """As in git and rsync, `**/` may also stand for no folder at all."""
+    first, *rest = pattern.split("**/", MAX_DOUBLE_STARS)
+    return tuple(first + "".join(tail) for tail in product(*((f"**/{part}", part) for part in rest)))
 
 
 def is_hidden(parts: Parts) -> bool:
