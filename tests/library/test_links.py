@@ -72,12 +72,17 @@ def test_a_link_outlives_an_addition_that_cannot_be_shared(folder, home):
     bagit.make_bag(str(folder))
     before = links(sharing.offer(folder, home, False))
     (folder / "data/stray").touch()
-    offering = sharing.offer(folder, home, False)
-    assert links(offering) == before
-    assert "not a valid bag" in offering.notice
-    (folder / "data/a").unlink()
-    with pytest.raises(Refused):
+    with pytest.raises(Refused, match="not a valid bag"):
         sharing.offer(folder, home, False)
+    assert links(sharing.resume(folder, home)) == before
+
+
+def test_an_exclusion_that_would_break_a_bag_is_refused_and_changes_nothing(folder, home):
+    bagit.make_bag(str(folder))
+    before = links(sharing.offer(folder, home))
+    with pytest.raises(Refused, match="is a bag"):
+        sharing.offer(folder, home, rules=Rules(exclude=("tape",)))
+    assert links(sharing.offer(folder, home)) == before
 
 
 def test_a_hidden_link_is_not_served_beside_a_public_one_and_a_withdrawn_one_stays_away(folder, home):

@@ -62,7 +62,7 @@ from lanternfish.store import (
     staging_name,
 )
 from lanternfish.store.exclusions import resolve_exclusions
-from lanternfish.store.selection import select
+from lanternfish.store.selection import Selection, select
 
 NO_SUCH_TRANSFER = "There is no such collection. Give an id or name that `list` shows."
 
@@ -337,12 +337,15 @@ class Library:
         }
         selections, faults = {}, []
         for root in asked:
+            from lanternfish.archive.bags import require_whole  # not above, for every download's sake
+
             refuse_if_barred(root, rules := self.rules_if_asked(root, asked[root]))
             try:
                 selections[Path(root)] = selection = select(LOCAL, Path(root), rules)
-                # A path that has a link can go on being shared as it was, in spite of what has been added.
-                if not (selection.files and self.database.choices.links_of(root)):
-                    selection.require_usable(Path(root), rules)
+                selection.require_usable(Path(root), rules)
+                require_whole(
+                    Path(root), Selection(excluded=[*filter(asked[root].excludes, selection.excluded)])
+                )
             except StoreError as error:
                 faults.append(str(error))
         known = withheld.recall(self.database, self.database.choices) if asked else []

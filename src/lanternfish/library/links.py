@@ -52,7 +52,6 @@ class Reading:
     root: str
     shared_path: SharedPath
     rules: RulesInForce  # by which it was read
-    is_new: bool  # if not, it cannot be shared as it is now, and this is its last link
     whole: dict[str, bool]  # for each earlier link, whether all its files are still there
     excluded: frozenset[str]  # the earlier links that have a file which the rules exclude
     notice: str | None
@@ -70,23 +69,10 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     links = choices.links_of(root)
     earlier = {one.link: found for one in links if (found := _load(library.database, root, one.document))}
     excluded = frozenset(link for link, one in earlier.items() if _excluded_from(one.manifest, rules))
-    try:
-        if str(LOCAL.resolve(Path(path))) != root:
-            raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
-        shared_path, is_new = open_shared_path(Path(path), library.home.folder("hashes"), rules), True
-        remarks = _omissions(shared_path)
-    except StoreError as error:
-        # Something that was added cannot be shared, which is no reason to stop serving the rest.
-        last = (
-            links
-            and links[0].link not in excluded
-            and links[0].public >= public
-            and earlier.get(links[0].link)
-        )
-        if not (last and _is_whole(last)):
-            raise
-        shared_path, is_new = last, False
-        remarks = [f"It is shared as it was before, since {error}."]
+    if str(LOCAL.resolve(Path(path))) != root:
+        raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
+    shared_path = open_shared_path(Path(path), library.home.folder("hashes"), rules)
+    remarks = _omissions(shared_path)
     manifest = shared_path.manifest
     whole = {one.link: False for one in links}
     whole |= {link: link not in excluded and _lives_on(one, manifest) for link, one in earlier.items()}
@@ -103,7 +89,7 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
         )
     if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
-    return Reading(root, shared_path, rules, is_new, whole, excluded, " ".join(remarks) or None)
+    return Reading(root, shared_path, rules, whole, excluded, " ".join(remarks) or None)
 
 
 def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
@@ -122,9 +108,7 @@ def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
     others.sort(key=lambda one: not one.whole)
     kept = [one for place, one in enumerate(others, 1) if place < MAX_LINKS or one.link in signed]
     path = replace(path, links=(replace(new, listed=was_listed or not isinstance(request, Share)), *kept))
-    if path.proposal and path.proposal.transfer == id:
-        path = path.as_proposed_by(id) if reading.is_new else replace(path, proposal=None)
-    draft.paths[key_of(reading.root)] = path
+    draft.paths[key_of(reading.root)] = path.as_proposed_by(id)
     return new.link
 
 

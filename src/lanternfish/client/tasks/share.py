@@ -151,8 +151,7 @@ class OfferingTask(TransferTask):
 
     def _notice(self) -> str | None:
         refused = (
-            self.transfer.refusal
-            and f"The last request failed, and changed no link: {self.transfer.refusal}."
+            self.transfer.refusal and f"The last request failed, and issued no link: {self.transfer.refusal}."
         )
         troubles = _joined([seed.trouble for seed in self._seeds()])
         return _joined([refused, self._unserved(), self._earlier_links_lost(), troubles or self._remarks])
