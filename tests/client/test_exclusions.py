@@ -9,7 +9,7 @@ from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL, Rules
 from lanternfish.store.hashes import record_of, save
-from tests.client.test_reconciling import owner, served, settle, voices, world  # noqa: F401
+from tests.client.test_reconciling import INVALID_BAG, owner, served, settle, voices, world  # noqa: F401
 from tests.library.rig import offer
 from tests.store.rig import link, put
 
@@ -123,3 +123,26 @@ def test_two_stars_may_stand_for_no_folder(pattern):
     rules = Rules(exclude=(pattern,))
     assert rules.excludes(("a", "b.csv")) and rules.excludes(("x", "a", "y", "b.csv"))
     assert rules.excludes(("top.csv",)) == (pattern == "**/*.csv")
+
+
+def test_a_folder_that_is_excluded_anew_is_no_longer_shared_by_itself(owner, voices):
+    owner.do("share", path=voices, exclude=["interviews"])
+    owner.do("share", path=f"{voices}/interviews", exclude=[""])
+    owner.do("share", path=voices, exclude=[""])
+    owner.do("share", path=voices, exclude=["interviews"])
+    assert settle(owner) == {"tape"}
+
+
+def test_a_refused_request_lifts_nothing_for_the_next_one(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
+    with pytest.raises(Refused, match="not a valid bag"):
+        owner.do("publish", paths=[voices, str(put(owner.folder / "bag", INVALID_BAG))], exclude=[""])
+    owner.do("publish", paths=[str(owner.folder / "holdings")])
+    assert served(owner) == PUBLIC and not owner.call("search", words="names")["matches"]
+
+
+def test_an_empty_pattern_does_not_lift_an_exclusion_of_the_same_request(owner, voices):
+    owner.do(
+        "publish", paths=[voices], title="Harbour", exclude=["*.csv"], choices={voices: {"exclude": [""]}}
+    )
+    assert served(owner) == PUBLIC

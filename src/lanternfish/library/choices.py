@@ -5,6 +5,7 @@
 
 import hashlib
 import os
+from collections.abc import Collection
 from dataclasses import dataclass, field, fields
 from functools import cached_property, lru_cache
 from pathlib import Path, PurePath
@@ -225,6 +226,21 @@ class Choices:
         holders += self.withheld.values()
         holders += [link for path in self.paths.values() for link in path.links]
         return {holder.document for holder in holders if holder.document}
+
+    def drop_proposals(self, transfer: str) -> None:
+        """In a transaction: forgets what a request would have lifted, since it will not be carried out."""
+        for key, path in self.paths.items():
+            if path.proposal and path.proposal.transfer == transfer:
+                self.paths[key] = replace(path, proposal=None)
+
+    def drop_waivers(self, ended: Collection[Waiver]) -> None:
+        """In a transaction: makes patterns hold for the inner paths that had been shared in spite of them."""
+        for key, path in self.paths.items():
+            if any(one in ended for one in (path.proposal or path).waived):
+                waived = tuple(one for one in (path.proposal or path).waived if one not in ended)
+                proposal = path.proposal and replace(path.proposal, waived=waived)
+                kept = tuple(one for one in path.waived if one in waived)
+                self.paths[key] = replace(path, waived=kept, proposal=proposal)
 
     def links_of(self, root: str) -> tuple[IssuedLink, ...]:
         path = self.paths.get(key_of(root))

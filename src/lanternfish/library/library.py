@@ -320,7 +320,7 @@ class Library:
         if not request.exclude_as_is:
             rules = self.resolve(paths, request.rules)
             own = {path: self.resolve([path], stated)[path] for path, stated in own.items()}
-        return {path: own.get(path, AS_BEFORE).over(rules[path]) for path in paths}
+        return {path: own.get(path, AS_BEFORE).beside(rules[path]) for path in paths}
 
     def _require_shareable(
         self, transfers: Sequence[Transfer]
@@ -377,6 +377,7 @@ class Library:
                 self._asked_again(id, draft.transfers[id], new, staged), paused=False, refusal=None
             )
         if isinstance(request, Share | Publish):
+            draft.drop_proposals(id)
             for path, asked in rules_by_path(request).items():
                 self._propose(draft, id, new.roots[path], asked)
         return id
@@ -407,6 +408,8 @@ class Library:
         """New exclusions hold at once. Those that are lifted hold until the request has been carried out."""
         wanted = self.rules_for(draft, root, asked)
         path = replace(draft.paths.get(key_of(root), OwnPath()), root=root, proposal=None, doubted=False)
+        earlier = (path.rules and path.rules.exclude) or ()
+        draft.drop_waivers({(root, pattern) for pattern in wanted.exclude or () if pattern not in earlier})
         waived = path.waived + (draft.in_force(root, wanted).barred_by if asked.lifts_exclusions else ())
         if (wanted, waived) != (path.rules, path.waived):
             rules = stricter(wanted, path.rules or AS_BEFORE)
@@ -416,6 +419,7 @@ class Library:
     def _remove(self, draft: Choices, id: str, places: Collection[str]) -> None:
         transfer = draft.transfers.pop(id)
         draft.resume_data.pop(id, None)
+        draft.drop_proposals(id)
         for place in places:
             draft.schedules.pop(place, None)
         # Sharing the path again must not bring its links back. A program that stops sharing ends none.

@@ -140,6 +140,7 @@ def answer_with_refusal(library: Library, id: str, transfer: Transfer, refusal: 
     """Ends a round without new links. The transfer goes on with those that it had."""
     with answering(library, id, transfer) as draft:
         draft.transfers[id] = replace(draft.transfers[id], refusal=refusal)
+        draft.drop_proposals(id)
 
 
 def open_offer(database: Database, offer: Offer) -> SharedPath:

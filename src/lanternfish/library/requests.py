@@ -133,7 +133,7 @@ def rules_by_path(request: Share | Publish) -> dict[str, Rules]:
     if isinstance(request, Share):
         return {request.path: request.rules}
     own = {path: choice.rules for path, choice in request.choices.items()}
-    return {path: own.get(path, AS_BEFORE).over(request.rules) for path in request.paths}
+    return {path: own.get(path, AS_BEFORE).beside(request.rules) for path in request.paths}
 
 
 # These change a transfer. The daemon also accepts a collection's name or link as the `id`.

@@ -1,7 +1,7 @@
 """Which of a folder's files go into its collection. Every call blocks."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
 from functools import lru_cache
 from itertools import product
@@ -44,6 +44,10 @@ class Rules:
         hidden = earlier.hidden if self.hidden is None else self.hidden
         skip_bad_names = earlier.skip_bad_names if self.skip_bad_names is None else self.skip_bad_names
         return Rules(hidden, exclude, skip_bad_names)
+
+    def beside(self, general: "Rules") -> "Rules":
+        """Joins what one request says of one path to what it says of all. Both sets of patterns hold."""
+        return replace(self.over(general), exclude=(*(general.exclude or ()), *(self.exclude or ())) or None)
 
     def excludes(self, parts: Parts) -> bool:
         """Whether a pattern matches, ignoring case, any name in the path or the path to any of them."""
