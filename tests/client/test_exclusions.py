@@ -1,9 +1,11 @@
 """An exclusion ends only when its owner says so in as many words, which is with an empty pattern."""
 
 import re
+from pathlib import Path
 
 import pytest
 
+from lanternfish.library import withheld
 from lanternfish.library.choices import key_of
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
@@ -146,3 +148,27 @@ def test_an_empty_pattern_does_not_lift_an_exclusion_of_the_same_request(owner, 
         "publish", paths=[voices], title="Harbour", exclude=["*.csv"], choices={voices: {"exclude": [""]}}
     )
     assert served(owner) == PUBLIC
+
+
+def test_a_rename_while_a_request_waits_gives_nothing_out(owner, voices):
+    bag = put(owner.folder / "bag", INVALID_BAG)
+    with pytest.raises(Refused, match="not a valid bag"):
+        owner.do("publish", paths=[voices, str(bag)], title="Harbour", exclude=["interviews"])
+    Path(voices, "interviews").rename(Path(voices, "1974"))
+    (bag / "bagit.txt").unlink()
+    owner.start()
+    assert not settle(owner) and "names.csv" in owner.call("summary", id="Harbour")["error"]
+
+
+def test_a_large_excluded_folder_does_not_crowd_out_another_file(owner, voices, monkeypatch):
+    monkeypatch.setattr(withheld, "MAX_FOR_A_PATH", 3)
+    put(Path(voices), {f"cache/{number}": b"cached" for number in range(5)})
+    owner.do("share", path=voices, exclude=["cache", "*.csv"])
+    with pytest.raises(Refused, match=r"names\.csv"):
+        owner.call("share", path=str(Path(voices).rename(owner.folder / "moved")), exclude=["cache"])
+
+
+def test_two_folders_release_their_files_in_one_edition(owner, voices):
+    paths = [voices, str(put(owner.folder / "maps", {"map": b"map", "survey.csv": b"survey"}))]
+    for exclude in ["*.csv"], [""], None:
+        owner.do("publish", paths=paths, title="Harbour", exclude=exclude)

@@ -106,7 +106,7 @@ class Database:
         """A document's content, or None if it is damaged or no longer needed."""
         try:
             with self._lock, self._connect(self.path) as connection:
-                return _document(connection, digest)
+                return self._documents.get(digest) or _document(connection, digest)
         except DATABASE_ERRORS as error:
             raise self._trouble(error) from None
 

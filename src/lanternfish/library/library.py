@@ -111,13 +111,12 @@ class Library:
         """Adds transfers, all or none, and returns their ids. Asking again for one resumes and widens it."""
         with refusing(), contextlib.ExitStack() as stack:
             validated = [self._validated(request) for request in requests]
-            kept_out, released = self._require_shareable(validated)
+            kept_out = self._require_shareable(validated)
             stack.callback(self.roles.claim(*(role for one in validated for role in roles_of(one.request))))
             staged = [not isinstance(one.request, Get) or is_staged(one.request) for one in validated]
             transfers_only = not any(one.roots for one in validated)
             with self.database.transaction(transfers_only=transfers_only) as draft:
-                if kept_out or released:
-                    withheld.remember(self.database, draft, kept_out, released)
+                withheld.remember(self.database, draft, kept_out)
                 return [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
 
     def change(self, request: TransferChange, places: Collection[str] = ()) -> None:
@@ -322,12 +321,10 @@ class Library:
             own = {path: self.resolve([path], stated)[path] for path, stated in own.items()}
         return {path: own.get(path, AS_BEFORE).beside(rules[path]) for path in paths}
 
-    def _require_shareable(
-        self, transfers: Sequence[Transfer]
-    ) -> tuple[list[withheld.Fingerprint], set[withheld.Fingerprint]]:
+    def _require_shareable(self, transfers: Sequence[Transfer]) -> list[withheld.Fingerprint]:
         """Finds the faults that need no hashing, and names those of all the paths together.
 
-        Returns the files that the requests keep out, and those that must no longer count as kept out.
+        Returns the files that the requests keep out, unless they also give out a twin.
         """
         asked = {
             transfer.roots[path]: rules
@@ -350,15 +347,15 @@ class Library:
                 faults.append(str(error))
         known = withheld.recall(self.database, self.database.choices) if asked else []
         kept_out = [one for pair in selections.items() for one in withheld.left_out(*pair)]
-        released: set[withheld.Fingerprint] = set()
+        twins: set[withheld.Fingerprint] = set()
         for folder, selection in selections.items():
             found = withheld.recognised(folder, selection, known)
             if found and not asked[str(folder)].lifts_exclusions:
                 faults.append(withheld.complaint(found.values()))
-            released |= found.keys() | withheld.recognised(folder, selection, kept_out).keys()
+            twins.update(withheld.recognised(folder, selection, kept_out))
         if faults:
             raise Refused(". ".join(faults))
-        return kept_out, released
+        return [one for one in kept_out if one not in twins]
 
     # Applying.
 

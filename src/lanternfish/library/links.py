@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfish.archive.bags import open_shared_path
+from lanternfish.library import withheld
 from lanternfish.library.choices import (
     Choices,
     IssuedLink,
@@ -26,13 +27,14 @@ from lanternfish.library.choices import (
 )
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library, refuse_if_barred
-from lanternfish.library.requests import Get, Mirror, Share
+from lanternfish.library.requests import Get, Mirror, Share, rules_by_path
 from lanternfish.manifest import Manifest, shown
 from lanternfish.manifest.names import likeness
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import AS_BEFORE, LOCAL, Changes, Rules, SharedPath, StoreError, named
+from lanternfish.store.disk import Kind, Stat
 from lanternfish.store.hashes import Hashes, load, recall, record_of, save
-from lanternfish.store.selection import is_hidden, select, some
+from lanternfish.store.selection import Selection, is_hidden, select, some
 
 # Of one path. Beyond it, links that cannot be served are forgotten first, and then the oldest.
 MAX_LINKS = 32
@@ -54,6 +56,7 @@ class Reading:
     rules: RulesInForce  # by which it was read
     whole: dict[str, bool]  # for each earlier link, whether all its files are still there
     excluded: frozenset[str]  # the earlier links that have a file which the rules exclude
+    released: frozenset[withheld.Fingerprint]  # the files that had been kept out, and now go out on request
     notice: str | None
 
 
@@ -72,6 +75,12 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     if str(LOCAL.resolve(Path(path))) != root:
         raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
     shared_path = open_shared_path(Path(path), library.home.folder("hashes"), rules)
+    # Hours may have passed since the request was validated, and an excluded folder may have been renamed.
+    released = withheld.recognised(
+        Path(root), _selection_of(shared_path), withheld.recall(library.database, choices)
+    )
+    if released and not rules_by_path(transfer.request)[path].lifts_exclusions:
+        raise Refused(withheld.complaint(released.values()))
     remarks = _omissions(shared_path)
     manifest = shared_path.manifest
     whole = {one.link: False for one in links}
@@ -89,7 +98,7 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
         )
     if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
-    return Reading(root, shared_path, rules, whole, excluded, " ".join(remarks) or None)
+    return Reading(root, shared_path, rules, whole, excluded, frozenset(released), " ".join(remarks) or None)
 
 
 def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
@@ -98,6 +107,7 @@ def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
     assert not isinstance(request, Get | Mirror)
     path = draft.paths.get(key_of(reading.root)) or OwnPath(reading.root)
     new = record_of_link(reading.shared_path, request.public, library.database.add_document)
+    withheld.remember(library.database, draft, (), reading.released)
     was_listed = any(one.listed for one in path.links if one.link == new.link)
     others = [
         replace(one, whole=reading.whole.get(one.link, one.whole))
@@ -215,6 +225,11 @@ def hashes_in(database: Database, document: str) -> Hashes:
 def _load(database: Database, root: str, digest: str) -> SharedPath | None:
     content = database.document(digest)
     return SharedPath(LOCAL, Path(root), *msgspec.msgpack.decode(content, type=Document)) if content else None
+
+
+def _selection_of(shared_path: SharedPath) -> Selection:
+    hashes = shared_path.hashes().items()
+    return Selection({tuple(key.split("/")) if key else (): Stat(Kind.FILE, *one[:2]) for key, one in hashes})
 
 
 def _excluded_from(manifest: Manifest, rules: Rules) -> list[tuple[str, ...]]:

@@ -7,7 +7,8 @@ files that it leaves out. A later one that would give out any of them is refused
 import contextlib
 import hashlib
 import itertools
-from collections.abc import Iterable, Iterator
+import os
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,7 +21,7 @@ from lanternfish.store import LOCAL, Kind, below, walk
 from lanternfish.store.disk import Stat
 from lanternfish.store.selection import Selection, some
 
-MAX_FOR_A_PATH = 1000  # each is read at every request; a larger folder is recognised by the first of them
+MAX_FOR_A_PATH = 1000  # each is read at every request; excluded folders and types of file take turns
 MAX_REMEMBERED = 20_000  # those that were noted longest ago are forgotten
 SAMPLE = 4096  # bytes from each end of a file
 
@@ -37,14 +38,18 @@ class Fingerprint(NamedTuple):
 def left_out(root: Path, selection: Selection) -> list[Fingerprint]:
     """The fingerprints of the files that a selection excludes."""
 
-    def files() -> Iterator[tuple[Path, Stat]]:
-        for top in (below(root, *parts) for parts in selection.excluded):
+    def files(tops: list[Path]) -> Iterator[tuple[Path, Stat]]:
+        for top in tops:
             with contextlib.suppress(OSError):  # a private folder need not be readable
                 for parts, entry in walk(LOCAL, top):
                     if entry.kind is Kind.FILE and entry.size:
                         yield top.joinpath(*parts), entry
 
-    first = itertools.islice(files(), MAX_FOR_A_PATH)
+    groups: dict[Path | str, list[Path]] = {}
+    for top in (below(root, *parts) for parts in selection.excluded):
+        groups.setdefault(top if os.path.isdir(top) else top.suffix, []).append(top)
+    in_turn = itertools.chain.from_iterable(itertools.zip_longest(*map(files, groups.values())))
+    first = itertools.islice(filter(None, in_turn), MAX_FOR_A_PATH)
     return [
         Fingerprint(shown(path.name), one.modified, one.size, _sample(path, one.size)) for path, one in first
     ]
@@ -84,8 +89,10 @@ def recall(database: Database, choices: Choices) -> list[Fingerprint]:
 
 
 def remember(
-    database: Database, draft: Choices, new: Iterable[Fingerprint], released: set[Fingerprint]
+    database: Database, draft: Choices, new: Collection[Fingerprint], released: Collection[Fingerprint] = ()
 ) -> None:
+    if not (new or released):
+        return
     known = recall(database, draft)
     kept = [one for one in dict.fromkeys([*known, *new]) if one not in released][-MAX_REMEMBERED:]
     if kept != known:
