@@ -8,7 +8,9 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
+from lanternfish.library import editions, links
 from lanternfish.library.library import Library
+from lanternfish.library.requests import Publish
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import Rules
 from tests.library.rig import share
@@ -263,3 +265,30 @@ def test_a_mistyped_pattern_costs_a_download_none_of_its_choices(world, owner, v
         reader.call("get", only=["another"], **get)
     assert reader.client.choices == before
     assert reader.do("get", only=["tape"], **get)["state"] == "seeding"
+
+
+def publish_without_the_daemon(owner, path):
+    owner.kill()
+    library = Library(Home(owner.home))
+    [id] = library.add(Publish([path], "Harbour"))
+    transfer = library.database.choices.transfers[id]
+    readings = {path: links.read(library, id, transfer, path)}
+    draft = editions.draft_edition(library, transfer.request, readings)
+    editions.answer_publish(library, id, transfer, readings, draft, 1e9)
+    owner.start()
+
+
+def test_an_abandoned_request_is_not_signed_over_a_later_edition(owner, voices):
+    owner.machine.job_seconds = 1
+    owner.call("publish", paths=[voices], title="Harbour")
+    owner.machine.job_seconds = 0.001
+    publish_without_the_daemon(owner, str(put(owner.folder / "maps", {"map": b"map"})))
+    assert settle(owner) == {"map"} and "another edition" in owner.call("summary", id="Harbour")["notice"]
+
+
+def test_a_hidden_edition_is_not_served_by_a_public_publication(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour", public=True)
+    publish_without_the_daemon(owner, str(put(owner.folder / "maps", {"map": b"map"})))
+    owner.sim.run(20)
+    assert all(seeding.closed for seeding in owner.client.user._shares)
+    assert "hidden" in owner.call("summary", id="Harbour")["error"]

@@ -14,7 +14,7 @@ from lanternfish.library.choices import LATEST, Edition, Listing, Transfer
 from lanternfish.library.descriptions import Describer, Entry
 from lanternfish.library.keys import has_key, signer_of
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Publish
+from lanternfish.library.requests import Publish, visibility_of
 from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
@@ -84,7 +84,13 @@ def answer_publish(
         document = library.database.add_document(content)
         size = sum(item.bytes for item in catalogue.collections)
         draft.editions[LATEST] = Edition(
-            str(signer.uri), pointer.encode(), document, catalogue.title, size, tuple(listings)
+            str(signer.uri),
+            pointer.encode(),
+            document,
+            catalogue.title,
+            size,
+            tuple(listings),
+            visibility_of(transfer.request) == "public",
         )
         subscriptions.see_in(draft, pointer, catalogue)
 

@@ -256,7 +256,7 @@ class _Reader:
             listings.append(Listing(path, root, next((one for one in known if one in signed), link)))
         size = sum(item.bytes for item in catalogue.collections)
         edition = Edition(
-            old.link, followed.newest, followed.document, catalogue.title, size, tuple(listings)
+            old.link, followed.newest, followed.document, catalogue.title, size, tuple(listings), old.public
         )
         self.choices.editions[LATEST] = edition
 

@@ -42,6 +42,9 @@ class PublishTask(OfferingTask):
             self._watching_seeds(),
             TaskGroup(self.host) as group,
         ):
+            await client.commit(client.library.database.read)
+            while self.transfer.unanswered and self._is_overtaken:
+                await self._give_up_round("another edition was signed before it could be carried out")
             if self.transfer.unanswered and self._edition:  # reading the next one may take hours
                 group.spawn("announcing", self._announce_meanwhile(self._edition))
             await self._prepare()
@@ -68,6 +71,8 @@ class PublishTask(OfferingTask):
         Readers would ignore what it announced, and it might take the newer pointer's place on the ring.
         """
         await self.client.news.until(lambda: not self.client.choices.excluded_quotation)
+        if self.request.public and not edition.public:  # its readers must not learn this address
+            raise Refused("The last edition was given out as a hidden one. Publish it again.")
         host, user, uri = self.host, self.client.user, CatalogueUri.parse(edition.link)
         own = Pointer.decode(uri, edition.pointer)
         followed = self.client.choices.catalogues.get(edition.link)
@@ -153,6 +158,12 @@ class PublishTask(OfferingTask):
     def request(self) -> requests.Publish:
         assert isinstance(self.transfer.request, requests.Publish)
         return self.transfer.request
+
+    @property
+    def _is_overtaken(self) -> bool:
+        """Whether another command has published since the request was made."""
+        edition = self.client.choices.edition
+        return edition is not None and edition.pointer != self.transfer.follows
 
     @property
     def _edition(self) -> Edition | None:
