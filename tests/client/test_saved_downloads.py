@@ -8,7 +8,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.runtime import Refused
 from lanternfish.store import STAGING
-from tests.client.test_reconciling import VOICES, owner, voices, world  # noqa: F401
+from tests.client.test_reconciling import VOICES, owner, served, settle, voices, world  # noqa: F401
 from tests.store.rig import contents, edit, put, rot
 
 # ruff: noqa: F811
@@ -129,3 +129,13 @@ def test_a_mirrors_rotten_copy_stays_in_its_verdict(world, owner, voices, reader
     summary = reader.call("summary", id=id)
     assert summary["at_risk"] and summary["fixity"]["state"] == "damaged" and "voices" in summary["notice"]
     assert summary["verified_bytes"] < summary["total_bytes"]
+
+
+@pytest.mark.parametrize("shared", ["room", "room/voices"])
+def test_a_download_does_not_seed_a_file_that_has_been_excluded(reader, get, shared):
+    id = reader.do("get", seed=True, **get)["id"]
+    reader.call("share", path=str(reader.folder / shared), exclude=["*.csv"])
+    assert "names.csv" not in served(reader)
+    reader.start()
+    assert "names.csv" not in settle(reader)
+    assert reader.call("summary", id=id)["waiting"]["stage"] == "excluded"

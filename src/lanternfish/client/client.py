@@ -403,6 +403,9 @@ class Client:
             return Waiting("paused", f"go on with `lanternfish resume {task.id}`", None, task.link)
         if self.repairing and task.writes(self.repairing):
             return Waiting("repair", "`verify` is repairing it", None, task.link)
+        if isinstance(task, DownloadTask) and (name := task.excluded_file()):
+            cause = f"it would seed {name}, which you excluded. Remove it, and get it without --seed"
+            return Waiting("excluded", cause, None, task.link)
         if reason := self._suspension:
             retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
             return Waiting(reason.stage, reason.cause, retry_s)

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from lanternfish.archive.catalogue import News
 from lanternfish.library.requests import Description, Publish, Share, TransferRequest, VerifyOptions
+from lanternfish.manifest import Manifest
 from lanternfish.manifest.names import likeness
 from lanternfish.store import AS_BEFORE, Part, Rules, named
 from lanternfish.store.selection import Parts
@@ -264,6 +265,19 @@ class Choices:
             if patterns:
                 others.append((other, Rules(exclude=tuple(patterns))))
         return RulesInForce(own.hidden, own.exclude, own.skip_bad_names, top, tuple(others), tuple(barred_by))
+
+    @cached_property
+    def exclusions(self) -> frozenset[tuple[str, Rules | None]]:
+        """The rules that exclude anything, by key. While these stay the same, so does what is excluded."""
+        paths = self.paths.items()
+        return frozenset((key, path.rules) for key, path in paths if not path.rules or path.rules.exclude)
+
+    def excluded_from_copy(self, root: str, manifest: Manifest) -> str | None:
+        """An excluded file in a download. To exclude the whole download only keeps it out of a share."""
+        own = self.paths.get(key_of(root), OwnPath()).rules or AS_BEFORE
+        rules = self.in_force(root, Rules(exclude=own.exclude))
+        files = manifest.files if manifest.is_folder and (rules.exclude or rules.others) else ()
+        return next(("/".join(file.path) for file in files if rules.excludes(file.path)), None)
 
     def _related_to(self, root: str) -> dict[str, OwnPath]:
         """The other known paths that lie above a root or inside it, by their own roots."""

@@ -70,6 +70,8 @@ class DownloadTask(TransferTask):
         self._manifest: Manifest | None = None
         self._held: Collection[int] = ()  # while there is no download to ask
         self._looked = False
+        self._place: str | None = None  # the collection's path, with symbolic links followed
+        self._excluded: tuple[int, str | None] = 0, None  # a hash of the exclusions, and their verdict
         self._is_away = False  # what it had saved, when that was last looked for
         self._survey_at = 0.0
         self._visit = _Visit(self._uri)
@@ -94,6 +96,7 @@ class DownloadTask(TransferTask):
                 manifest = await self.news.until(lambda: download.manifest)
                 assert manifest
                 self._manifest = manifest
+                self._place = str(below(destination.directory, manifest.name))
                 self.note(name=manifest.name)
                 if files == []:
                     download.choose(await self._chosen_files(manifest), host.now)
@@ -339,6 +342,15 @@ class DownloadTask(TransferTask):
             ours.to,
             ours.replace,
         )
+
+    def excluded_file(self) -> str | None:
+        """A file that seeding would give out, although its owner has excluded it from a share."""
+        choices = self.client.choices
+        if not (self.request.seed and self._manifest and self._place and choices.exclusions):
+            return None
+        if self._excluded[0] != hash(choices.exclusions):
+            self._excluded = hash(choices.exclusions), choices.excluded_from_copy(self._place, self._manifest)
+        return self._excluded[1]
 
     def writes(self, link: str) -> bool:
         return link == self.request.link
