@@ -5,6 +5,7 @@ import shutil
 from random import Random
 
 import bagit
+import msgspec
 import pytest
 
 from lanternfish.library.choices import key_of
@@ -160,3 +161,9 @@ def test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted(folder, h
     shutil.rmtree(home / "hashes")
     rot(folder / "reel/tape")
     assert links(sharing.offer(folder, home)) == before
+
+
+def test_a_flag_of_the_wrong_type_does_not_damage_the_library(folder, home):
+    with pytest.raises(msgspec.ValidationError):
+        sharing.offer(folder, home, 1)
+    assert sharing.offer(folder, home).shared_path and not list(home.glob("*damaged*"))

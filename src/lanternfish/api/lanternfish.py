@@ -85,7 +85,7 @@ class Lanternfish:
 
     def share(self, path: StrPath, *, public: bool = False) -> str:
         """Seeds a file or folder in place until `close`. Returns its link, once others can find it."""
-        sharing = self._perform(Share(os.path.abspath(path), public), None)
+        sharing = self._perform(Share(os.path.abspath(path), bool(public)), None)
         assert isinstance(sharing, Sharing)
         return sharing.link
 
@@ -102,7 +102,7 @@ class Lanternfish:
 
         `replace` names the download in that folder of which this is a new edition.
         """
-        saved = self._perform(Get(link, os.path.abspath(to), seed=seed, replace=replace), progress)
+        saved = self._perform(Get(link, os.path.abspath(to), seed=bool(seed), replace=replace), progress)
         assert isinstance(saved, Saved)
         return Path(saved.path)
 

@@ -276,7 +276,9 @@ def _write(
             del checksums[table][key]
         for key, record in after.items():
             if record is not before.get(key):
-                text = json.dumps([table, key, msgspec.to_builtins(record)])
+                plain = msgspec.to_builtins(record)
+                msgspec.convert(plain, TABLES[table])  # a field of the wrong type would later pass for damage
+                text = json.dumps([table, key, plain])
                 checksums[table][key] = zlib.crc32(text.encode())
                 connection.execute(
                     f"INSERT INTO {table} VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record",
