@@ -160,7 +160,8 @@ def test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted(folder, h
     before = links(sharing.offer(folder, home))
     shutil.rmtree(home / "hashes")
     rot(folder / "reel/tape")
-    assert links(sharing.offer(folder, home)) == before
+    offering = sharing.offer(folder, home)
+    assert links(offering) == before and "cannot finish: reel/tape" in offering.notice
 
 
 def test_a_flag_of_the_wrong_type_does_not_damage_the_library(folder, home):

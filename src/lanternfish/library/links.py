@@ -82,6 +82,11 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     if released and not rules_by_path(transfer.request)[path].lifts_exclusions:
         raise Refused(withheld.complaint(released.values()))
     remarks = _omissions(shared_path)
+    if shared_path.rotten:
+        remarks.append(
+            f"Damaged, so readers cannot finish: {_some(shared_path.rotten)}. Mend that with `lanternfish"
+            " verify`. If it is an edit that kept the date, `touch` the file and share it again."
+        )
     manifest = shared_path.manifest
     whole = {one.link: False for one in links}
     whole |= {link: link not in excluded and _lives_on(one, manifest) for link, one in earlier.items()}

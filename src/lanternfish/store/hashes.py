@@ -36,11 +36,17 @@ def recall(disk: Disk, cache: Path, root: Path) -> Hashes:
     return latest or load(disk, record_of(cache, root), Hashes) or {}
 
 
-def hash_files(disk: Disk, root: Path, entries: Mapping[tuple[str, ...], Stat], cache: Path | None) -> Hashes:
-    """Hashes the files that are new, edited or replaced. One that has rotted keeps the hashes that it had."""
+def hash_files(
+    disk: Disk, root: Path, entries: Mapping[tuple[str, ...], Stat], cache: Path | None
+) -> tuple[Hashes, list[tuple[str, ...]]]:
+    """Hashes the files that are new, edited or replaced. Also returns those that it has found to have rotted.
+
+    They keep the hashes that they had.
+    """
     known = recall(disk, cache, root) if cache else {}
     familiar = {old.tops for old in known.values()}
     hashes: Hashes = {}
+    rotten = []
     for parts, entry in entries.items():
         key, path = "/".join(parts), below(root, *parts)
         old, identity = known.get(key), disk.identity(path)
@@ -51,9 +57,10 @@ def hash_files(disk: Disk, root: Path, entries: Mapping[tuple[str, ...], Stat], 
         hashes[key] = new = Hashed(entry.size, entry.modified, _hash(disk, path, entry), identity)
         if old and looks_alike and new.tops not in familiar and not _is_another_file(old, identity):
             hashes[key] = old
+            rotten.append(parts)
     if cache and hashes != known:
         save(disk, record_of(cache, root, ".files"), hashes)
-    return hashes
+    return hashes, rotten
 
 
 def looks_untouched(disk: Disk, path: Path, old: Hashed) -> bool:

@@ -40,6 +40,7 @@ class SharedPath:
         """Takes hashes that are known already, and reads nothing."""
         self.path = root
         self.left_out = Selection()
+        self.rotten: list[tuple[str, ...]] = []  # the files that `open` has found damaged
         self._disk = disk
         self._trees: dict[bytes, Tree] = {}  # by root, for files of more than one piece
         files = []
@@ -70,10 +71,11 @@ class SharedPath:
         entries, selection.files = selection.files, {}
         # Bad names are refused now, and not after hours of hashing.
         _describe(root, name, [File(parts or (name,), 0, b"") for parts in entries], () not in entries)
-        hashes = hash_files(disk, root, entries, cache)
+        hashes, rotten = hash_files(disk, root, entries, cache)
         del entries  # with 100,000 files, keeping it would raise the peak of memory
         shared_path = cls(disk, root, name, hashes)
         shared_path.left_out = selection
+        shared_path.rotten = [parts or (name,) for parts in rotten]
         return shared_path
 
     def hashes(self) -> Hashes:
