@@ -1,6 +1,7 @@
 """A migration that is interrupted at any step loses nothing. tests/upgrade shows what a whole one keeps."""
 
 import itertools
+import json
 import os
 import shutil
 import tarfile
@@ -11,8 +12,13 @@ import pytest
 from lanternfish import system
 from lanternfish.library import migration
 from lanternfish.library.database import Database
-from lanternfish.runtime import Home
+from lanternfish.library.library import Library
+from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.home import FORMAT
+from lanternfish.store import LOCAL, Rules
+from lanternfish.store.hashes import record_of, save
+from tests.library.rig import offer
+from tests.store.rig import put
 
 
 class Killed(BaseException):
@@ -71,3 +77,28 @@ def test_a_command_whose_old_files_another_has_just_migrated_goes_on(tmp_path, m
     (tmp_path / "library.json").write_text('[{"kind": "share", "path": "/maps", "id": "a"}]')
     monkeypatch.setattr(migration, "read", overtaken)
     assert list(contents(tmp_path)[0].transfers) == ["a"]
+
+
+def test_a_persons_own_files_in_the_home_are_left_alone(tmp_path):
+    own = dict.fromkeys([*migration.OLD_FILES, "reserve"], b'{"my": "own work"}')
+    del own["catalogues.db-wal"]  # which SQLite itself removes
+    Library(Home(put(tmp_path, own)), for_daemon=True)
+    assert {name: (tmp_path / name).read_bytes() for name in own} == own
+
+
+@pytest.mark.parametrize("typed", ["private", "voices/private/", "{top}/voices/private"])
+@pytest.mark.parametrize("in_daemon", [False, True])
+def test_an_old_exclusion_holds_however_it_was_typed(tmp_path, typed, in_daemon):
+    folder, home = (
+        put(tmp_path / "voices", {"tape": b"public", "private/names": b"private"}),
+        tmp_path / "home",
+    )
+    save(LOCAL, record_of(home / "hashes", folder, ".rules"), Rules(exclude=(typed.format(top=tmp_path),)))
+    if in_daemon:
+        (home / "library.json").write_text(json.dumps([{"kind": "share", "path": str(folder), "id": "a"}]))
+        contents(home)
+        (folder / "private").rename(folder / "restricted")
+        with pytest.raises(Refused, match="names"):
+            offer(folder, home)
+    else:
+        assert [file.path for file in offer(folder, home).shared_path.manifest.files] == [("tape",)]

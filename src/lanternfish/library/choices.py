@@ -19,7 +19,7 @@ from lanternfish.library.requests import Description, Publish, Share, TransferRe
 from lanternfish.manifest import Manifest
 from lanternfish.manifest.names import likeness
 from lanternfish.store import AS_BEFORE, Part, Rules, named
-from lanternfish.store.selection import Parts
+from lanternfish.store.selection import FROM_TOP, Parts
 
 LATEST = "latest"  # the only key of the tables that have one row
 
@@ -94,6 +94,12 @@ class OwnPath(Record, frozen=True):
     proposal: Proposal | None = None
     links: tuple[IssuedLink, ...] = ()  # the latest first
     has_early_link: bool = False  # see `links.early_link`
+
+    def located_at(self, root: str) -> "OwnPath":
+        """Completes an earlier release's record, once its path is known."""
+        if self.root:
+            return self
+        return replace(self, root=root, rules=self.rules and anchored(self.rules, root))
 
     def as_proposed_by(self, transfer: str | None) -> "OwnPath":
         if self.proposal and self.proposal.transfer == transfer:
@@ -282,7 +288,11 @@ class Choices:
     def _related_to(self, root: str) -> dict[str, OwnPath]:
         """The other known paths that lie above a root or inside it, by their own roots."""
         top, above = _folded(root), map(str, PurePath(root).parents)
-        related = {parent: self.paths[key] for parent in above if (key := key_of(parent)) in self.paths}
+        related = {
+            parent: self.paths[key].located_at(parent)
+            for parent in above
+            if (key := key_of(parent)) in self.paths
+        }
         for path in self.paths.values():
             if path.root and path.root != root and not (path.rules and not path.rules.exclude):
                 other = _folded(path.root)
@@ -371,3 +381,13 @@ def stricter(one: Rules, other: Rules) -> Rules:
     """Rules that give out only the files that both would. A name that cannot be shared is no secret."""
     exclude = tuple(dict.fromkeys(filter(None, (*(one.exclude or ()), *(other.exclude or ())))))
     return Rules(one.hidden and other.hidden, exclude or None, one.skip_bad_names)
+
+
+def anchored(rules: Rules, root: str) -> Rules:
+    """Earlier releases ignored a pattern that a shell had completed. This adds what its author meant."""
+    top, patterns = PurePath(root).parts, list(rules.exclude or ())
+    for pattern in rules.exclude or ():
+        parts = tuple(part for part in PurePath(pattern).parts if part != "..")
+        if length := next((n for n in range(len(parts) - 1, 0, -1) if parts[:n] == top[-n:]), 0):
+            patterns.append(FROM_TOP + "/".join(parts[length:]))
+    return Rules(rules.hidden, tuple(dict.fromkeys(patterns)) or rules.exclude, rules.skip_bad_names)

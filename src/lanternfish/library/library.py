@@ -67,7 +67,7 @@ from lanternfish.store.selection import Selection, select
 NO_SUCH_TRANSFER = "There is no such collection. Give an id or name that `list` shows."
 
 # A download may fill the home's disk. This file then makes room for the request that pauses or discards it.
-RESERVE = "reserve"
+RESERVE = "library.reserve"
 RESERVE_SIZE = 128 << 10
 
 
@@ -210,7 +210,7 @@ class Library:
     def rules_for(self, choices: Choices, root: str, asked: Rules = AS_BEFORE) -> Rules:
         """The rules that a request would give a path. Raises Refused if they depend on lost ones."""
         path = choices.paths.get(key_of(root))
-        known = path.rules if path else AS_BEFORE
+        known = path.located_at(root).rules if path else AS_BEFORE
         is_doubted = (path is None or path.doubted) and self.database.exclusions_lost
         if (known is None or is_doubted) and not asked.exclude:
             way_out = f". To end this caution, delete {self.home.path / EXCLUSIONS_LOST}" if known else ""
@@ -245,8 +245,8 @@ class Library:
             if found := [folder for folder in folders if key_of(folder) in keys]:
                 with self.database.transaction() as draft:
                     for folder in found:
-                        draft.paths[key_of(folder)] = replace(
-                            draft.paths.get(key_of(folder), OwnPath()), root=folder
+                        draft.paths[key_of(folder)] = draft.paths.get(key_of(folder), OwnPath()).located_at(
+                            folder
                         )
 
     def resolve(self, paths: Sequence[str], asked: Rules, cwd: Path | None = None) -> dict[str, Rules]:
@@ -406,7 +406,9 @@ class Library:
     def _propose(self, draft: Choices, id: str, root: str, asked: Rules) -> None:
         """New exclusions hold at once. Those that are lifted hold until the request has been carried out."""
         wanted = self.rules_for(draft, root, asked)
-        path = replace(draft.paths.get(key_of(root), OwnPath()), root=root, proposal=None, doubted=False)
+        path = replace(
+            draft.paths.get(key_of(root), OwnPath()).located_at(root), proposal=None, doubted=False
+        )
         earlier = (path.rules and path.rules.exclude) or ()
         draft.drop_waivers({(root, pattern) for pattern in wanted.exclude or () if pattern not in earlier})
         waived = path.waived + (draft.in_force(root, wanted).barred_by if asked.lifts_exclusions else ())

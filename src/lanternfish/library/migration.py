@@ -27,7 +27,7 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, Pointer
-from lanternfish.library import links
+from lanternfish.library import links, withheld
 from lanternfish.library.choices import (
     LATEST,
     Choices,
@@ -39,6 +39,8 @@ from lanternfish.library.choices import (
     ResumeData,
     Schedule,
     Transfer,
+    Withheld,
+    anchored,
     key_of,
     stricter,
 )
@@ -50,18 +52,21 @@ from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.units import MAX_SIZE
-from lanternfish.store import AS_BEFORE, LOCAL, Part, Rules, SharedPath
+from lanternfish.store import AS_BEFORE, LOCAL, Part, Rules, SharedPath, StoreError
 from lanternfish.store.hashes import load
+from lanternfish.store.selection import select
 from lanternfish.wire import Malformed
 
-OLD_FILES = (
-    "library.json",
-    "progress.json",
-    "checks.json",
-    "catalogues.db",
-    "catalogues.db-wal",
-    "edition/catalogue.json",
-)
+# A home may be a folder that holds other things too, so each file is known by how it begins.
+OLD_FILES = {
+    "library.json": rb'\[\s*(\]|\{\s*"kind")',
+    "progress.json": rb'\{(\}|"[0-9a-f]{6}": \[)',
+    "checks.json": rb'\{(\}|".*?":\{"terms":)',
+    "catalogues.db-wal": rb"\x37\x7f\x06|$",
+    "catalogues.db": rb"SQLite format 3\0.*CREATE TABLE (catalogues|awaited) ",
+    "edition/catalogue.json": rb'\{.*"title".*"publisher".*"collections"',
+}
+SAMPLE = 8192
 OLD_RECORD = re.compile(r"([0-9a-f]{32})(\.rules|\.links)?")
 
 
@@ -112,13 +117,18 @@ def read(home: Home) -> tuple[Choices, dict[str, bytes]]:
     reader.read_catalogues()
     reader.read_transfers()
     reader.read_schedules()
+    reader.note_withheld()
     return reader.choices, reader.documents
 
 
 def clear_up(home: Home) -> None:
     """Removes the old files. Those that cannot be removed are never read again."""
     records = [home.path / "hashes" / found[0] for found in _old_records(home) if found[2]]
-    for path in *(home.path / name for name in OLD_FILES), *records:
+    for name, beginning in OLD_FILES.items():
+        with contextlib.suppress(OSError):
+            if re.match(beginning, LOCAL.read(home.path / name, 0, SAMPLE), re.DOTALL):
+                (home.path / name).unlink()
+    for path in records:
         with contextlib.suppress(OSError):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
 
@@ -207,6 +217,18 @@ class _Reader:
         if schedules is None and (file := self._home.path / "checks.json").exists():
             set_aside(file, "Schedule your checks again, with `lanternfish verify --every`.", in_place=True)
 
+    def note_withheld(self) -> None:
+        kept_out = []
+        for path in self.choices.paths.values():
+            if path.root and path.rules and path.rules.exclude:
+                with contextlib.suppress(OSError, StoreError):
+                    selection = select(LOCAL, root := Path(path.root), path.rules)
+                    found = withheld.left_out(root, selection)
+                    twins = withheld.recognised(root, selection, found)
+                    kept_out += [one for one in found if one not in twins]
+        if kept_out:
+            self.choices.withheld[LATEST] = Withheld(self._add_document(msgspec.msgpack.encode(kept_out)))
+
     def _with_links(self, old: _OldTransfer, transfer: Transfer) -> Transfer:
         """Joins a share or a publication to its paths' records. One whose link is not there is read again."""
         is_share = isinstance(transfer.request, Share)
@@ -221,14 +243,14 @@ class _Reader:
 
     def _join(self, old: _OldTransfer, path: str, root: str, link: str | None) -> bool:
         """Returns whether the link that the transfer had can still be served."""
-        known = replace(self.choices.paths.get(key_of(root), OwnPath()), root=root)
+        known = self.choices.paths.get(key_of(root), OwnPath()).located_at(root)
         if known.has_early_link and (early := links.early_link(self._cache, path)):
             issued = links.record_of_link(early, old.public, self._add_document)
             known = replace(known, links=(issued,), has_early_link=False)
         if old.kind == "publish":
             known = replace(known, links=tuple(replace(one, listed=True) for one in known.links))
         # The transfer had a copy of its rules, and either copy may be the newer. So both exclusions hold.
-        stated = old.choices.get(path, AS_BEFORE).over(old.rules)
+        stated = anchored(old.choices.get(path, AS_BEFORE).over(old.rules), path)
         if known.rules is not None or stated.exclude is not None:
             recorded = known.rules or AS_BEFORE
             wanted = stated.over(recorded)

@@ -6,7 +6,7 @@ settings.toml               optional; written by hand
 network.toml                a copy of the network file that was named last, or that an invitation held
 ROLE.db                     what a directory, relay or user remembers: lists, guards
 library.db                  every choice: transfers, exclusions, links, catalogues, checks, settings
-reserve                     room that the daemon keeps, to record a pause or a removal on a full disk
+library.reserve             room that the daemon keeps, to record a pause or a removal on a full disk
 exclusions-lost             exists after damage to library.db that may have cost exclusions
 ROLE-usage.db               the traffic in each month
 disk-*                      one for each mount point that has been saved to, named by a hash of its path
