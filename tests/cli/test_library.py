@@ -19,7 +19,7 @@ from lanternfish.library.requests import Get
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home
 from tests.cli.test_page import page, recording  # noqa: F401
-from tests.store.rig import put
+from tests.store.rig import put, rot
 
 # ruff: noqa: F811
 
@@ -184,7 +184,7 @@ def test_a_reader_subscribes_searches_plays_saves_and_mirrors(page, archivist, r
     look(page, "mirroring")
     click(page, "Start mirroring")
     expect(page.locator("#state")).to_have_text("Seeding")
-    next(reader.folder.glob("mirror/*/Street maps/*")).write_bytes(b"rot")
+    rot(next(reader.folder.glob("mirror/*/Street maps/*")))
     click(page, "Check and repair")
     expect(page.locator("#fixity")).to_contain_text("Repaired")
     assert next(reader.folder.glob("mirror/*/Street maps/*")).read_bytes() == b"map"
@@ -250,8 +250,7 @@ def test_verify_and_a_download_take_turns_to_repair(archivist, reader):
     daemon = reader.daemon()
     reader.ask("get", link)
     seeder.kill()
-    with open(reader.folder / "talks/tape", "r+b") as file:
-        file.write(b"rot")
+    rot(reader.folder / "talks/tape")
     reader.ask("get", link, "--detach")
     daemon.wait_for("repairing")
     verify = reader.start("verify", reader.folder / "talks")

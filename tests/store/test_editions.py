@@ -248,9 +248,9 @@ def test_going_back_and_forth_and_choosing_some_files_loses_nothing():
     for edition in FIRST, SECOND, FIRST, SECOND:
         edition.get(disk, "maps")
         assert disk.contents(FINAL).keys() == edition.files.keys()
-    assert FIRST.get(disk, "maps", files=[0]) == []
-    assert list(disk.contents(FINAL)) == ["a/same"]
-    assert disk.contents(FIRST.store.replaced).keys() == SECOND.files.keys() - {"a/same"}
+    FIRST.get(disk, "maps", files=[0])
+    assert disk.contents(FINAL) == {name: FIRST.files[name] for name in FIRST.files.keys() & SECOND.files}
+    assert {*SECOND.files.values()} <= {*disk.contents(OUT).values()}
 
 
 def test_a_file_that_only_shares_a_root_does_not_stand_in_for_the_earlier_one():

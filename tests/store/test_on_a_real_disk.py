@@ -69,7 +69,7 @@ def test_nothing_is_in_view_until_it_is_published(tmp_path, files):
     assert contents(fetch.start().publish()) == files
     assert saved_at(fetch.final).manifest.uri == fetch.shared_path.manifest.uri
     fetch.destination.discard()
-    assert os.listdir(fetch.out) == ["maps"]
+    assert contents(saved_at(fetch.final).path) == files
 
 
 def test_an_unfinished_download_cannot_be_published(fetch):
