@@ -35,7 +35,9 @@ def test_a_file_that_is_excluded_later_goes_on_being_checked(world, owner, voice
     for name in "interviews/names.csv", "more":
         rot(Path(voices, name))
     assert checked(owner, voices)["damaged"] == ["interviews/names.csv", "more"]
-    assert "names.csv is not part" in owner.stream("inspect", path=voices)[-1]["entry"]["message"]
+    assert (
+        "names.csv is not part" in owner.stream("inspect", path=voices, insist=True)[-1]["entry"]["message"]
+    )
     assert Path(voices, "more").read_bytes() == b"public"
 
 

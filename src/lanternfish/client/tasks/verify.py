@@ -135,12 +135,15 @@ class Inspection:
 
     def _plan_repair(self, unsound: list[int], shared: Manifest | None) -> None:
         """Decides which files are repaired, and by which link they are fetched."""
-        holding, files = self.holding, self.holding.manifest.files
+        holding, files, rules = self.holding, self.holding.manifest.files, self._rules
         latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
         shared = None if holding.downloaded else shared
         self._left_alone = deliberate_changes(holding, unsound, self._cache)
         if self.options.insist:  # a change that has been published is its owner's choice, even then
-            self._left_alone = [file for file in self._left_alone if shared and files[file] not in latest]
+            changed = [file for file in self._left_alone if shared and files[file] not in latest]
+            self._left_alone = [
+                file for file in changed if not (rules and rules.leaves_out(files[file].path))
+            ]
         self.to_repair = sorted(set(unsound) - set(self._left_alone))
         self.source = replace(holding, files=self.to_repair)
         issued = self._library.database.choices.links_of(str(holding.path))
