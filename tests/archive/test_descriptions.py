@@ -4,6 +4,7 @@ import base64
 import io
 import json
 import random
+import shutil
 from pathlib import Path
 
 import bagit
@@ -17,7 +18,9 @@ from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.covers import MAX_COVER, MAX_COVERS, is_harmless, make_cover
 from lanternfish.archive.dublin_core import MAX_SUBJECTS, MAX_VALUE, About
 from lanternfish.archive.search import MAX_FACET_VALUES, Index, count_facets
+from lanternfish.library.keys import replace_key
 from lanternfish.library.library import Library
+from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import Rules
@@ -272,3 +275,40 @@ def test_a_strangers_covers_and_descriptions_are_bounded():
     assert (len(item.dublin_core().title), len(item.dublin_core().subject)) == (MAX_VALUE, MAX_SUBJECTS)
     facets = count_facets(Index([Catalogue("", "", (item,))]).search(""))
     assert len(facets["subject"]) == len(facets["decade"]) == MAX_FACET_VALUES
+
+
+def test_folders_of_one_name_keep_their_own_descriptions(owner):
+    paths = {
+        year: str(put(owner.folder / year / "photos", {"a": year.encode()})) for year in ("1953", "1987")
+    }
+    publish(owner, paths=[paths["1953"]], descriptions={paths["1953"]: "The flood"})
+    for more in [paths["1987"]], []:
+        publish(owner, paths=more)
+        rows = owner.call("preview_edition", keep=True)["collections"]
+        assert {row["path"]: row["about"] for row in rows} == {
+            paths["1953"]: {"description": "The flood"},
+            paths["1987"]: {},
+        }
+        assert sorted(one["description"] for one in owner.call("search")["collections"]) == ["", "The flood"]
+
+
+def test_a_new_computer_takes_the_key_from_its_backup_and_the_descriptions_from_the_last_edition(
+    owner, reader
+):
+    link = publish(owner, subfolders=[str(owner.holdings)], csv=CSV)
+    (stick := owner.folder / "stick").mkdir()
+    backup = owner.call("back_up_key", folder=str(stick))["backup"]
+    reader.stream("update_catalogues", links=[link])
+    before = {name: one["about"] for name, one in listed(reader).items()}
+    owner.kill()
+    library = reader.client.library
+    replace_key(
+        library.home,
+        Path(backup),
+        Subscriptions(library.database),
+        reader.client.host.unix_time(reader.sim.now),
+    )
+    assert (
+        publish(reader, subfolders=[str(shutil.copytree(owner.holdings, reader.folder / "restored"))]) == link
+    )
+    assert {name: one["about"] for name, one in listed(reader).items()} == before

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -22,20 +23,27 @@ class Desks:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.untyped = list(COMMANDS)
+        self.untyped = COMMANDS[1:]
         self.links: dict[str, str] = {}
         self.children: list[subprocess.Popen] = []
 
-    def start(self, person: str, line: str) -> subprocess.Popen:
+    def start(self, person: str, line: str, stdin: int | None = None) -> subprocess.Popen:
         line = re.sub("CATALOGUE|LINK", lambda word: self.links[word[0]], line)
         script = line.replace("lanternfish", f"exec {sys.executable} -m lanternfish", 1)
         environment = {"LANTERNFISH_HOME": str(self.folder / person), "PYTHONPATH": os.pathsep.join(sys.path)}
-        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True, "stdin": stdin}
         self.children.append(
             subprocess.Popen(["sh", "-c", script], cwd=self.folder, env=os.environ | environment, **pipes)
         )
         print(f"\n{person}$ {line}")
         return self.children[-1]
+
+    def join(self, person: str) -> None:
+        """Everybody types the guide's first command, and answers its question at a terminal."""
+        keyboard, terminal = os.openpty()
+        os.write(keyboard, b"y\n")
+        with open(keyboard), open(terminal):
+            assert "Lanternfish playground" in output(self.start(person, COMMANDS[0], terminal))
 
     def next(self, person: str) -> subprocess.Popen:
         return self.start(person, self.untyped.pop(0))
@@ -69,7 +77,7 @@ def desks(tmp_path):
     network = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     try:
         until(network, "LANTERNFISH_NETWORK")
-        (tmp_path / "network.toml").write_bytes((tmp_path / "playground/network.toml").read_bytes())
+        shutil.copy(tmp_path / "playground/playground.lanternfish", tmp_path / "driftwood.lanternfish")
         yield desks
     finally:
         for child in desks.children:
@@ -86,23 +94,34 @@ def test_the_archivists_guide(desks, tmp_path):
         (folder / name).write_bytes(os.urandom(2_000_000))
     bagit.make_bag(str(voices), {"External-Description": "Dockers remember the strike"})
 
+    (tmp_path / "descriptions.csv").write_text(re.findall(r"```csv\n(.*?)```", GUIDE, re.DOTALL)[0])
+
+    desks.join("archivist")
+    desks.join("reader")
     sharing = desks.next("archivist")
     until(sharing, r"lanternfish:\w+")
     interrupt(sharing)
     publishing = desks.next("archivist")
     fingerprint = until(publishing, r"(\w{4}-){5}\w{4}")
+    until(publishing, "catalogue backup")
     desks.links["CATALOGUE"] = until(publishing, r"lanternfish-catalogue:\w+")
     interrupt(publishing)
     (tmp_path / "usb-stick").mkdir()
     assert fingerprint in output(desks.next("archivist"))
     (maps / "1920.tif").write_bytes(b"a new accession")
+    assert "changed  street-maps (1 added, described anew)" in output(desks.next("archivist"))
+    publishing = desks.next("archivist")
+    until(publishing, desks.links["CATALOGUE"])
+    interrupt(publishing)
+    assert fingerprint in output(desks.next("archivist"))
+    assert not (tmp_path / "archivist/catalogue.key").exists()
     publishing = desks.next("archivist")
     until(publishing, desks.links["CATALOGUE"])
 
     assert f"Signed by {fingerprint}, who gives the name The Harbour" in output(desks.next("reader"))
     assert "Dockers remember the strike" in output(desks.next("reader"))
     found = output(desks.next("reader"))
-    assert "street-maps (2 files" in found
+    assert "street-maps (2 files" in found and "Creator: Survey Office" in found
     [desks.links["LINK"]] = re.findall(r"lanternfish:\w+", found)
     output(desks.next("reader"))
     output(desks.next("reader"))
