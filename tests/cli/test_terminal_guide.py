@@ -1,4 +1,4 @@
-"""Types the commands of docs/guides/reader.md, in their order, on a network of real processes."""
+"""Types the commands of docs/guides/terminal.md, in their order, on a network of real processes."""
 
 import re
 import shlex
@@ -10,19 +10,19 @@ from tests.store.rig import put
 
 pytestmark = pytest.mark.slow
 
-GUIDE = (Path(__file__).parents[2] / "docs/guides/reader.md").read_text()
+GUIDE = (Path(__file__).parents[2] / "docs/guides/terminal.md").read_text()
 COMMANDS = re.findall(r"^    lanternfish (.*)", GUIDE, re.MULTILINE)
 
 
-def test_each_command_works_where_it_stands(newcomer, archivist, network_file):
+def test_each_command_works_where_it_stands(newcomer, archivist):
     files = {"notes.txt": b"side A", "tape.wav": b"RIFF"}
     link = archivist.offer("talks", files)
     letters = put(newcomer.folder / "Letters", {"1974.txt": b"Dear Sir"})
-    (newcomer.folder / "network.toml").write_bytes(network_file.read_bytes())
+    invitation = archivist.ask("network", "invite", "--name", "Driftwood Federation")["link"]
     newcomer.environment |= {"BROWSER": "true", "HOME": str(newcomer.folder)}
     newcomer.callback(newcomer.run, "stop")
     for at, line in enumerate(COMMANDS):
-        argv = shlex.split(line.replace("LINK", link))
+        argv = shlex.split(line.replace("LINK", link).replace("INVITATION", f"{invitation} --yes"))
         if argv[0] == "daemon":
             newcomer.daemon(*argv[1:])
         elif argv[0] == "share" and "open" not in COMMANDS[:at]:  # it goes on until it is interrupted
