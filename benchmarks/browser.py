@@ -37,7 +37,7 @@ TIMEOUT_MS = 120_000
 
 PLAYS_PAST = "seconds => document.querySelector('#stage audio')?.currentTime > seconds"
 SHOWS = """name => {
-    const image = document.querySelector('#stage img');
+    const image = document.querySelector('#stage img:not([hidden])');
     return image?.alt === name && image.complete && image.naturalWidth > 0;
 }"""
 
@@ -99,13 +99,13 @@ def trial(page: Page, name: str) -> Iterator[tuple[str, float]]:
     position = 0.8 * RECORDING_S
     seek = f"document.querySelector('#stage audio').currentTime = {position}"
     yield "a seek plays", seconds(lambda: page.evaluate(seek), PLAYS_PAST, position + 0.01)
-    button("Close player")()
-    page.locator("#state", has_text="saved").wait_for()
+    button("Close")()
+    time.sleep(LOOK_S)
     yield "a first photo shows", seconds(button("View photo0.png"), SHOWS, "photo0.png")
     time.sleep(LOOK_S)
-    yield f"the next photo shows, after {LOOK_S} s", seconds(button("Next photo"), SHOWS, "photo1.png")
-    yield "the next photo shows, asked for at once", seconds(button("Next photo"), SHOWS, "photo2.png")
-    button("Close player")()
+    yield f"the next photo shows, after {LOOK_S} s", seconds(button("Next"), SHOWS, "photo1.png")
+    yield "the next photo shows, asked for at once", seconds(button("Next"), SHOWS, "photo2.png")
+    button("Close")()
 
 
 def measure(folder: Path, trials: int) -> dict[str, list[float]]:
@@ -122,7 +122,7 @@ def measure(folder: Path, trials: int) -> dict[str, list[float]]:
         page = playwright.chromium.launch(executable_path=program, args=["--mute-audio"]).new_page()
         page.set_default_timeout(TIMEOUT_MS)
         page.goto(daemon["page"])
-        page.get_by_label("Download a collection").fill(published["link"])
+        page.get_by_label("Paste a link").fill(published["link"])
         page.keyboard.press("Enter")
         page.locator("#results > li").first.wait_for()
         for name in names:

@@ -1,16 +1,10 @@
-"""The page as a library, in a real browser against a real network.
-
-Each state that it passes through is held to axe-core, in both colour schemes and at a phone's width.
-Set SCREENSHOTS to a folder to keep pictures of them.
-"""
+"""The page as a library, in a real browser against a real network: joining, finding and keeping things."""
 
 import json
 import os
 import re
-from pathlib import Path
 
 import pytest
-from axe_playwright_python.sync_playwright import Axe
 from playwright.sync_api import expect
 
 from lanternfish.library.choices import ResumeData, Transfer
@@ -18,178 +12,226 @@ from lanternfish.library.database import Database
 from lanternfish.library.requests import Get
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home
-from tests.cli.test_page import page, recording  # noqa: F401
+from tests.cli.browser import (
+    button,
+    click,
+    look,
+    open_link,
+    page,  # noqa: F401
+    pick,
+    picture,
+    recording,
+    visit,
+    wait_until_played,
+)
 from tests.store.rig import put, rot
 
 # ruff: noqa: F811
 
 pytestmark = pytest.mark.slow
 
-
-def look(page, name):
-    for scheme, width in ("dark", 340), ("light", 1280):
-        page.emulate_media(color_scheme=scheme)
-        page.set_viewport_size({"width": width, "height": 800})
-        if folder := os.environ.get("SCREENSHOTS"):
-            page.screenshot(path=Path(folder, f"{name}-{width}.png"), full_page=True)
-        assert page.evaluate("document.documentElement.scrollWidth") <= width, name
-        found = Axe().run(page, options={"preload": False}).response["violations"]
-        serious = [one for one in found if one["impact"] in ("serious", "critical")]
-        assert not [(one["id"], node["html"]) for one in serious for node in one["nodes"]], name
+NAMING = "--title", "Harbour Street Archive", "--publisher", "The Harbour Street Trust"
+DESCRIPTIONS = """folder,title,creator,date,rights,language,subject,description
+voices,Harbour voices,History group,1974,CC BY 4.0,en,Docks; Strikes,Dockers remember the strike.
+maps,Street maps,Survey office,1890,Public domain,cy,Docks; Maps,
+"""
 
 
-def click(page, name):
-    page.get_by_role("button", name=name, exact=True).click()
+@pytest.fixture
+def holdings(archivist):
+    """The arguments that publish two described collections."""
+    tapes = {"tapes/Zo\xeb Adler.wav": recording(), "notes.txt": b"A", "cover.png": picture("teal")}
+    voices = put(archivist.folder / "voices", tapes)
+    maps = put(archivist.folder / "maps", {"<b>1890.txt": os.urandom(8)})  # a link that no other test has
+    (table := archivist.folder / "descriptions.csv").write_text(DESCRIPTIONS)
+    return "catalogue", "publish", voices, maps, "--csv", table, *NAMING
 
 
-def visit(page, person, *options):
-    daemon = person.daemon("--page", "--downloads", person.folder, *options)
+@pytest.mark.parametrize("way", ["opened", "pasted", "chosen"])
+def test_from_a_fresh_home_and_an_invitation_a_recording_plays_within_four_clicks(
+    page, newcomer, archivist, holdings, way
+):
+    catalogue = archivist.start(*holdings).wait_for("published")["link"]
+    invitation = archivist.ask("network", "invite", "--name", "Driftwood Federation", catalogue)
+    (file := newcomer.folder / "Driftwood.lanternfish").write_text(invitation["link"])
+    newcomer.environment["LANTERNFISH_DOWNLOADS"] = str(newcomer.folder / "downloads")
+    newcomer.callback(newcomer.run, "stop")
+    page.add_init_script(
+        "clicks = 0; addEventListener('click', (event) => (clicks += event.isTrusted), true)"
+    )
+    page.goto(newcomer.ask("open", *([file] if way == "opened" else []), "--no-browser")["url"])
+    if way == "pasted":
+        page.get_by_label("Paste your invitation").fill(invitation["link"])
+        look(page, "welcome")
+        click(page, "Open")
+    if way == "chosen":
+        with page.expect_file_chooser() as dialog:
+            click(page, "Choose an invitation file…")
+        dialog.value.set_files(file)
+    expect(page.get_by_role("heading", name="Driftwood Federation")).to_be_visible()
+    expect(page.get_by_text(invitation["fingerprint"])).to_be_visible()
+    if way == "opened":
+        look(page, "invitation")
+    assert newcomer.ask("list")["network"] is None
+    click(page, "Join")
+    click(page, "Harbour voices")
+    click(page, "Play Zo\xeb Adler.wav")
+    wait_until_played(page, 0.2)
+    assert page.evaluate("clicks") == (3 if way == "opened" else 4)
+    assert not (newcomer.folder / "downloads").exists()
+    for tab in "Library", "My collections", "Publish", "Settings", "Open a link":
+        click(page, tab)
+        expect(page.get_by_role("banner")).to_contain_text("This is a testing network")
+
+
+def test_settings_are_saved_as_they_are_changed(page, reader):
+    reader.environment["XDG_CONFIG_HOME"] = str(reader.folder)
+    daemon = reader.daemon("--page", "--upload-limit", "2Mbit")
     page.goto(daemon.said("ready")[0]["page"])
-    return daemon
-
-
-def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(page, archivist, reader):
-    files = {"1974/tape.wav": b"RIFF", "notes.txt": b"side A"}
-    private = {".env": b"me", ".git/config": b"me", "aux.txt": b"", "1974/nul": b"", "draft.tmp": b""}
-    folder = put(archivist.folder / "holdings/harbour-voices", files | private)
-    daemon = visit(page, archivist)
-    click(page, "Publish")
-    for bad, complaint in (
-        ("voices", "Give a whole path"),
-        ("/no/such", "missing"),
-        (str(archivist.folder), "keys and history"),
-    ):
-        page.get_by_label("Share a folder or file").fill(bad)
-        click(page, "Add")
-        expect(page.locator("#share .error")).to_contain_text(complaint)
-    look(page, "publish-empty")
-    click(page, "Browse…")
-    click(page, "holdings/")
-    click(page, "harbour-voices/")
-    expect(page.locator("#here")).to_have_text(str(folder))
-    look(page, "browse")
-    click(page, "Choose this folder")
-    expect(page.locator("[data-part=hidden] li")).to_have_text([".env", ".git"])
-    expect(page.locator("[data-part=unacceptable] li")).to_have_count(2)
-    expect(page.locator("#go")).to_be_disabled()
-    page.get_by_label("In my catalogue").check()
-    look(page, "preview")
-    page.get_by_label("Skip what cannot be shared").check()
-    page.get_by_label("Exclude names").fill("*.tmp")
-    expect(page.locator("[data-part=files] li")).to_have_text([*files])
-    page.get_by_label("Description", exact=True).fill("Dockers remember the strike")
-    click(page, "Publish 1 collection")
-    expect(page.get_by_text("Give the catalogue a title")).to_be_visible()
-    assert archivist.ask("list")["transfers"] == []
-    page.locator("#title").fill("Harbour Street Archive")
-    click(page, "Publish 1 collection")
-    expect(page.locator("#seeders")).to_have_text("Only 1 seeder")
-    click(page, "Check and repair")
-    expect(page.locator("#fixity")).to_contain_text("Intact")
-    page.get_by_label("How often to check").select_option("Every week")
-    archivist.transfer(fixity=lambda fixity: fixity["every_s"])
-    look(page, "published")
-    click(page, "Bookmark")
-    expect(page.locator("#bookmark-url")).to_contain_text("file:")
-    look(page, "bookmark")
-    bookmark, token = page.locator("#bookmark-url").text_content(), page.evaluate("sessionStorage.token")
-    assert not (archivist.home / "bookmark.html").stat().st_mode & 0o077
-
+    click(page, "Settings")
+    expect(page.get_by_label("Upload speed")).to_have_value("2")
+    expect(page.get_by_label("Upload speed")).to_be_disabled()
+    (reader.folder / "shelf").mkdir()
+    click(page, "Change…")
+    pick(page, reader.folder / "shelf")
+    expect(page.get_by_role("dialog")).to_have_count(0)
+    for label, value in ("Download speed", "8"), ("Data each month", "50"):
+        page.get_by_label(label).fill(value)
+        page.keyboard.press("Tab")
+    page.get_by_label("Share what I download").check()
+    page.get_by_label("Start Lanternfish when I log in").check()
+    reader.wait_for((reader.folder / "autostart/lanternfish.desktop").exists)
+    expect(page.get_by_text("Your change has been saved")).to_be_visible()
+    look(page, "settings")
     daemon.kill()
-    daemon = archivist.daemon()
-    page.goto(bookmark)
-    expect(page.locator("#fixity")).to_contain_text("Intact")
-    expect(page.get_by_label("How often to check")).to_have_value("604800")
-    assert page.evaluate("sessionStorage.token") != token
-    expect(page.locator("#state")).to_have_text("Seeding")
-    put(folder, added := {"1975/tape.wav": b"more", "notes.txt": b"side B"})
-    click(page, "Update…")
-    expect(page.locator("[data-part=files] li")).to_have_count(3)
-    click(page, "Publish 1 collection")
-    link = archivist.transfer(state="seeding", total_bytes=14)["link"]
-    reader.ask("catalogue", "subscribe", link)
-    found = reader.ask("catalogue", "search", "1975", "dockers")
-    reader.ask("get", found["link"])
-    assert reader.has("harbour-voices") == files | added
-    click(page, "Check and repair")
-    expect(page.locator("#fixity-note")).to_contain_text("nothing was undone")
-    look(page, "edited")
-    click(page, "I made these changes")
-    expect(page.locator("#fixity")).to_contain_text("Intact")
-    bad = [put(archivist.folder / name, {f"{name}.txt": b""}) for name in ("com1 ", "more")]
-    put(bad[1], {"prn": b""})
-    refusal = archivist.refusal("catalogue", "publish", folder, *bad)
-    assert "com1 .txt" in refusal and "prn" in refusal
-    assert archivist.transfer()["state"] == "seeding"
-    assert daemon.terminate() == 0
-    page.goto(bookmark)
-    expect(page.get_by_text("Lanternfish is not running")).to_be_visible()
+    page.goto(reader.daemon("--page").said("ready")[0]["page"])
+    click(page, "Settings")
+    expect(page.get_by_label("Start Lanternfish when I log in")).to_be_checked()
+    node = reader.ask("list")
+    assert (node["folder"], node["seed"]) == (str(reader.folder / "shelf"), True)
+    assert (node["download_limit"], node["month"]["limit_bytes"]) == (1_000_000, 50_000_000_000)
 
 
-def test_a_reader_subscribes_searches_plays_saves_and_mirrors(page, archivist, reader):
-    voices = put(archivist.folder / "Harbour voices", {"Zoë Adler.wav": recording(), "notes.txt": b"A"})
-    maps = put(archivist.folder / "Street maps", {"<b>1890.txt": b"map"})
-    describe = "--describe", voices, "Dockers and their families remember the strike of 1974."
-    naming = "--title", "Harbour Street Archive", "--publisher", "The Harbour Street Trust"
-    publisher = archivist.start("catalogue", "publish", voices, maps, *naming, *describe)
+def test_a_reader_filters_by_the_descriptions_and_sees_what_is_new(page, archivist, reader, holdings):
+    publisher = archivist.start(*holdings)
+    link = publisher.wait_for("published")["link"]
+    visit(page, reader)
+    open_link(page, link)
+    titles = page.locator("#results h2")
+    expect(titles).to_have_count(2)
+    expect(page.locator("#results img")).to_have_js_property("complete", True)
+    assert page.locator("#results img").evaluate("cover => cover.naturalWidth") > 0
+    look(page, "library")
+    for label, choice in [
+        ("Language", "Welsh (1)"),
+        ("Decade", "1890s (1)"),
+        ("Creator", "Survey office (1)"),
+        ("Licence", "Public domain (1)"),
+        ("Subjects", "Maps (1)"),
+    ]:
+        page.get_by_label(label).select_option(label=choice)
+        expect(titles).to_have_text(["Street maps"])
+        click(page, "Show everything")
+        expect(titles).to_have_count(2)
+    page.get_by_role("searchbox").fill("history GROUP")
+    expect(titles).to_have_text(["Harbour voices"])
+    click(page, "Harbour voices")
+    expect(page.locator(".description dd")).to_have_text(["History group", "1974", "English", "CC BY 4.0"])
+    expect(button(page, "Read notes.txt")).to_be_visible()
+    look(page, "collection")
+    click(page, "Strikes")
+    expect(page.get_by_label("Subjects")).to_have_value("Strikes")
+    page.go_back()
+    page.go_back()
+    expect(page.get_by_role("searchbox")).to_have_value("history GROUP")
+    page.get_by_role("searchbox").fill("zebra")
+    expect(page.get_by_text("No collection matches")).to_be_visible()
+    look(page, "nothing-found")
+    click(page, "Show everything")
+
+    publisher.terminate()
+    put(archivist.folder / "maps", {"1910.txt": b"map"})
+    songs = put(archivist.folder / "Songs", {"words.txt": b"la"})
+    archivist.start(*holdings, songs).wait_for("published")
+    page.reload()
+    expect(page.get_by_text("1 new collection \xb7 1 updated")).to_be_visible()
+    page.get_by_label("Show only what is new").check()
+    expect(titles).to_have_count(2)
+    expect(page.locator("#results > li", has_text="Songs").locator(".pill")).to_have_text("New")
+    expect(page.locator("#results > li", has_text="Street maps").locator(".pill")).to_have_text("Updated")
+    look(page, "news")
+
+    second = reader.ask("catalogue", "publish", put(reader.folder / "Mine", {"a": b"a"}), "--title", "My own")
+    click(page, "All catalogues")
+    expect(titles).to_have_count(4)
+    look(page, "catalogues")
+    click(page, "Harbour Street Archive")
+    page.get_by_text("About this catalogue").click()
+    click(page, "Unsubscribe")
+    look(page, "unsubscribe")
+    click(page, "Unsubscribe")
+    expect(titles).to_have_text(["Mine"])
+    page.get_by_text("About this catalogue").click()
+    expect(page.locator("#signer")).to_have_text(second["signer"])
+
+
+def test_a_reader_subscribes_searches_plays_downloads_and_mirrors(page, archivist, reader, holdings):
+    publisher = archivist.start(*holdings)
     published = publisher.wait_for("published")
     daemon = visit(page, reader, "--download-limit", "2Mbit")
-    look(page, "empty")
-    click(page, "Library")
-    page.get_by_label("Follow a catalogue").fill(published["link"][:-1])
-    click(page, "Subscribe")
+    open_link(page, published["link"][:-1])
     expect(page.get_by_text("cut short or mistyped")).to_be_visible()
-    look(page, "library-empty")
-    click(page, "Collections")
-    page.get_by_label("Download a collection").fill(published["link"])
-    click(page, "Look inside")
-    expect(page.locator("#signer")).to_have_text(published["signer"])
+    look(page, "open-link")
+    open_link(page, published["link"])
     expect(page.locator("#results > li")).to_have_count(2)
-    click(page, "Count seeders")
-    expect(page.locator("#results .pill")).to_have_text(["Only 1 seeder"] * 2)
+    page.get_by_text("About this catalogue").click()
+    expect(page.locator("#signer")).to_have_text(published["signer"])
+    click(page, "Count copies")
+    expect(page.locator("#results .pill")).to_have_text(["Only 1 copy"] * 2)
     look(page, "catalogue")
-    click(page, "All catalogues")
-    page.locator("#words").fill("1890")
-    expect(page.locator("#results > li")).to_have_count(1)
-    click(page, "Save all of Street maps")
-    expect(page.locator("#state")).to_have_text("Saved")
-    assert reader.has(maps.name) == archivist.has(maps.name)
-    look(page, "saved")
+    click(page, "Street maps")
+    click(page, "Download all")
+    expect(page.locator("#state")).to_have_text("Downloaded")
+    assert reader.has("downloads/maps") == archivist.has("maps")
     click(page, "Library")
-    page.locator("#words").fill('zoe "adl')
-    expect(page.locator("#results .names bdi")).to_have_text(["Zoë Adler.wav"])
+    page.get_by_role("searchbox").fill('zoe "adl')
+    expect(page.locator("#results .names bdi")).to_have_text(["tapes/Zo\xeb Adler.wav"])
     look(page, "found")
-    click(page, "Play Zoë Adler.wav")
-    reader.wait_for(lambda: page.locator("audio").evaluate("audio => audio.currentTime") > 0.2)
+    click(page, "Play tapes/Zo\xeb Adler.wav")
+    wait_until_played(page, 0.2)
     look(page, "playing")
+    click(page, "Download all")
+    reader.transfer(name="voices", verified_bytes=bool)
 
     publisher.kill()
     expect(page.locator("#state")).to_have_text("Stalled")
     expect(page.locator("#why")).to_contain_text("What you have is safe")
-    expect(page.locator("#left")).to_have_text("–")  # noqa: RUF001
+    expect(page.locator("#figures")).not_to_contain_text("left")
     look(page, "stalled")
     click(page, "Pause")
     expect(page.locator("#state")).to_have_text("Paused")
     look(page, "paused")
     daemon.kill()
-    expect(page.get_by_text("The daemon is not answering")).to_be_visible()
+    expect(page.get_by_text("Lanternfish is not running")).to_be_visible()
     look(page, "no-daemon")
 
-    archivist.start("catalogue", "publish", voices, maps).wait_for("published")
+    archivist.start(*holdings).wait_for("published")
     visit(page, reader)
-    click(page, "Library")
-    page.get_by_role("button", name="Harbour Street Archive Signed by").click()
-    expect(page.get_by_text("Dockers and their families")).to_be_visible()
-    click(page, "Mirror…")
+    expect(page.get_by_text("Dockers remember")).to_be_visible()
+    page.get_by_text("About this catalogue").click()
+    click(page, "Keep a mirror…")
     look(page, "mirroring")
     click(page, "Start mirroring")
-    expect(page.locator("#state")).to_have_text("Seeding")
-    rot(next(reader.folder.glob("mirror/*/Street maps/*")))
+    expect(page.locator("#state")).to_have_text("Sharing")
+    rot(copy := next(reader.folder.glob("downloads/mirror/*/maps/*")))
     click(page, "Check and repair")
     expect(page.locator("#fixity")).to_contain_text("Repaired")
-    assert next(reader.folder.glob("mirror/*/Street maps/*")).read_bytes() == b"map"
-    expect(page.locator("#state")).to_have_text("Seeding")
+    assert copy.read_bytes() == archivist.has("maps")[copy.name]
+    expect(page.locator("#state")).to_have_text("Sharing")
     look(page, "mirror")
+    click(page, "My collections")
+    expect(page.locator("#transfers li")).to_have_count(3)
+    look(page, "transfers")
 
 
 def test_two_thousand_collections_are_paged_and_filtered_and_the_damaged_stand_out(page, reader):
@@ -200,16 +242,17 @@ def test_two_thousand_collections_are_paged_and_filtered_and_the_damaged_stand_o
     entry = {"event": "checked", "time": "2027-01-01T00:00:00+00:00", "path": "/a/7", "intact": False}
     (reader.home / "fixity.log").write_text(json.dumps(entry | {"damaged": ["side A.wav"], "missing": []}))
     visit(page, reader)
-    expect(page.locator("#listed")).to_have_text("50 of 2,000 collections")
-    click(page, "Show more collections")
+    click(page, "My collections")
+    expect(page.get_by_text("Showing 50 of 2,000")).to_be_visible()
+    click(page, "Show more")
     expect(page.locator("#transfers li")).to_have_count(100)
-    page.get_by_label("Filter collections").fill("tape 123")
+    page.get_by_label("Find a collection").fill("tape 123")
     expect(page.locator("#transfers li")).to_have_count(11)
     look(page, "many")
-    page.get_by_label("Filter collections").fill("")
-    page.get_by_label("At risk").check()
-    page.get_by_role("button", name="Tape 7 ").click()
+    page.get_by_label("Find a collection").fill("")
+    page.get_by_label("Only those at risk").check()
     expect(page.locator("#transfers li")).to_have_count(1)
+    click(page, "Tape 7")
     expect(page.locator("#fixity-note")).to_contain_text("side A.wav")
     look(page, "damaged")
 
@@ -217,29 +260,39 @@ def test_two_thousand_collections_are_paged_and_filtered_and_the_damaged_stand_o
 def test_warnings_and_each_kind_of_wait_are_put_plainly(page, reader):
     """These are hard to bring about, so the daemon's answers are altered on their way."""
     changes = {}
+    notices = {"blocked": "no relay answers", "upgrade": "please upgrade", "warnings": ["a guard fails"]}
 
     def alter(route):
         result = route.fetch().json()["result"]
         for transfer in result.get("transfers", [result]):
             transfer.update(changes)
-        route.fulfill(json={"result": result | {"upgrade": "please upgrade", "warnings": ["a guard fails"]}})
+        route.fulfill(json={"result": result | notices})
 
     visit(page, reader)
-    page.get_by_label("Download a collection").fill(str(ShareUri(bytes(32), 100)))
-    click(page, "Look inside")
-    expect(page.locator("#why")).to_contain_text("Nobody who has this collection has been found yet")
+    open_link(page, str(ShareUri(bytes(32), 100)))
+    expect(page.get_by_text("Looking for somebody who has this collection")).to_be_visible()
     look(page, "looking")
+    click(page, "Download all")
+    expect(page.locator("#why")).to_contain_text("Looking for somebody who has this collection")
     page.route(re.compile("/api/(list|show)"), alter)
-    expect(page.locator("#warnings li")).to_have_text(["Please upgrade.", "A guard fails."])
+    expect(page.locator("#warnings > *")).to_have_text(
+        ["No relay answers.", "Please upgrade.", "A guard fails."]
+    )
     for state, stage, cause, words in [
-        ("downloading", "busy", "relays refuse", "The network is busy"),
+        ("downloading", "busy", "relays refuse", "The network is busy. It will go on by itself."),
+        ("downloading", "blocked", "UDP may be blocked", "UDP may be blocked."),
         ("waiting", "monthly limit", "the month's limit is reached", "The month's limit is reached."),
-        ("failed", "failed", "the disk is full", "The disk is full. It is tried again in 2 min."),
+        (
+            "failed",
+            "failed",
+            "the disk is full",
+            "The disk is full. Lanternfish will try again in 2 minutes.",
+        ),
     ]:
         changes.update(state=state, waiting={"stage": stage, "cause": cause, "retry_s": 120})
         changes["error"] = cause if state == "failed" else None
-        expect(page.locator("#why")).to_contain_text(words)
-        look(page, state)
+        expect(page.locator("#why")).to_have_text(words)
+        look(page, f"wait-{stage}")
     page.unroute_all(behavior="ignoreErrors")
 
 

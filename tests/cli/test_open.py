@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from playwright.sync_api import expect
 
-from tests.cli.test_page import page  # noqa: F401
+from tests.cli.browser import click, look, page  # noqa: F401
 
 pytestmark = pytest.mark.slow
 
@@ -36,13 +36,17 @@ def test_what_keeps_the_daemon_from_starting_is_told(reader, newcomer):
 def test_a_clicked_link_fetches_nothing_until_the_reader_agrees(reader, archivist, page):  # noqa: F811
     link = archivist.offer("letters", {"first.txt": b"Dear"})
     reader.environment["LANTERNFISH_DOWNLOADS"] = str(reader.folder)
-    for answer in "Cancel", "Look inside":
+    methods = set()
+    page.on("request", lambda request: methods.update(request.url.split("/api/")[1:]))
+    for answer in "Cancel", "Open":
         page.goto(reader.ask("open", link, "--no-browser")["url"])
-        expect(question := page.locator("#clicked")).to_contain_text(link)
-        assert not reader.ask("list")["transfers"]
+        expect(page.get_by_text(link)).to_be_visible()
+        look(page, "clicked-link")
+        assert methods <= {"list", "catalogues"}
         assert "#" not in page.url
-        question.get_by_role("button", name=answer).click()
-    assert reader.transfer(state="choosing")["verified_bytes"] == 0
+        click(page, answer)
+    expect(page.get_by_text("first.txt")).to_be_visible()
+    assert not reader.ask("list")["transfers"]
 
 
 @linux_only

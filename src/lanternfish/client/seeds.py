@@ -99,6 +99,11 @@ class Seeds:
         """The seeds of a path's other links."""
         return [self._seeds[root, other] for other in self._links.get(root, ()) if other != link]
 
+    def serving(self, link: str) -> SharedPath | None:
+        """The files that are being served under this link, if any."""
+        seeds = (self._seeds[root, link] for root in self._roots.get(link, ()))
+        return next((seed.shared_path for seed in seeds if seed.shared_path), None)
+
     def match(self, offers: Mapping[tuple[str, str], Offer], now: float) -> None:
         if offers is self._offers:
             return

@@ -219,7 +219,3 @@ class TransferTask(Task):
 
     def held(self) -> Collection[int]:
         return ()
-
-    async def parcel(self, coming: list[int]) -> bytes | None:
-        """Reads the first of these pieces for a player, or returns None if it has not arrived yet."""
-        return None

@@ -7,7 +7,7 @@ in `library/requests.py`, and are answered only once they have been committed. T
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -23,13 +23,14 @@ from lanternfish.daemon.catalogues import Catalogues, Search
 from lanternfish.daemon.checks import Checks
 from lanternfish.daemon.edition_preview import preview_edition
 from lanternfish.daemon.followers import Follower
-from lanternfish.daemon.player import Player
+from lanternfish.daemon.player import NOT_LISTED, Player
 from lanternfish.daemon.setup import Setup
-from lanternfish.daemon.views import Views, list_files, map_pieces
+from lanternfish.daemon.views import Contents, Views, list_files, map_pieces
 from lanternfish.library import keys, requests
 from lanternfish.library.library import NO_SUCH_TRANSFER
 from lanternfish.library.requests import Count, Request
-from lanternfish.library.validation import absolute, catalogue_link, readable, with_absolute_log
+from lanternfish.library.validation import absolute, catalogue_link, readable, share_link, with_absolute_log
+from lanternfish.manifest.share_uri import SCHEME
 from lanternfish.runtime.errors import Refused, explain
 from lanternfish.runtime.traffic_meter import TrafficMeter
 
@@ -38,6 +39,7 @@ class List(Request, tag="list", frozen=True):
     """Asks for the node's state, and a summary of each transfer that matches."""
 
     search: str = ""
+    kind: Literal["get", "share", "publish", "mirror"] | None = None
     at_risk: bool = False
     limit: Count | None = None
 
@@ -57,11 +59,19 @@ class Follow(Summary, tag="follow", frozen=True):
 
 
 class Files(Summary, tag="files", frozen=True):
-    """Asks for some of a transfer's files."""
+    """Asks for some of a collection's files."""
 
+    indices: list[Count] | None = None
     search: str = ""
     offset: Count = 0
     limit: Count = 1000
+
+
+class Look(Request, tag="look", frozen=True):
+    """Asks what a collection is, and has its list of files fetched if need be. It begins no transfer."""
+
+    link: str
+    patience: Annotated[float, msgspec.Meta(ge=0, le=30)] = 2
 
 
 class ListCatalogues(Request, tag="catalogues", frozen=True):
@@ -131,7 +141,7 @@ class Api:
         folder_is_fixed: bool = False,
     ) -> None:
         """`folder` is where the page proposes to save things. Unless it is fixed, a setting outranks it."""
-        self.player = Player(client, self._find)
+        self.player = Player(client, self._link_of)
         self._client = client
         self._host = host = client.host
         library = client.library
@@ -154,6 +164,7 @@ class Api:
         self.offer(lambda asked: self._summary(self._find(asked.id)), Summary)
         self.offer(self._show, Show)
         self.offer(self._files, Files)
+        self.offer(lambda asked: self.player.look(share_link(asked.link), asked.patience), Look)
         self.offer(lambda _: catalogues.describe(), ListCatalogues)
         self.offer(catalogues.search, Search)
         self.offer(lambda asked: catalogues.count_seeders(_catalogue(asked)), CountSeeders)
@@ -209,9 +220,18 @@ class Api:
             raise Refused(NO_SUCH_TRANSFER)
         return found[0]
 
+    def _link_of(self, which: str) -> str | None:
+        return share_link(which) if which.startswith(SCHEME) else self._find(which).link
+
     # Changes.
 
     async def _add(self, request: requests.TransferRequest) -> dict[str, Any]:
+        if isinstance(request, requests.Get) and request.files:
+            manifest = self.player.known_manifest(share_link(request.link))
+            if manifest is None:
+                raise Refused("Call `look` before giving indices in `files`, or name the files in `only`.")
+            if max(request.files) >= len(manifest.files):
+                raise Refused("There is no file with that index. Choose from what `files` lists.")
         return await self._summary(await self._client.add(request))
 
     async def _share_all(self, request: requests.ShareAll) -> list[dict[str, Any]]:
@@ -246,6 +266,8 @@ class Api:
     async def _list(self, asked: List) -> dict[str, Any]:
         everything, search = self._client.transfers.values(), asked.search.casefold()
         found = [task for task in everything if search in (task.resume_data.name or "").casefold()]
+        if asked.kind:
+            found = [task for task in found if task.transfer.request.__struct_config__.tag == asked.kind]
         if asked.at_risk:
             found = [task for task in found if self._care(task)["at_risk"]]
         shown = found if asked.limit is None else found[::-1][: asked.limit]
@@ -270,10 +292,17 @@ class Api:
         return shown | {"pieces": await self._host.job("views", partial(map_pieces, contents))}
 
     async def _files(self, asked: Files) -> dict[str, Any]:
-        if (contents := self._views.contents(self._find(asked.id), self._host.now)) is None:
-            raise Refused("Its list of files has not arrived yet. Try again shortly.")
+        if asked.id.startswith(SCHEME):
+            tasks, manifest = self.player.transfers(asked.id), self.player.known_manifest(asked.id)
+        else:
+            tasks, manifest = [self._find(asked.id)], None
+        contents = self._views.contents(tasks[0], self._host.now) if tasks else None
+        if contents is None and manifest:  # it is only being looked at
+            contents = Contents(manifest, frozenset(), ())
+        if contents is None:
+            raise Refused(NOT_LISTED)
         return await self._host.job(
-            "views", partial(list_files, contents, asked.search, asked.offset, asked.limit)
+            "views", partial(list_files, contents, asked.indices, asked.search, asked.offset, asked.limit)
         )
 
     async def _preview(self, asked: Preview) -> dict[str, Any]:

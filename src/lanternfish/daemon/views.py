@@ -21,7 +21,7 @@ COLLAPSE = 4  # a rate that has fallen to less than this part of that mean foret
 MAX_WARNINGS = 4  # the latest are kept
 MAX_MARKS = 440  # in the map of pieces
 
-# All that the page will show by itself. None of these can hold a script, which is why SVG is not here.
+# All that a browser is given to show by itself. None of these can hold a script, as SVG can.
 MEDIA_TYPES = {
     "mp3": "audio/mpeg",
     "m4a": "audio/mp4",
@@ -41,15 +41,26 @@ MEDIA_TYPES = {
     "jpeg": "image/jpeg",
     "gif": "image/gif",
     "webp": "image/webp",
+    "avif": "image/avif",
+    "bmp": "image/bmp",
 }
+
+# These are served as attachments. The page reads their bytes, and shows them as plain text or draws them.
+DOCUMENT_KINDS = {"pdf": "pdf"} | dict.fromkeys(
+    ["txt", "text", "md", "csv", "tsv", "json", "xml", "srt", "vtt", "log", "html", "htm", "svg"], "text"
+)
 
 
 def media_type(name: str) -> str | None:
-    return MEDIA_TYPES.get(name.rpartition(".")[2].lower()) if "." in name else None
+    return MEDIA_TYPES.get(_extension(name))
 
 
 def media_kind(name: str) -> str | None:
-    return (media_type(name) or "").partition("/")[0] or None
+    return (media_type(name) or "").partition("/")[0] or DOCUMENT_KINDS.get(_extension(name))
+
+
+def _extension(name: str) -> str:
+    return name.rpartition(".")[2].lower() if "." in name else ""
 
 
 @dataclass(frozen=True, slots=True)
@@ -93,6 +104,7 @@ class Views:
         relays = directory_client and directory_client.current
         return {
             "upgrade": directory_client and directory_client.advice.warning,
+            "blocked": directory_client.waiting if directory_client and directory_client.cut_off else None,
             "warnings": [*filter(None, [*self._warnings, client.library.database.warning])],
             "relays": len(relays.relays) if relays else None,
             "download_rate": self._down.mean(3),
@@ -219,9 +231,13 @@ def map_pieces(contents: Contents | None) -> dict[str, Any]:
     return {"map": text, "held": total, "wanted": len(wanted)}
 
 
-def list_files(contents: Contents, search: str, offset: int, limit: int) -> dict[str, Any]:
+def list_files(
+    contents: Contents, indices: list[int] | None, search: str, offset: int, limit: int
+) -> dict[str, Any]:
     manifest, search = contents.manifest, search.casefold()
     matches: Collection[int] = range(len(manifest.files))
+    if indices is not None:
+        matches = [index for index in indices if index in matches]
     if search:
         matches = [index for index in matches if search in "/".join(manifest.files[index].path).casefold()]
     return {

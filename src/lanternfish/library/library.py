@@ -282,9 +282,7 @@ class Library:
         return Transfer(request, roots=roots)
 
     def _validated_get(self, request: Get) -> Get:
-        if request.files:
-            raise Refused("Pass `files` as [] and then call `choose`, or name the files in `only`.")
-        files = [] if request.only else request.files
+        files = (request.files or []) if request.only else request.files
         request = replace(request, link=share_link(request.link), to=absolute(request.to), files=files)
         # A command that works alone finds these faults at once anyway, and waits for a disk that is away.
         if self.database.for_daemon and not _same_as(self.database.choices, request):

@@ -404,7 +404,13 @@ class DownloadTask(TransferTask):
             self.host.run(self._queue, partial(self._visit.contents, self.request), found, ignore)
             self._end_visit(now)
 
+    def supplies(self, file: int, piece: int) -> bool:
+        """Whether it holds this piece of a chosen file, or is at work on it."""
+        chosen = self.request.files
+        return (chosen is None or file in chosen) and (self.running or piece in self.held())
+
     async def parcel(self, coming: list[int]) -> bytes | None:
+        """Reads the first of these pieces for a player, or returns None if it has not arrived yet."""
         held, download = self.held(), self._download
         if download and (missing := [piece for piece in coming if piece not in held]):
             download.prefer(missing, self.host.now)

@@ -20,6 +20,7 @@ from lanternfish.rendezvous.messages import Tally
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import Destination
 from lanternfish.swarm.download import OnDemand, store_queue
+from lanternfish.swarm.wait import Wait
 
 Work = Callable[[Errand], Awaitable[object]]
 
@@ -97,6 +98,11 @@ class Viewer:
     def close(self, now: float) -> None:
         self._client.end(self._errand, now)
 
+    @property
+    def waiting(self) -> Wait | None:
+        """What it is waiting for, if nothing arrives."""
+        return self._pieces.waiting(self._client.host.now) if self._pieces else None
+
     async def manifest(self, patience: float) -> Manifest:
         """Like `parcel`, this raises TimeoutError after `patience` seconds, and Refused if it has stopped."""
         if not await self._client.news.until(
@@ -136,9 +142,7 @@ class Viewer:
         return self._pieces
 
     def _timeout(self) -> TimeoutError:
-        return TimeoutError(
-            (self._pieces and self._pieces.waiting(self._client.host.now)) or "nothing has arrived"
-        )
+        return TimeoutError(wait.cause if (wait := self.waiting) else "nothing has arrived")
 
 
 def _uri(link: str) -> ShareUri:

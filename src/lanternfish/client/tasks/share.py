@@ -248,11 +248,6 @@ class ShareTask(OfferingTask):
     def held(self) -> Collection[int]:
         return range(self.manifest.piece_count if self.manifest else 0)
 
-    async def parcel(self, coming: list[int]) -> bytes | None:
-        if (seed := self._seed()) and seed.shared_path:
-            return await self.host.job("playback", partial(seed.shared_path.read, coming[0]))
-        return None
-
 
 def _joined(sentences: list[str | None]) -> str | None:
     return " ".join(filter(None, sentences)) or None

@@ -7,13 +7,16 @@
 """
 
 import asyncio
+import base64
+import hashlib
 import hmac
 import logging
 import secrets
 import socket
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from importlib import resources
+from importlib.resources.abc import Traversable
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -27,12 +30,19 @@ from lanternfish.runtime.errors import Refused, explain
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
-STATIC_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
+STATIC_TYPES = {
+    "html": "text/html",
+    "css": "text/css",
+    "js": "text/javascript",
+    "json": "application/json",
+    "svg": "image/svg+xml",
+    "wasm": "application/wasm",
+}
 HEADERS = {
     "Cache-Control": "no-store",  # or the browser would keep its own record of what was read
     "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self'; "
-        "media-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+        "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self' data:; "
+        "media-src 'self'; frame-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
         "require-trusted-types-for 'script'"
     ),
     "Cross-Origin-Opener-Policy": "same-origin",
@@ -40,6 +50,13 @@ HEADERS = {
     "Referrer-Policy": "same-origin",
     "X-Content-Type-Options": "nosniff",
 }
+
+# The frame that draws PDFs has an origin of its own, and may load no address. The page posts it its input.
+PDF_FRAME = "pdf.html"
+PDF_POLICY = (
+    "sandbox allow-scripts; default-src 'none'; script-src 'sha256-{script}' blob: 'wasm-unsafe-eval'; "
+    "style-src 'unsafe-inline'; base-uri 'none'; form-action 'none'; frame-ancestors 'self'"
+)
 
 # The server would log a traceback for each malformed request, and anyone on this machine can send those.
 _QUIET = logging.getLogger(__name__)
@@ -69,9 +86,7 @@ class Site:
         self._bridge = bridge
         self._door = Door()
         self._playback = Playback(bridge, api.player)
-        self._static = {
-            file.name: file.read_bytes() for file in resources.files(__package__).joinpath("static").iterdir()
-        }
+        self._static = dict(_read_static(resources.files(__package__) / "static"))
 
     async def run(self, listener: socket.socket) -> None:
         @web.middleware
@@ -82,7 +97,7 @@ class Site:
         app.on_response_prepare.append(_add_headers)
         app.router.add_post("/api/{method}", self._api)
         app.router.add_get(r"/content/{id}/{ticket}/{file:\d{1,9}}", self._content, allow_head=False)
-        app.router.add_get("/{name:[a-z.]*}", self._file)
+        app.router.add_get("/{name:[a-z0-9./]*}", self._file)
         runner = web.AppRunner(app, access_log=None, logger=_QUIET, handler_cancellation=True)
         await runner.setup()
         assert runner.server
@@ -100,7 +115,9 @@ class Site:
         name = request.match_info["name"] or "index.html"
         if name not in self._static:
             return _error(404, "There is no such file.")
-        return web.Response(body=self._static[name], content_type=STATIC_TYPES[name.rpartition(".")[2]])
+        body = self._static[name]
+        headers = {"Content-Security-Policy": _pdf_policy(body)} if name == PDF_FRAME else None
+        return web.Response(body=body, content_type=STATIC_TYPES[name.rpartition(".")[2]], headers=headers)
 
     async def _api(self, request: web.Request) -> web.Response:
         if not _same(request.headers.get("Authorization", ""), f"Bearer {self.token}"):
@@ -122,6 +139,8 @@ class Site:
             return _error(400, str(refusal))
         if method == "show":
             result["ticket"] = self._ticket(result["id"], result["link"])
+        elif method == "look":
+            result["ticket"] = self._ticket(result["link"], result["link"])
         return web.json_response({"result": result})
 
     async def _content(self, request: web.Request) -> web.StreamResponse:
@@ -142,6 +161,20 @@ class Site:
 
     def _seal(self, text: str) -> str:
         return hmac.digest(self.token.encode(), _bytes(text), "sha256")[:16].hex()
+
+
+def _read_static(folder: Traversable, prefix: str = "") -> Iterator[tuple[str, bytes]]:
+    for entry in folder.iterdir():
+        if entry.is_dir():
+            yield from _read_static(entry, f"{prefix}{entry.name}/")
+        elif entry.name.rpartition(".")[2] in STATIC_TYPES:
+            yield prefix + entry.name, entry.read_bytes()
+
+
+def _pdf_policy(frame: bytes) -> str:
+    """Names the frame's one script by its hash. A browser drops carriage returns before it hashes."""
+    script = frame.partition(b'<script type="module">')[2].partition(b"</script>")[0].replace(b"\r", b"")
+    return PDF_POLICY.format(script=base64.b64encode(hashlib.sha256(script).digest()).decode())
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:

@@ -9,6 +9,7 @@ from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.fetch import Fetch
 from lanternfish.swarm.download.throttle import Throttle
+from lanternfish.swarm.wait import Wait
 
 MAX_CACHED = 128  # pieces, or 32 MiB; the one that was used longest ago makes way
 
@@ -63,9 +64,9 @@ class OnDemand:
             self._cache[piece] = self._cache.pop(piece)
         return self._cache.get(piece)
 
-    def waiting(self, now: float) -> str | None:
-        wait = self._fetch.pool.waiting(now)
-        return wait.cause if wait else None
+    def waiting(self, now: float) -> Wait:
+        """What it is waiting for, if nothing arrives."""
+        return self._fetch.pool.waiting(now)
 
     def close(self, now: float) -> None:
         self._fetch.close(now)

@@ -1,31 +1,75 @@
-// The daemon's API (docs/api.md).
+// The daemon's API (docs/api.md), and the hooks through which the page asks it questions and gives it orders.
 
-// The token comes after the # of the address, which browsers never send anywhere. It is moved from there at
-// once, so that it is not seen on the screen or kept in a bookmark. A clicked link may follow it, after an &.
-export function watchAddress(onLink) {
-  function take() {
-    if (!location.hash) return;
-    const [token, link] = location.hash.slice(1).split("&");
-    sessionStorage.setItem("token", token);
-    history.replaceState(null, "", "/");
-    if (link) onLink(link);
-  }
-  take();
-  addEventListener("hashchange", take);
-}
+import { html, useEffect, useState } from "./vendor/preact.js";
+import { t } from "./words.js";
+
+const POLL_MS = 1000;
 
 export async function call(method, params = {}) {
-  let response;
+  let reply;
   try {
-    response = await fetch(`api/${method}`, {
+    const response = await fetch(`api/${method}`, {
       method: "POST",
       headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Content-Type": "application/json" },
       body: JSON.stringify(params),
     });
+    reply = response.status === 401 ? { error: t("app.noKey") } : await response.json();
   } catch {
-    throw new Error("The daemon is not answering. If it was restarted, use your bookmark, or run: lanternfish open");
+    throw new Error(t("app.notRunning"));
   }
-  const reply = await response.json();
   if ("error" in reply) throw new Error(reply.error);
   return reply.result;
+}
+
+const askers = new Set(); // each repeats one question that is on the screen
+const latest = new Map(); // the last answer of each method, with which Back draws a page at once
+
+export const refresh = () => askers.forEach((ask) => ask());
+document.addEventListener("visibilitychange", () => document.hidden || refresh());
+
+// Returns the latest `{ result, error }` of a query. It is asked again after `every` milliseconds (or never, for
+// null), after each action, and when `params` or `version` change. No question is asked while `method` is false.
+export function useAnswer(method, params = {}, { every = POLL_MS, version = null } = {}) {
+  const question = JSON.stringify(params);
+  const [answer, setAnswer] = useState(latest.get(method)?.question === question ? latest.get(method) : {});
+  useEffect(() => {
+    if (!method) return setAnswer({});
+    let newest = 0; // the answer to an earlier request than this one is out of date
+    let timer;
+    async function ask() {
+      clearTimeout(timer);
+      const mine = ++newest;
+      const fresh = await call(method, params).then((result) => ({ result }), ({ message }) => ({ error: message }));
+      if (mine !== newest) return;
+      if (!fresh.error) latest.set(method, { ...fresh, question });
+      setAnswer(({ result }) => ({ result, ...fresh }));
+      const pause = fresh.error ? POLL_MS : typeof every === "function" ? every(fresh.result) : every;
+      if (pause !== null) timer = setTimeout(() => document.hidden || ask(), pause);
+    }
+    askers.add(ask);
+    ask();
+    return () => {
+      newest++;
+      clearTimeout(timer);
+      askers.delete(ask);
+    };
+  }, [method, question, version]);
+  return answer;
+}
+
+// `act` makes an event handler of an async function. If that function fails, `complaint` shows why.
+export function useAction() {
+  const [{ busy, error }, setState] = useState({});
+  const act = (action) => async (event) => {
+    if (event?.type === "submit") event.preventDefault();
+    setState({ busy: true });
+    try {
+      await action(event);
+      setState({});
+    } catch ({ message }) {
+      setState({ error: message });
+    }
+    refresh();
+  };
+  return { act, busy, forget: () => error && setState({}), complaint: html`<p class="error" role="alert">${error}</p>` };
 }

@@ -1,144 +1,179 @@
-// Catalogues: following them, and finding things in them. The daemon searches its own copies.
+// The catalogues that the person follows, and searching them. The daemon searches its own copies.
 
-import { call } from "./api.js";
-import { $, count, html, reconcile, say, size } from "./dom.js";
-import { date, seeders } from "./words.js";
+import { call, useAction, useAnswer } from "./api.js";
+import { follow, isLink, LinkForm } from "./links.js";
+import { amend, go, open } from "./navigation.js";
+import { html, useEffect, useState } from "./vendor/preact.js";
+import { Busy, Check, CopyButton, Cover, Dialog, Facts, Field, Fold, Icon, Notice } from "./widgets.js";
+import { date, dotted, extent, folded, languageName, seeders, sentence, t } from "./words.js";
 
-const PAGE = 20;
-const MAX_SHOWN = 1000;
+const PAGE = 24;
+const MAX_SHOWN = 1000; // the most that the daemon gives at once
+const FACETS = ["subject", "creator", "decade", "language", "rights"];
 
-let app = null; // what main.js lends: act, open and select
-let within = null; // the link of the catalogue that is being browsed
-let shown = PAGE;
-let newest = 0;
+let hasLookedForEditions = false; // since the page was loaded
 
-export async function showLibrary() {
-  const mine = ++newest;
-  const catalogues = await call("catalogues");
-  const catalogue = catalogues.find(({ link }) => link === within);
-  within = catalogue?.link ?? null;
-  const words = $("words").value;
-  const found = await call("search", { words, catalogue: within, scarce_first: $("scarce").checked, limit: shown });
-  if (mine !== newest) return;
-  reconcile($("catalogues"), catalogues, ({ link }) => link, makeCatalogue, (row, one) => {
-    const [title, signer, state] = row.firstChild.children;
-    row.firstChild.setAttribute("aria-current", one.link === within);
-    say(title, one.title ?? "New catalogue");
-    say(signer, `Signed by ${one.signer}`);
-    say(state, condition(one));
-  });
-  $("no-catalogues").hidden = catalogues.length > 0;
-  $("finder").hidden = catalogues.length === 0;
-  $("catalogue").hidden = !catalogue;
-  if (catalogue) showCatalogue(catalogue);
-  $("words").placeholder = `Search ${catalogue ? "this catalogue" : "all your catalogues"}`;
-  say($("matches"), words && !found.matches ? "Nothing has all of those words." : count(found.matches, "collection"));
-  $("more-results").hidden = shown >= Math.min(found.matches, MAX_SHOWN);
-  const keyOf = ({ signer, link, name, description, names }) => JSON.stringify([signer, link, name, description, names]);
-  const distinct = new Map(found.collections.map((one) => [keyOf(one), one]));
-  reconcile($("results"), [...distinct.values()], keyOf, makeResult, (row, one) => {
-    const pill = row.querySelector(".pill");
-    pill.hidden = one.seeders === null;
-    pill.dataset.state = one.seeders < 2 ? "scarce" : "seeding";
-    say(pill, one.seeders === null ? "" : seeders(one.seeders));
-  });
-}
-
-export function browse(link) {
-  [within, shown, $("words").value, $("scarce").checked] = [link, PAGE, "", false];
-}
-
-function condition({ updating, error, collections, yours }) {
-  if (updating) return "Looking for its newest edition…";
-  if (collections === null) return "Not found";
-  return [count(collections, "collection"), yours && "yours", error && "not updated"].filter(Boolean).join(" · ");
-}
-
-function showCatalogue({ title, signer, publisher, edition, newest_edition, error, updating, counting, yours }) {
-  say($("catalogue-title"), title ?? "New catalogue");
-  say($("signer"), signer);
-  say($("claim"), publisher || "–");
-  say($("edition"), edition ? date(edition * 1000) : "–");
-  const behind = newest_edition > edition ? "There is a newer edition, which has not arrived yet." : "";
-  say($("catalogue-note"), error ?? behind);
-  $("catalogue-note").hidden = !(error ?? behind);
-  say($("count"), counting ? "Counting…" : "Count seeders");
-  say($("update"), updating ? "Looking…" : "Look for a new edition");
-  $("count").hidden = !edition;
-  $("mirror").hidden = yours || !edition;
-  $("update").hidden = $("unsubscribe").hidden = yours;
-}
-
-function makeCatalogue({ link }) {
-  const button = html("button", {}, html("strong"), html("span", { class: "minor" }), html("span", { class: "minor" }));
-  button.onclick = () => act(() => browse(within === link ? null : link));
-  return html("li", {}, button);
-}
-
-function makeResult(collection) {
-  const { name, description, files, bytes, catalogue, signer, names } = collection;
-  const complaint = html("p", { class: "error", role: "alert" });
-  function button(verb, label, file, attributes = {}) {
-    const node = html("button", { "aria-label": `${verb} ${label}`, ...attributes }, verb);
-    node.onclick = () => app.act(() => app.open(collection.link, file), complaint);
-    return node;
+export function LibraryPage({ here, node }) {
+  const { result: catalogues } = useAnswer("catalogues");
+  useEffect(() => {
+    if (!catalogues || hasLookedForEditions) return;
+    hasLookedForEditions = true;
+    for (const { link, yours, updating } of catalogues) if (!yours && !updating) call("subscribe", { link }).catch(() => {});
+  }, [catalogues]);
+  if (!catalogues) return null;
+  if (catalogues.length === 0) {
+    return html`
+      <section class="sheet stack">
+        <h1>${t("library.emptyTitle")}</h1>
+        <p>${t("library.emptyLead")}</p>
+        <${LinkForm} />
+      </section>`;
   }
-  const rows = names.map((file) => {
-    const verb = { audio: "Play", video: "Play", image: "View" }[file.media] ?? "Save";
-    return html("li", {}, html("bdi", {}, file.path), button(verb, file.path, file));
-  });
-  const look = html("button", { "aria-label": `Look inside ${name}` }, "Look inside");
-  look.onclick = () => app.act(() => app.open(collection.link, "choose"), complaint);
-  const actions = html("div", { class: "actions" }, look, button("Save", `all of ${name}`, null, { class: "primary" }));
-  return html(
-    "li",
-    { class: "card" },
-    html("div", { class: "heading" }, html("h3", {}, html("bdi", {}, name)), html("span", { class: "pill" }), actions),
-    html("p", { class: "description", dir: "auto" }, description),
-    html("p", { class: "minor" }, `${count(files, "file")}, ${size(bytes)} · `, html("bdi", {}, catalogue), ` · signed by ${signer}`),
-    html("ul", { class: "names" }, ...rows),
-    complaint,
+  const chosen = catalogues.length === 1 ? catalogues[0] : catalogues.find(({ link }) => link === here.catalogue);
+  const shown = chosen ? [chosen] : catalogues;
+  const chip = (link, title) => html`
+    <button aria-pressed=${link === chosen?.link} onClick=${() => go({ page: "library", catalogue: link })}><bdi>${title}</bdi></button>`;
+  return html`
+    ${catalogues.length > 1 && html`
+      <div class="chips">
+        ${chip(undefined, t("library.all"))} ${catalogues.map(({ link, title, signer }) => chip(link, title ?? signer))}
+      </div>`}
+    ${chosen ? html`<${Catalogue} key=${chosen.link} catalogue=${chosen} node=${node} />` : html`<h1>${t("tabs.library")}</h1>`}
+    ${shown.some(({ edition, updating }) => !edition && updating) && html`<${Busy}>${t("library.fetching")}<//>`}
+    ${shown.some(({ edition }) => edition) && html`<${Finder} here=${here} catalogues=${shown} within=${chosen?.link} />`}`;
+}
+
+function Catalogue({ catalogue, node }) {
+  const { link, title, publisher, signer, edition, newest_edition, error, updating, counting, yours } = catalogue;
+  const { act, complaint } = useAction();
+  const [dialog, setDialog] = useState(null);
+  const close = () => setDialog(null);
+  const count = () => call("count_seeders", { catalogue: link }).then(() => amend({ scarce: true }));
+  const update = html`
+    <button onClick=${act(() => call("subscribe", { link }))}>${t(updating ? "library.updating" : "library.update")}</button>`;
+  return html`
+    <div class="stack tight">
+      <h1 dir="auto">${title ?? t("library.untitled")}</h1>
+      <${Fold} summary=${dotted(publisher && t("library.publishedBy", { publisher }), t("library.about"))}>
+        <${Facts} facts=${[
+          [t("library.fingerprint"), html`<code id="signer">${signer}</code>`],
+          [t("library.edition"), edition && date(edition * 1000)],
+        ]} />
+        <small>${t("library.compare")}</small>
+        ${edition && error && html`<${Notice}>${sentence(error)}<//>`}
+        <div class="actions">
+          <${CopyButton} text=${link} />
+          ${!yours && update}
+          ${edition && html`<button onClick=${act(count)}>${t(counting ? "care.counting" : "library.count")}</button>`}
+          ${edition && !yours && html`<button onClick=${() => setDialog(() => Mirror)}>${t("mirror.button")}</button>`}
+          ${!yours && html`<button onClick=${() => setDialog(() => Unsubscribe)}>${t("library.unsubscribe")}</button>`}
+        </div>
+      <//>
+    </div>
+    ${!edition && error && html`<${Notice} bad><p>${sentence(error)}</p>${update}<//>`}
+    ${edition && newest_edition > edition && html`<${Notice}>${t("library.behind")}<//>`}
+    ${complaint} ${dialog && html`<${dialog} link=${link} node=${node} onClose=${close} />`}`;
+}
+
+const Unsubscribe = ({ link, onClose }) => html`
+  <${Dialog} title=${t("library.unsubscribeTitle")} action=${t("library.unsubscribe")} onClose=${onClose}
+    onSubmit=${() => call("unsubscribe", { link })}>
+    <p>${t("library.unsubscribeLead")}</p>
+  <//>`;
+
+function Mirror({ link, node, onClose }) {
+  async function begin({ to, disk, openly }) {
+    const { id } = await call("mirror", { link, to, disk: disk ? Math.round(disk * 1e9) : null, public: Boolean(openly) });
+    open({ page: "collection", id });
+  }
+  return html`
+    <${Dialog} title=${t("mirror.title")} action=${t("mirror.start")} onSubmit=${begin} onClose=${onClose}>
+      <p>${t("mirror.lead")}</p>
+      <${Field} label=${t("mirror.folder")} name="to" defaultValue=${`${node.folder}/mirror`} required />
+      <${Field} label=${t("mirror.disk")} name="disk" type="number" min="0.001" step="any" placeholder=${t("common.noLimit")} />
+      <${Check} label=${t("common.public")} name="openly" />
+    <//>`;
+}
+
+function Finder({ here: { words = "", filters = {}, news = false, scarce = false, shown = PAGE }, catalogues, within }) {
+  const { act, complaint } = useAction();
+  const { result: found, error } = useAnswer(
+    "search",
+    { words, catalogue: within, filters, only_news: news, scarce_first: scarce, limit: shown },
+    { every: null, version: JSON.stringify(catalogues) },
   );
+  const narrow = (changes) => amend({ ...changes, shown: PAGE });
+  const total = (kind) => catalogues.reduce((sum, one) => sum + (one.news?.[kind] ?? 0), 0);
+  const tidings = ["new", "changed", "removed"].map((kind) => total(kind) && t(`news.${kind}Count`, { count: total(kind) }));
+
+  function facet(name) {
+    const values = found?.facets[name] ?? [];
+    if (!filters[name] && values.length === 0) return null;
+    const label = (value) => (name === "language" ? languageName(value) : value);
+    const listed = !filters[name] || values.some(({ value }) => value === filters[name]);
+    return html`
+      <select key=${name} aria-label=${t(`about.${name}`)} value=${filters[name] ?? ""} class=${filters[name] ? "set" : ""}
+        onChange=${({ target }) => narrow({ filters: { ...filters, [name]: target.value || undefined } })}>
+        <option value="">${t(`any.${name}`)}</option>
+        ${(listed ? values : [{ value: filters[name], count: 0 }]).map(({ value, count }) => html`
+          <option key=${value} value=${value}>${t("library.facet", { value: label(value), count })}</option>`)}
+      </select>`;
+  }
+
+  const isNarrowed = words || news || Object.values(filters).some(Boolean);
+  return html`
+    ${tidings.some(Boolean) && html`
+      <${Notice}>
+        <p><strong>${t("news.title")}</strong> ${dotted(...tidings)}</p>
+        <${Check} label=${t("news.only")} checked=${news} onChange=${() => narrow({ news: !news })} />
+      <//>`}
+    <form role="search" class="stack tight" onSubmit=${act(() => isLink(words) && follow(words))}>
+      <input id="words" type="search" value=${words} aria-label=${t("library.search")} placeholder=${t("library.search")}
+        autocomplete="off" spellcheck=${false} dir="auto" onInput=${({ target }) => narrow({ words: target.value })} />
+      <div class="filters">${FACETS.map(facet)}</div>
+    </form>
+    ${complaint} ${error && !found && html`<${Notice} bad>${error}<//>`}
+    ${found && html`
+      <div class="actions">
+        <small role="status">${isNarrowed && !found.matches ? t("library.nothing") : t("units.collections", { count: found.matches })}</small>
+        ${isNarrowed && html`<button class="quiet" onClick=${() => narrow({ words: "", filters: {}, news: false })}>${t("library.clear")}</button>`}
+        ${found.collections.some((one) => one.seeders !== null) && html`
+          <${Check} label=${t("library.scarce")} checked=${scarce} onChange=${() => narrow({ scarce: !scarce })} />`}
+      </div>
+      <ul id="results" class="shelf">
+        ${found.collections.map((one) => html`<${Card} collection=${one} words=${words} withSource=${!within} withSeeders=${scarce} />`)}
+      </ul>
+      ${shown < Math.min(found.matches, MAX_SHOWN) && html`
+        <button class="centred" onClick=${() => amend({ shown: Math.min(shown + PAGE, MAX_SHOWN) })}>${t("common.more")}</button>`}`}`;
 }
 
-const act = (action) => app.act(action, $("catalogue-error"));
-
-export async function subscribe(link) {
-  await call("subscribe", { link });
-  $("catalogue-link").value = "";
-  say($("subscribe").querySelector(".error"), "");
-  browse(link.trim().toLowerCase());
-}
-
-export function wireLibrary(lent) {
-  app = lent;
-  $("subscribe").onsubmit = (event) => {
-    event.preventDefault();
-    app.act(() => subscribe($("catalogue-link").value), $("subscribe").querySelector(".error"));
-  };
-  $("words").oninput = $("scarce").onchange = () => act(() => (shown = PAGE));
-  $("more-results").onclick = () => act(() => (shown += PAGE));
-  $("everywhere").onclick = () => act(() => (within = null)).then(() => $("words").focus());
-  $("update").onclick = () => act(() => call("subscribe", { link: within }));
-  $("unsubscribe").onclick = () => act(() => call("unsubscribe", { link: within }));
-  $("count").onclick = () =>
-    act(async () => {
-      await call("count_seeders", { catalogue: within });
-      $("scarce").checked = true;
-    });
-  $("mirror").onclick = () => {
-    $("mirror-to").value = `${$("to").value}/mirror`;
-    say($("mirror-error"), "");
-    $("mirroring").showModal();
-  };
-  $("mirror-cancel").onclick = () => $("mirroring").close();
-  $("mirroring").querySelector("form").onsubmit = (event) => {
-    event.preventDefault();
-    app.act(async () => {
-      const disk = $("mirror-disk").value ? Math.round($("mirror-disk").value * 1e9) : null;
-      const { id } = await call("mirror", { link: within, to: $("mirror-to").value, disk, public: $("mirror-public").checked });
-      $("mirroring").close();
-      await app.select(id);
-    }, $("mirror-error"));
-  };
+function Card({ collection, words, withSource, withSeeders }) {
+  const { link, title, cover, about, description, files, bytes, news, names } = collection;
+  const there = { page: "collection", link, catalogue: collection.catalogue_link };
+  const sought = folded(words).match(/[\p{L}\p{N}]+/gu) ?? [];
+  const named = names.filter(({ path }) => sought.some((word) => folded(path).includes(word)));
+  return html`
+    <li class="card">
+      <${Cover} title=${title} cover=${cover} />
+      <div class="stack tight">
+        <h2><button class="title" dir="auto" onClick=${() => open(there)}>${title}</button></h2>
+        <small dir="auto">${dotted(about.creator, about.date)}</small>
+        <p class="blurb" dir="auto">${description}</p>
+        ${named.length > 0 && html`
+          <ul class="names">
+            ${named.map(({ path, media }) => html`
+              <li>
+                <button class="row" aria-label=${t(`verb.${media ?? "file"}`, { name: path })} onClick=${() => open({ ...there, file: path })}>
+                  <${Icon} name=${media ?? "file"} /><bdi>${path}</bdi>
+                </button>
+              </li>`)}
+          </ul>`}
+      </div>
+      <div class="actions">
+        <small>${dotted(extent(files, bytes), withSource && collection.catalogue)}</small>
+        ${news && html`<span class="pill" data-tone="warm">${t(`news.${news}`)}</span>`}
+        ${withSeeders && collection.seeders !== null && html`
+          <span class="pill" data-tone=${collection.seeders < 2 ? "bad" : "good"}>${seeders(collection.seeders)}</span>`}
+      </div>
+    </li>`;
 }

@@ -1,171 +1,278 @@
-// Choosing folders, seeing what would go out, and then sharing them or publishing them as a catalogue.
+// Giving files out: as a catalogue with descriptions, or as one folder behind a link.
+// The daemon previews every change, so the person sees what would go out before anything does.
 
-import { call } from "./api.js";
-import { $, count, html, reconcile, say, size } from "./dom.js";
+import { call, useAction, useAnswer } from "./api.js";
+import { OTHER_FIELDS } from "./collection.js";
+import { amend, go, open, useKept } from "./navigation.js";
+import { Status } from "./transfers.js";
+import { html, useRef, useState } from "./vendor/preact.js";
+import { Busy, Check, CopyButton, Dialog, Facts, Field, FolderPicker, Fold, Notice } from "./widgets.js";
+import { decodeText, dotted, extent, size, t } from "./words.js";
 
-let app = null; // what main.js lends: act and select
-let drafts = []; // each has a path, its preview, the choices made here, and a description
+const MAX_CSV = 8_000_000; // bytes; a larger file is refused, since it would not fit in a request
+const PAGE = 20;
+const TONES = { new: "good", changed: "warm", removed: "bad" };
+const PICTURE = /\.(jpe?g|png|gif|webp)$/i;
 
-const inCatalogue = () => $("as-catalogue").checked;
-const act = (action) => app.act(action, $("publish-error"));
-const isBlocked = ({ preview }) => preview.trouble !== null || (preview.unacceptable.count && !preview.rules.skip_bad_names);
+const Ways = ({ page }) => html`
+  <div class="chips">
+    ${["publish", "share"].map((one) => html`
+      <button aria-pressed=${one === page} onClick=${() => go({ page: one })}>${t(`ways.${one}`)}</button>`)}
+  </div>`;
 
-async function add(path, description = "") {
-  const preview = await call("preview", { path });
-  if (!drafts.some((draft) => draft.path === preview.path)) drafts.push({ path: preview.path, preview, description });
-  draw();
+const split = (text, separator) => text.split(separator).map((part) => part.trim()).filter(Boolean);
+
+export function PublishPage() {
+  const { result: key } = useAnswer("key");
+  const { result: own } = useAnswer("list", { kind: "publish" });
+  if (key === undefined || !own) return null;
+  const [publication] = own.transfers;
+  return html`
+    <${Ways} page="publish" />
+    <h1 dir="auto">${publication?.name ?? t("publish.title")}</h1>
+    ${!publication && html`<p class="prose">${t("publish.lead")}</p>`}
+    ${publication && html`
+      <${Status} transfer=${publication}>
+        <button onClick=${() => open({ page: "collection", id: publication.id })}>${t("care.title")}</button>
+      <//>`}
+    ${key && html`<${Key} ...${key} />`}
+    ${publication?.state !== "reading" && html`<${Edition} publication=${publication} hasEdition=${Boolean(key)} />`}`;
 }
 
-function draw() {
-  $("no-drafts").hidden = drafts.length > 0;
-  $("naming").hidden = !inCatalogue();
-  $("go").disabled = drafts.length === 0 || drafts.some(isBlocked);
-  say($("go"), `${inCatalogue() ? "Publish" : "Share"}${drafts.length ? ` ${count(drafts.length, "collection")}` : ""}`);
-  reconcile($("drafts"), drafts, ({ path }) => path, makeDraft, (row, { preview }) => {
-    const part = (name) => row.querySelector(`[data-part=${name}]`);
-    part("describing").hidden = !inCatalogue();
-    if (row.preview === preview) return;
-    row.preview = preview;
-    const skipping = preview.rules.skip_bad_names;
-    const headings = {
-      files: `${count(preview.files.count, "file")} will go out, ${size(preview.bytes)}`,
-      hidden: `Left out as hidden or system files: ${preview.hidden.count}`,
-      excluded: `Excluded: ${preview.excluded.count}`,
-      unacceptable: `${skipping ? "Skipped, as they cannot" : "Cannot"} be shared: ${preview.unacceptable.count}`,
-    };
-    for (const [name, heading] of Object.entries(headings)) {
-      const { count: total, names } = preview[name];
-      const rest = total > names.length ? [`and ${total - names.length} more`] : [];
-      part(name).hidden = total === 0;
-      say(part(name).querySelector("summary"), heading);
-      part(name).querySelector("ul").replaceChildren(...[...names, ...rest].map((text) => html("li", {}, text)));
+function Key({ link, fingerprint, backup, needs_backup }) {
+  const [picking, setPicking] = useState(false);
+  const button = html`<button class=${needs_backup ? "primary" : ""} onClick=${() => setPicking(true)}>${t("key.backUp")}</button>`;
+  return html`
+    ${needs_backup && html`<${Notice} bad><p><strong>${t("key.urge")}</strong> ${t("key.why")}</p>${button}<//>`}
+    <section class="panel stack" aria-labelledby="giving">
+      <h2 id="giving">${t("key.title")}</h2>
+      <p>${t("key.lead")}</p>
+      <${Facts} facts=${[
+        [t("key.link"), html`<code id="catalogue-link">${link}</code>`],
+        [t("library.fingerprint"), html`<code id="fingerprint">${fingerprint}</code>`],
+        [t("key.backup"), !needs_backup && backup],
+      ]} />
+      <div class="actions">
+        <${CopyButton} text=${link} /> <${CopyButton} text=${fingerprint} label=${t("key.copy")} /> ${!needs_backup && button}
+      </div>
+    </section>
+    ${picking && html`
+      <${FolderPicker} title=${t("key.where")} onChoose=${(folder) => call("back_up_key", { folder })} onClose=${() => setPicking(false)}>
+        <small>${t("key.secret")}</small>
+      <//>`}`;
+}
+
+// The draft holds only what the person has changed, as the parameters of `publish`.
+function Edition({ publication, hasEdition }) {
+  const [draft, setDraft] = useKept("draft", null, {});
+  const [heading, setHeading] = useKept("heading", null, {});
+  const [dialog, setDialog] = useState(null);
+  const { act, busy, complaint } = useAction();
+  const chooser = useRef();
+  function request(changes) {
+    const { descriptions = {}, choices = {}, ...rest } = { keep: hasEdition, ...draft, ...changes };
+    const listed = (table) => Object.fromEntries(Object.entries(table).filter(([path]) => !rest.without?.includes(path)));
+    return { ...rest, descriptions: listed(descriptions), choices: listed(choices) };
+  }
+  const isBegun = hasEdition || Object.keys(draft).length > 0;
+  const { result: preview, error } = useAnswer(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
+
+  // A change that the daemon refuses never becomes part of the draft.
+  async function change(changes) {
+    await call("preview_edition", request(changes));
+    setDraft({ ...draft, ...changes });
+  }
+  const adding = (list, path) => ({ [list]: [...new Set([...(draft[list] ?? []), path])] });
+  const setting = (table, path, value) => ({ [table]: { ...draft[table], [path]: { ...draft[table]?.[path], ...value } } });
+  const restoring = (path) => ({ without: draft.without?.filter((one) => one !== path) });
+  async function importCsv({ target }) {
+    const [file] = target.files;
+    const bytes = await file.slice(0, MAX_CSV).arrayBuffer();
+    target.value = "";
+    if (file.size > MAX_CSV) throw new Error(t("publish.csvTooLarge", { size: size(MAX_CSV) }));
+    const imported = await call("preview_edition", request({ descriptions: {}, csv: decodeText(new Uint8Array(bytes)) }));
+    const plain = await call("preview_edition", request({ descriptions: {} }));
+    await change({ descriptions: withDifferences(draft.descriptions, plain, imported) });
+  }
+  async function add(typed) {
+    const { path } = await call("preview", { path: typed }); // which refuses what is missing or may not be shared
+    await change({ ...adding("paths", path), ...restoring(path) });
+  }
+  const terms = { title: preview?.title ?? "", publisher: preview?.publisher ?? "", public: publication?.public ?? false, ...heading };
+  async function publish() {
+    await call("publish", request({ ...terms, title: terms.title.trim(), publisher: terms.publisher.trim() }));
+    discard();
+    scrollTo(0, 0);
+  }
+  const discard = () => (setDraft({}), setHeading({}));
+  const close = () => setDialog(null);
+  const pick = (title, onChoose, withFiles) => () =>
+    setDialog(html`<${FolderPicker} title=${title} withFiles=${withFiles} onChoose=${onChoose} onClose=${close} />`);
+
+  function row(one) {
+    const { path, name, status, about, trouble } = one;
+    const button = (verb, onClick) => html`
+      <button aria-label=${t(`publish.${verb}Named`, { name })} onClick=${onClick}>${t(`publish.${verb}`)}</button>`;
+    const describe = () => setDialog(html`
+      <${Describe} collection=${one} rules=${draft.choices?.[path]} onSave=${(fields) => change(setting("descriptions", path, fields))} onClose=${close} />`);
+    const review = () => setDialog(html`
+      <${ReviewDialog} collection=${one} rules=${draft.choices?.[path]} onSave=${(rules) => change(setting("choices", path, rules))} onClose=${close} />`);
+    const changes = status === "changed" ? ["added", "edited", "deleted"].map((kind) => one[kind] && t(`publish.${kind}`, { count: one[kind] })) : [];
+    return html`
+      <li key=${path} class="stack tight">
+        <div class="actions">
+          <h3 class="grow"><bdi>${about.title ?? name}</bdi> <span class="pill" data-tone=${TONES[status]}>${t(`edition.${status}`)}</span></h3>
+          ${status !== "removed" && [button("describe", describe), button("review", review), button("leave", act(() => change(adding("without", path))))]}
+          ${status === "removed" && draft.without?.includes(path) && button("restore", act(() => change(restoring(path))))}
+        </div>
+        <small>${dotted(path, status !== "removed" && extent(one.files, one.bytes), ...changes, status === "changed" && one.described && t("publish.described"))}</small>
+        ${trouble && html`<p class="error">${trouble.includes("--skip-bad-names") ? t("publish.badNames") : trouble}</p>`}
+      </li>`;
+  }
+
+  const collections = (isBegun && preview?.collections) || [];
+  const [altered, unchanged] = [false, true].map((is) => collections.filter(({ status, trouble }) => is === (status === "unchanged" && !trouble)));
+  const listed = collections.filter(({ status }) => status !== "removed");
+  const field = (name) => ({ value: terms[name], onInput: ({ target }) => setHeading({ ...heading, [name]: target.value }) });
+  return html`
+    <section class="panel stack" aria-labelledby="edition">
+      <h2 id="edition">${t(hasEdition ? "publish.next" : "publish.first")}</h2>
+      <div class="actions">
+        <button onClick=${pick(t("publish.addTitle"), add, true)}>${t("publish.add")}</button>
+        <button onClick=${pick(t("publish.addAllTitle"), (path) => change(adding("subfolders", path)))}>${t("publish.addAll")}</button>
+        <button disabled=${listed.length === 0} onClick=${() => chooser.current.click()}>${t("publish.csv")}</button>
+        <input ref=${chooser} type="file" accept=".csv,text/csv" hidden onChange=${act(importCsv)} />
+      </div>
+      <small>${t("publish.hint")}</small>
+      ${complaint} ${error && html`<${Notice} bad>${error}<//>`}
+      ${isBegun && !preview && !error && html`<${Busy}>${t("publish.comparing")}<//>`}
+      ${isBegun && preview && html`
+        <p role="status">
+          ${altered.length ? dotted(...Object.keys(TONES).map((kind) => preview.counts[kind] && t(`news.${kind}Count`, { count: preview.counts[kind] }))) : t("publish.same")}
+        </p>`}
+      <${Rows} id="altered" collections=${altered} row=${row} />
+      ${unchanged.length > 0 && html`
+        <${Fold} summary=${t("publish.unchanged", { count: unchanged.length })}><${Rows} collections=${unchanged} row=${row} /><//>`}
+      <form class="stack" onSubmit=${act(publish)}>
+        <div class="pair">
+          <${Field} label=${t("publish.name")} required ...${field("title")} />
+          <${Field} label=${t("publish.publisher")} ...${field("publisher")} />
+        </div>
+        <${Check} label=${t("common.public")} checked=${terms.public} onChange=${() => setHeading({ ...heading, public: !terms.public })} />
+        <div class="actions">
+          <button id="go" class="primary" disabled=${busy || Boolean(error) || listed.length === 0 || listed.some(({ trouble }) => trouble)}>
+            ${listed.length ? t("publish.go", { count: listed.length }) : t("tabs.publish")}
+          </button>
+          ${Object.keys({ ...draft, ...heading }).length > 0 && html`<button type="button" onClick=${discard}>${t("publish.discard")}</button>`}
+        </div>
+      </form>
+    </section>
+    ${dialog}`;
+}
+
+// Adds to `descriptions` each field in which two previews differ. An imported file thus counts as if it had been typed.
+function withDifferences(descriptions, before, after) {
+  const fields = ({ about, cover }) => ({ ...about, cover });
+  const earlier = new Map(before.collections.map((one) => [one.path, fields(one)]));
+  const result = { ...descriptions };
+  for (const one of after.collections) {
+    for (const [name, value] of Object.entries(fields(one))) {
+      if (JSON.stringify(value) !== JSON.stringify(earlier.get(one.path)?.[name])) result[one.path] = { ...result[one.path], [name]: value };
     }
-    part("skipping").hidden = preview.unacceptable.count === 0;
-    say(part("trouble"), preview.trouble ?? "");
-  });
-}
-
-function makeDraft(draft) {
-  const row = $("draft").content.firstElementChild.cloneNode(true);
-  const part = (name) => row.querySelector(`[data-part=${name}]`);
-  const { name, rules } = draft.preview;
-  say(part("name"), name);
-  say(part("path"), draft.path);
-  [part("take-hidden").checked, part("skip").checked] = [rules.hidden, rules.skip_bad_names];
-  [part("exclude").value, part("description").value] = [rules.exclude.join(", "), draft.description];
-  part("description").oninput = ({ target }) => Object.assign(draft, { description: target.value, described: true });
-  part("take-hidden").onchange = part("skip").onchange = part("exclude").oninput = () => {
-    const typed = part("exclude").value.split(",").map((pattern) => pattern.trim()).filter(Boolean);
-    // Patterns are added to those that the daemon has. An empty one ends those, so it is sent only for a removal.
-    const exclude = rules.exclude.every((pattern) => typed.includes(pattern)) ? typed : ["", ...typed];
-    const asked = (draft.asked = { hidden: part("take-hidden").checked, skip_bad_names: part("skip").checked, exclude });
-    $("go").disabled = true; // until what is shown is what was asked for
-    act(async () => {
-      const preview = await call("preview", { path: draft.path, ...asked });
-      if (asked !== draft.asked) return;
-      draft.preview = preview;
-      draw();
-    });
-  };
-  part("drop").setAttribute("aria-label", `Leave ${name} out`);
-  part("drop").onclick = () => {
-    drafts = drafts.filter((other) => other !== draft);
-    draw();
-    $("path").focus();
-  };
-  return row;
-}
-
-export function editShare(share) {
-  [drafts, $("as-links").checked, $("public").checked] = [[], true, share.public];
-  draw();
-  return add(share.path);
-}
-
-// A new edition replaces the last, so it starts from all that the last one listed.
-export async function editCatalogue() {
-  $("as-catalogue").checked = true;
-  draw();
-  const own = (await call("list")).transfers.find(({ kind }) => kind === "publish");
-  if (!own) return;
-  const { collections, name, link } = await call("show", { id: own.id });
-  const heading = (await call("catalogues")).find((one) => one.link === link);
-  const described = new Map();
-  for (let offset = 0; offset < (heading?.collections ?? 0); offset += 1000) {
-    const found = await call("search", { catalogue: link, offset, limit: 1000 });
-    for (const one of found.collections) described.set(one.link, one.description);
   }
-  [$("title").value, $("publisher").value, $("public").checked] = [name ?? "", heading?.publisher ?? "", own.public];
-  const lost = [];
-  for (const one of collections) await add(one.path, described.get(one.link)).catch((error) => lost.push(error.message));
-  if (lost.length) throw new Error(`The new edition would no longer list these. ${lost.join(" ")}`);
+  return result;
 }
 
-async function publish() {
-  const public_ = $("public").checked;
-  let added;
-  if (inCatalogue()) {
-    added = await call("publish", {
-      paths: drafts.map(({ path }) => path),
-      title: $("title").value.trim(),
-      publisher: $("publisher").value.trim(),
-      descriptions: Object.fromEntries(drafts.filter((draft) => draft.described).map((draft) => [draft.path, draft.description])),
-      choices: Object.fromEntries(drafts.map((draft) => [draft.path, draft.asked ?? {}])),
-      public: public_,
-    });
-  } else {
-    for (const { path, asked } of drafts) added = await call("share", { path, ...asked, public: public_ });
+// Those in trouble come first, since they keep the edition from being published.
+function Rows({ id, collections, row }) {
+  const [shown, setShown] = useState(PAGE);
+  const sorted = collections.toSorted((a, b) => Boolean(b.trouble) - Boolean(a.trouble));
+  return html`
+    <ul id=${id} class="lines">${sorted.slice(0, shown).map(row)}</ul>
+    ${shown < sorted.length && html`<button class="centred" onClick=${() => setShown(shown + 10 * PAGE)}>${t("common.more")}</button>`}`;
+}
+
+function Describe({ collection: { path, name, about, cover }, rules, onSave, onClose }) {
+  const pictures = useAnswer("preview", { path, ...rules }, { every: null }).result?.files.names.filter((one) => PICTURE.test(one)) ?? [];
+  const before = { ...about, subject: about.subject?.join("; "), cover };
+  const field = (key, attributes) => html`
+    <${Field} label=${t(`about.${key}`)} name=${key} defaultValue=${before[key] ?? ""} ...${attributes} />`;
+  // A field that was left alone is not sent, so that it goes on following the bag's own description.
+  function save(fields) {
+    const changed = Object.entries(fields).filter(([key, value]) => value !== (before[key] ?? ""));
+    return onSave(Object.fromEntries(changed.map(([key, value]) => [key, key === "subject" ? split(value, ";") : value.trim()])));
   }
-  drafts = [];
-  $("as-links").checked = true;
-  draw();
-  await app.select(added.id);
+  return html`
+    <${Dialog} title=${t("publish.describeNamed", { name })} action=${t("common.save")} onSubmit=${save} onClose=${onClose}>
+      ${field("title", { placeholder: name })} ${field("description", { as: "textarea", rows: 3 })}
+      <div class="pair">
+        ${field("creator")} ${field("date", { placeholder: t("hint.date") })}
+        ${field("language", { placeholder: t("hint.language") })} ${field("rights", { placeholder: t("hint.rights") })}
+      </div>
+      ${field("subject", { hint: t("hint.subject") })} ${field("cover", { list: "pictures", hint: t("hint.cover") })}
+      <datalist id="pictures">${pictures.map((one) => html`<option value=${one}></option>`)}</datalist>
+      <details><summary>${t("collection.more")}</summary><div class="pair">${OTHER_FIELDS.map((key) => field(key))}</div></details>
+    <//>`;
 }
 
-async function look(path) {
-  const { path: here, parent, entries, count: total } = await call("browse", { path });
-  const choose = (chosen) =>
-    app.act(async () => {
-      await add(chosen);
-      $("browser").close();
-    }, $("browser-error"));
-  const enter = (folder) => app.act(() => look(folder), $("browser-error"));
-  say($("here"), here);
-  say($("entries-note"), total > entries.length ? `And ${total - entries.length} more: type the path instead.` : total ? "" : "It is empty.");
-  $("parent").disabled = parent === null;
-  $("parent").onclick = () => enter(parent);
-  $("choose-here").onclick = () => choose(here);
-  $("entries").replaceChildren(
-    ...entries.map((entry) => {
-      const button = html("button", {}, entry.name + (entry.folder ? "/" : ""));
-      button.onclick = () => (entry.folder ? enter(entry.path) : choose(entry.path));
-      return html("li", {}, button);
-    }),
-  );
-  if (!$("browser").open) $("browser").showModal();
-  $("here").focus();
+// Returns the daemon's preview of a path under the rules that are asked for, and the form that changes them.
+function useReview(path, initial) {
+  const [asked, setAsked] = useState(initial ?? {});
+  const { result: preview, error } = useAnswer("preview", { path, ...asked }, { every: null });
+  if (!preview) return { form: error ? html`<${Notice} bad>${error}<//>` : html`<${Busy}>${t("publish.comparing")}<//>` };
+  const rules = { ...preview.rules, ...asked };
+  const toggle = (name) => ({ checked: rules[name], onChange: () => setAsked({ ...asked, [name]: !rules[name] }) });
+  function list(name, summary) {
+    const { count, names } = preview[name];
+    return count > 0 && html`
+      <${Fold} key=${name} summary=${summary ?? t(`review.${name}`, { count })} open>
+        <ul class="listing" data-part=${name} tabindex="0">
+          ${names.map((one) => html`<li><bdi>${one}</bdi></li>`)}
+          ${count > names.length && html`<li>${t("review.rest", { count: count - names.length })}</li>`}
+        </ul>
+      <//>`;
+  }
+  const form = html`
+    ${list("files", t("review.files", { extent: extent(preview.files.count, preview.bytes) }))}
+    ${list("hidden")} ${list("excluded")} ${list("unacceptable")}
+    <p class="error" role="alert">${error ?? preview.trouble}</p>
+    ${preview.unacceptable.count > 0 && html`<${Check} label=${t("review.skip")} ...${toggle("skip_bad_names")} />`}
+    <${Check} label=${t("review.takeHidden")} ...${toggle("hidden")} />
+    <${Field} key="exclude" label=${t("review.exclude")} placeholder=${t("hint.exclude")} defaultValue=${rules.exclude.join(", ")}
+      onInput=${({ target }) => setAsked({ ...asked, exclude: split(target.value, ",") })} />`;
+  return { form, rules, isBlocked: Boolean(error ?? preview.trouble) || (preview.unacceptable.count > 0 && !rules.skip_bad_names) };
 }
 
-export function wirePublishing(lent) {
-  app = lent;
-  const complaint = $("share").querySelector(".error");
-  $("share").onsubmit = (event) => {
-    event.preventDefault();
-    app.act(async () => {
-      await add($("path").value);
-      $("path").value = "";
-    }, complaint);
-  };
-  $("browse").onclick = () => app.act(() => look($("path").value || $("here").textContent || "~"), complaint);
-  $("browser-cancel").onclick = () => $("browser").close();
-  $("as-links").onchange = draw;
-  $("as-catalogue").onchange = () => act(editCatalogue);
-  $("publishing").onsubmit = (event) => {
-    event.preventDefault();
-    act(async () => {
-      if (inCatalogue() && !$("title").value.trim()) throw new Error("Give the catalogue a title.");
-      await publish();
-    });
-  };
-  draw();
+function ReviewDialog({ collection: { path, name }, rules: initial, onSave, onClose }) {
+  const { form, rules } = useReview(path, initial);
+  return html`
+    <${Dialog} title=${t("publish.reviewNamed", { name })} action=${rules && t("common.save")} onSubmit=${() => onSave(rules)} onClose=${onClose}>
+      ${form}
+    <//>`;
+}
+
+export function SharePage({ here: { path, openly = false } }) {
+  const [picking, setPicking] = useState(false);
+  const choose = async (typed) => amend({ path: (await call("preview", { path: typed })).path });
+  return html`
+    <${Ways} page="share" />
+    <h1>${t("share.title")}</h1>
+    <p class="prose">${t("share.lead")}</p>
+    <div class="actions"><button class=${path ? "" : "primary"} onClick=${() => setPicking(true)}>${t("share.choose")}</button></div>
+    ${path && html`<${Share} key=${path} path=${path} openly=${openly} />`}
+    ${picking && html`<${FolderPicker} title=${t("publish.addTitle")} withFiles onChoose=${choose} onClose=${() => setPicking(false)} />`}`;
+}
+
+function Share({ path, openly }) {
+  const { form, rules, isBlocked } = useReview(path);
+  const { act, busy, complaint } = useAction();
+  const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly })).id });
+  return html`
+    <section class="panel stack">
+      <h2 dir="auto">${path}</h2>
+      ${form}
+      <${Check} label=${t("common.public")} checked=${openly} onChange=${() => amend({ openly: !openly })} />
+      ${complaint}
+      <div class="actions"><button class="primary" disabled=${busy || !rules || isBlocked} onClick=${act(share)}>${t("share.go")}</button></div>
+    </section>`;
 }

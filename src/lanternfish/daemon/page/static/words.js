@@ -1,69 +1,68 @@
-// How the page puts things, in a reader's words.
+// Looks up the page's text, all of which is in en.json, and has the browser format numbers and dates.
+//
+// That file is in i18next's format, which translation tools read: {{name}} stands for a value, and a text that
+// depends on a {{count}} has a key for each plural form, such as files_one and files_other.
 
-import { count, duration, size } from "./dom.js";
+export const LANGUAGE = "en";
 
-const DAY = 86400;
-const STATES = {
-  reading: "Reading files",
-  announcing: "Announcing",
-  looking: "Looking",
-  choosing: "Choose files",
-  downloading: "Downloading",
-  seeding: "Seeding",
-  saved: "Saved",
-  paused: "Paused",
-  waiting: "Waiting",
-  failed: "Failed",
-};
-const NOBODY = "Nobody who has this collection can be reached just now.";
-// By the stage of a wait. The causes of the others are plain enough as they are.
-const WAITS = {
-  "relay list": "Lanternfish has not reached the network yet.",
-  lookup: "Nobody who has this collection has been found yet.",
-  meeting: NOBODY,
-  transfer: "Nothing is arriving from those who have this collection.",
-  busy: "The network is busy.",
-  catalogue: "The catalogue has not arrived yet.",
-};
+const TEXT = await (await fetch(`${LANGUAGE}.json`)).json();
+const LOCALE = navigator.languages.find((one) => one.split("-")[0] === LANGUAGE)?.split("@")[0] ?? LANGUAGE;
+const PLURALS = new Intl.PluralRules(LANGUAGE);
+const NUMBERS = new Intl.NumberFormat(LOCALE);
+const LANGUAGES = new Intl.DisplayNames(LOCALE, { type: "language" });
 
-export const isStalled = ({ state, waiting }) =>
-  state === "downloading" && waiting !== null && (waiting.stage in WAITS || waiting.stage === "blocked");
-export function stateOf(transfer) {
-  if (isStalled(transfer)) return "Stalled";
-  if (transfer.part && transfer.state === "saved") return "Partly saved";
-  if (transfer.part && transfer.state === "seeding") return "Seeding a part";
-  return STATES[transfer.state];
+const lookUp = (key) => key.split(".").reduce((part, name) => part?.[name], TEXT);
+export const has = (key) => lookUp(key) !== undefined;
+
+export function t(key, values = {}) {
+  const text = lookUp(key) ?? lookUp(`${key}_${PLURALS.select(values.count)}`);
+  if (text === undefined) throw new Error(`${LANGUAGE}.json has no text for ${key}`);
+  const shown = (value) => (typeof value === "number" ? NUMBERS.format(value) : value);
+  return text.replace(/{{(\w+)}}/g, (_, name) => shown(values[name]));
 }
 
+export function size(bytes) {
+  const units = ["B", "kB", "MB", "GB", "TB"];
+  let unit = 0;
+  for (; bytes >= 999.5 && unit < units.length - 1; unit++) bytes /= 1000;
+  return t(`units.${units[unit]}`, { number: Number(bytes.toFixed(bytes >= 99.95 ? 0 : 1)) });
+}
+
+export function duration(seconds) {
+  const [unit, length] = [["day", 86400], ["hour", 3600], ["minute", 60]].find(([, one]) => seconds >= 2 * one) ?? ["second", 1];
+  return Math.max(1, Math.round(seconds / length)).toLocaleString(LOCALE, { style: "unit", unit, unitDisplay: "long" });
+}
+
+export function languageName(code) {
+  try {
+    return /^[a-z]{2,3}(-\w+)*$/i.test(code) ? LANGUAGES.of(code) : code;
+  } catch {
+    return code;
+  }
+}
+
+export const speed = (rate) => t("units.perSecond", { size: size(rate) });
+export const date = (time) => new Date(time).toLocaleDateString(LOCALE, { dateStyle: "long" });
+export const extent = (count, bytes) => t("units.extent", { count, size: size(bytes) });
+export const dotted = (...parts) => parts.filter(Boolean).join(" · ");
 export const sentence = (text) => text[0].toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
-export const date = (time) => new Date(time).toLocaleDateString("en-GB", { dateStyle: "medium" });
+export const seeders = (count) => (count ? t("care.seeders", { count }) : t("care.noSeeder"));
 
-// Nobody can foresee what seeders will do for days on end.
-export const timeLeft = ({ left_s }) => (left_s > DAY ? "over a day" : left_s ? duration(left_s) : "");
+// Natural order, in which "tape 2" comes before "tape 10".
+export const { compare } = new Intl.Collator(LANGUAGE, { numeric: true });
 
-const filesOf = ({ files, total_files }) => `${files} of ${count(total_files, "file")}`;
+// Lower case without accents, for matching what was typed.
+export const folded = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
 
-export function amount({ verified_bytes, total_bytes, part }) {
-  if (part) return `${filesOf(part)}, ${size(part.bytes)} of ${size(part.total_bytes)}`;
-  if (total_bytes === null) return "";
-  return verified_bytes === total_bytes ? size(total_bytes) : `${size(verified_bytes)} of ${size(total_bytes)}`;
-}
+// Why nothing is arriving. The daemon's own causes are used for the stages that the page has no words for.
+export const waitingFor = ({ stage, cause }) => (has(`wait.${stage}`) ? t(`wait.${stage}`) : sentence(cause));
 
-export function explanation(transfer) {
-  const { error, waiting, notice, verified_bytes } = transfer;
-  if (!waiting) return notice ?? "";
-  if (error) return `${sentence(error)} It is tried again in ${duration(waiting.retry_s)}.`;
-  if (!(waiting.stage in WAITS)) return sentence(waiting.cause);
-  const lead = waiting.stage === "lookup" && isStalled(transfer) ? NOBODY : WAITS[waiting.stage];
-  return `${lead} ${verified_bytes ? "What you have is safe, and it" : "It"} will go on by itself.`;
-}
-
-export const seeders = (number) =>
-  number === 0 ? "No seeder found" : number === 1 ? "Only 1 seeder" : `About ${count(number, "seeder")}`;
-
-export function lastCheck({ state, time, checking, part }) {
-  if (checking) return "Checking…";
-  const verdict = { intact: "Intact", repaired: "Repaired", recorded: "Recorded", damaged: "Damaged", failed: "Failed" };
-  const scope = part ? ` (only ${filesOf(part)})` : "";
-  return state === "unchecked" ? "Not checked yet" : `${verdict[state]}${scope}, ${date(time)}`;
+// Older archives, and spreadsheets, hold text in UTF-16 and in the Windows code page as well as in UTF-8.
+export function decodeText(bytes, isCut = false) {
+  const marked = { "255,254": "utf-16le", "254,255": "utf-16be" }[bytes.subarray(0, 2).join()];
+  try {
+    return new TextDecoder(marked, { fatal: true }).decode(bytes, { stream: isCut });
+  } catch {
+    return new TextDecoder("windows-1252").decode(bytes);
+  }
 }

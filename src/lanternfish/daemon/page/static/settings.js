@@ -1,0 +1,78 @@
+// The settings. Each change is saved as it is made, and holds at once.
+
+import { call, useAction, useAnswer } from "./api.js";
+import { html, useState } from "./vendor/preact.js";
+import { Check, Dialog, Facts, Field, FolderPicker } from "./widgets.js";
+import { t } from "./words.js";
+
+const MEGABIT = 125_000; // bytes
+const LIMITS = [
+  { name: "download_limit", unit: MEGABIT, min: 0.1 },
+  { name: "upload_limit", unit: MEGABIT, min: 0.1 },
+  { name: "monthly_limit", unit: 1e9, min: 0.001 },
+];
+
+export function SettingsPage({ node }) {
+  const { result: settings } = useAnswer("settings", {}, { every: null });
+  const { act, complaint } = useAction();
+  const [saved, setSaved] = useState(false);
+  const [picking, setPicking] = useState(false);
+  const [bookmark, setBookmark] = useState(null);
+  if (!settings) return null;
+  const isFixed = (name) => settings.fixed.includes(name);
+  async function save(changes) {
+    setSaved(false);
+    await call("configure", changes);
+    setSaved(true);
+  }
+  const limit = ({ name, unit, min }) => html`
+    <${Field} label=${t(`settings.${name}`)} type="number" min=${min} step="any" placeholder=${t("common.noLimit")}
+      defaultValue=${settings[name] ? settings[name] / unit : ""} disabled=${isFixed(name)} hint=${isFixed(name) && t("settings.fixed")}
+      onChange=${act(({ target }) => target.reportValidity() && save({ [name]: target.value ? Math.round(target.value * unit) : null }))} />`;
+  const option = (name) => html`
+    <${Switch} label=${t(`settings.${name}`)} value=${settings[name]} disabled=${isFixed(name)}
+      onChange=${(value) => act(() => save({ [name]: value }))()} />`;
+  return html`
+    <div class="sheet stack">
+      <div class="actions"><h1 class="grow">${t("tabs.settings")}</h1><small role="status">${t(saved ? "settings.saved" : "settings.lead")}</small></div>
+      ${complaint}
+      <section class="panel stack">
+        <h2>${t("settings.downloads")}</h2>
+        <div class="actions">
+          <div class="grow"><${Facts} facts=${[[t("settings.folder"), settings.folder]]} /></div>
+          <button disabled=${isFixed("folder")} onClick=${() => setPicking(true)}>${t("settings.change")}</button>
+        </div>
+        ${isFixed("folder") && html`<small>${t("settings.fixed")}</small>`}
+        ${option("seed")}
+      </section>
+      <section class="panel stack">
+        <h2>${t("settings.limits")}</h2>
+        ${LIMITS.map(limit)}
+      </section>
+      <section class="panel stack">
+        <h2>${t("settings.starting")}</h2>
+        ${option("at_login")}
+        <div class="actions"><button onClick=${act(async () => setBookmark((await call("bookmark")).url))}>${t("bookmark.button")}</button></div>
+      </section>
+      ${node.network.name && html`<${Facts} facts=${[[t("settings.network"), node.network.name]]} />`}
+    </div>
+    ${picking && html`
+      <${FolderPicker} title=${t("settings.folder")} start=${settings.folder} onChoose=${(folder) => save({ folder })} onClose=${() => setPicking(false)} />`}
+    ${bookmark && html`
+      <${Dialog} title=${t("bookmark.title")} onClose=${() => setBookmark(null)}>
+        <p>${t("bookmark.lead")}</p>
+        <p><a href=${bookmark}>${t("app.name")}</a></p>
+        <small id="bookmark-url">${bookmark}</small>
+      <//>`}`;
+}
+
+// Shows a click at once, and the daemon's own value again when that has answered.
+function Switch({ value, onChange, ...attributes }) {
+  const [asked, setAsked] = useState(null);
+  async function change({ target: { checked } }) {
+    setAsked(checked);
+    await onChange(checked);
+    setAsked(null);
+  }
+  return html`<${Check} checked=${asked ?? value} onChange=${change} ...${attributes} />`;
+}

@@ -1,0 +1,130 @@
+"""Drives the page in a real Chromium.
+
+`look` holds a state of the page to axe-core, in both colour schemes and at a phone's width.
+Set SCREENSHOTS to a folder to keep pictures of those states.
+"""
+
+import contextlib
+import io
+import os
+import shutil
+import wave
+from pathlib import Path
+
+import pytest
+from axe_playwright_python.sync_playwright import Axe
+from PIL import Image
+from playwright.sync_api import expect, sync_playwright
+
+TIMEOUT_MS = 90_000
+TAPE_TIME = 1200
+PHONE_WIDTH = 340
+
+
+@contextlib.contextmanager
+def chromium():
+    program = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
+    if not program:
+        pytest.skip("no Chromium on the PATH")
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=program, args=["--disable-gpu", "--mute-audio"])
+        with contextlib.closing(browser):
+            yield browser
+
+
+@contextlib.contextmanager
+def watched_tab():
+    """A tab that must end with no script error, dialog, breach of its policy, or request to elsewhere."""
+    surprises = []
+    with chromium() as browser:
+        page = browser.new_context().new_page()
+        page.set_default_timeout(TIMEOUT_MS)
+        expect.set_options(TIMEOUT_MS)
+        own = "http://127.0.0.1:", "data:", "blob:", "file:"
+        page.on("pageerror", lambda error: surprises.append(error))
+        page.on("dialog", lambda dialog: (surprises.append(dialog.message), dialog.dismiss()))
+        page.on("console", lambda line: "Content Security" in line.text and surprises.append(line.text))
+        page.on("request", lambda request: request.url.startswith(own) or surprises.append(request.url))
+        page.surprises = surprises
+        yield page
+    assert not surprises
+
+
+@pytest.fixture
+def page():
+    with watched_tab() as page:
+        yield page
+
+
+def look(page, name):
+    for scheme, width in ("dark", PHONE_WIDTH), ("light", PHONE_WIDTH), ("dark", 1280), ("light", 1280):
+        page.emulate_media(color_scheme=scheme)
+        page.set_viewport_size({"width": width, "height": 800})
+        if folder := os.environ.get("SCREENSHOTS"):
+            page.screenshot(path=Path(folder, f"{name}-{scheme}-{width}.png"), full_page=True)
+        assert page.evaluate("document.documentElement.scrollWidth") <= width, name
+        found = Axe().run(page, options={"preload": False, "iframes": False}).response["violations"]
+        serious = [one for one in found if one["impact"] in ("serious", "critical")]
+        assert not [(one["id"], node["html"]) for one in serious for node in one["nodes"]], name
+
+
+def button(page, name):
+    return page.get_by_role("button", name=name, exact=True)
+
+
+def click(page, name):
+    """Clicks the dialog's button of that name while a dialog is open, and otherwise the page's."""
+    dialog = page.get_by_role("dialog")
+    button(dialog if dialog.count() else page.locator("body"), name).first.click()
+
+
+def pick(page, path):
+    """Types a location into the folder picker, and chooses it."""
+    expect(page.get_by_role("dialog").get_by_role("list")).not_to_have_attribute("aria-label", "")
+    page.get_by_label("Location").fill(str(path))
+    click(page, "Choose")
+
+
+def visit(page, person, *options):
+    daemon = person.daemon("--page", "--downloads", person.folder / "downloads", *options)
+    page.goto(daemon.said("ready")[0]["page"])
+    return daemon
+
+
+def open_link(page, link):
+    click(page, "Open a link")
+    page.get_by_label("Paste a link").fill(link)
+    click(page, "Open")
+
+
+def wait_until_played(page, seconds):
+    page.wait_for_function("past => document.querySelector('#stage audio')?.currentTime > past", arg=seconds)
+
+
+def recording(seconds=TAPE_TIME):
+    with io.BytesIO() as file:
+        with wave.open(file, "wb") as sound:
+            sound.setparams((1, 2, 8000, 0, "NONE", ""))
+            sound.writeframes(os.urandom(16000 * seconds))
+        return file.getvalue()
+
+
+def picture(colour, kind="PNG", size=(900, 600)):
+    with io.BytesIO() as file:
+        Image.new("RGB", size, colour).save(file, kind)
+        return file.getvalue()
+
+
+def pdf(words, *, catalog="", page="", font="/Subtype/Type1/BaseFont/Helvetica"):
+    """A document of one page. The other arguments are added to its dictionaries."""
+    content = f"BT /F 18 Tf 30 350 Td ({words}) Tj ET"
+    objects = [
+        f"<</Type/Catalog/Pages 2 0 R{catalog}>>",
+        "<</Type/Pages/Kids[3 0 R]/Count 1>>",
+        f"<</Type/Page/Parent 2 0 R/MediaBox[0 0 300 400]/Contents 4 0 R"
+        f"/Resources<</Font<</F 5 0 R>>>>{page}>>",
+        f"<</Length {len(content)}>>stream\n{content}\nendstream",
+        f"<</Type/Font{font}>>",
+    ]
+    body = "".join(f"{number} 0 obj{one}\nendobj\n" for number, one in enumerate(objects, 1))
+    return f"%PDF-1.4\n{body}trailer<</Root 1 0 R>>\n%%EOF\n".encode()

@@ -1,0 +1,178 @@
+"""An archivist's work in a real browser: describing, publishing, updating, and sharing by link."""
+
+import os
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.cli.browser import PHONE_WIDTH, button, click, look, page, pick, picture, visit  # noqa: F401
+from tests.store.rig import put
+
+# ruff: noqa: F811
+
+pytestmark = pytest.mark.slow
+
+
+def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(page, archivist, reader):
+    files = {"1974/tape.wav": b"RIFF", "notes.txt": b"side A", "pier.png": picture("teal")}
+    private = {".env": b"me", ".git/config": b"me", "aux.txt": b"", "1974/nul": b"", "draft.tmp": b""}
+    folder = put(archivist.folder / "holdings/harbour-voices", files | private)
+    archivist.environment["HOME"] = str(archivist.folder)
+    daemon = visit(page, archivist)
+    click(page, "Publish")
+    expect(page.locator("#go")).to_be_disabled()
+    look(page, "publish-empty")
+    click(page, "Add a folder…")
+    for bad, complaint in (
+        ("voices", "Give a whole path"),
+        ("/no/such", "missing"),
+        (archivist.folder, "keys and history"),
+    ):
+        pick(page, bad)
+        expect(page.get_by_role("dialog")).to_contain_text(complaint)
+    click(page, "holdings")
+    click(page, "harbour-voices")
+    expect(page.get_by_label("Location")).to_have_value(str(folder))
+    look(page, "picker")
+    click(page, "Choose")
+    expect(page.locator("#altered .error")).to_contain_text("cannot be shared under their names")
+    expect(page.locator("#go")).to_be_disabled()
+    look(page, "trouble")
+    click(page, "Files of harbour-voices")
+    expect(page.locator("[data-part=hidden] li")).to_have_text([".env", ".git"])
+    expect(page.locator("[data-part=unacceptable] li")).to_have_count(2)
+    look(page, "review")
+    page.get_by_label("Skip what cannot be shared").check()
+    page.get_by_label("Exclude these names").fill("*.tmp")
+    expect(page.locator("[data-part=files] li")).to_have_text([*files])
+    click(page, "Save")
+    expect(page.locator("#go")).to_be_enabled()
+    click(page, "Describe harbour-voices")
+    typed = {"Title": "Harbour voices", "Description": "Dockers remember the strike", "Date": "1974"}
+    for label, text in (typed | {"Subjects": "Docks; Strikes", "Cover picture": "pier.png"}).items():
+        page.get_by_role("dialog").get_by_label(label).first.fill(text)
+    look(page, "describe")
+    click(page, "Save")
+    expect(page.locator("#altered h3")).to_contain_text("Harbour voices")
+    click(page, "Publish 1 collection")
+    expect(page.get_by_label("The catalogue\u2019s title")).to_be_focused()
+    assert archivist.ask("list")["transfers"] == []
+    page.keyboard.type("Harbour Street Archive")
+    click(page, "Publish 1 collection")
+
+    expect(page.get_by_text("Back up your catalogue\u2019s key now")).to_be_visible()
+    expect(page.locator("#state")).to_have_text("Sharing")
+    look(page, "published")
+    (stick := archivist.folder / "stick").mkdir()
+    click(page, "Back up the key…")
+    pick(page, folder)
+    expect(page.get_by_role("dialog").get_by_role("alert").last).not_to_be_empty()
+    look(page, "backup")
+    pick(page, stick)
+    expect(page.get_by_text("Back up your catalogue\u2019s key now")).to_have_count(0)
+    assert len(archivist.has("stick")) == 1
+    link, fingerprint = (page.locator(part).text_content() for part in ("#catalogue-link", "#fingerprint"))
+    click(page, "Safe keeping")
+    expect(page.locator("#seeders")).to_have_text("Only 1 copy")
+    click(page, "Check and repair")
+    expect(page.locator("#fixity")).to_contain_text("Intact")
+    page.get_by_label("How often to check").select_option("Every 7 days")
+    archivist.transfer(fixity=lambda fixity: fixity["every_s"])
+    click(page, "Settings")
+    click(page, "Make a bookmark…")
+    expect(page.locator("#bookmark-url")).to_contain_text("file:")
+    look(page, "bookmark")
+    bookmark, token = page.locator("#bookmark-url").text_content(), page.evaluate("sessionStorage.token")
+    assert not (archivist.home / "bookmark.html").stat().st_mode & 0o077
+
+    daemon.kill()
+    daemon = archivist.daemon()
+    page.goto(bookmark)
+    click(page, "My collections")
+    click(page, "Harbour Street Archive")
+    expect(page.locator("#fixity")).to_contain_text("Intact")
+    expect(page.get_by_label("How often to check")).to_have_value("604800")
+    assert page.evaluate("sessionStorage.token") != token
+    expect(page.locator("#state")).to_have_text("Sharing")
+    put(folder, added := {"1975/tape.wav": b"more", "notes.txt": b"side B"})
+    click(page, "Update…")
+    expect(page.locator("#altered")).to_contain_text("1 added \xb7 1 edited")
+    click(page, "Publish 1 collection")
+    archivist.transfer(state="seeding", total_bytes=sum(map(len, (files | added).values())))
+    expect(page.get_by_text("Nothing has changed since the last edition")).to_be_visible()
+    assert reader.ask("catalogue", "subscribe", link)["signer"] == fingerprint
+    found = reader.ask("catalogue", "search", "1975", "dockers", "strikes")
+    reader.ask("get", found["link"])
+    assert reader.has("harbour-voices") == files | added
+    click(page, "Library")
+    expect(page.locator("#results img")).to_be_visible()
+    page.go_back()
+    click(page, "Safe keeping")
+    click(page, "Check and repair")
+    expect(page.locator("#fixity-note")).to_contain_text("nothing was undone")
+    look(page, "edited")
+    click(page, "I made these changes")
+    expect(page.locator("#fixity")).to_contain_text("Intact")
+    bad = [put(archivist.folder / name, {f"{name}.txt": b""}) for name in ("com1 ", "more")]
+    put(bad[1], {"prn": b""})
+    refusal = archivist.refusal("catalogue", "publish", folder, *bad)
+    assert "com1 .txt" in refusal and "prn" in refusal
+    assert archivist.transfer()["state"] == "seeding"
+    assert daemon.terminate() == 0
+    page.goto(bookmark)
+    expect(page.get_by_text("Lanternfish is not running")).to_be_visible()
+
+
+def test_two_hundred_folders_are_added_at_once_and_an_update_shows_only_what_changed(page, archivist):
+    holdings = put(archivist.folder / "holdings", {f"box {n}/list.txt": b"%d" % n for n in range(200)})
+    visit(page, archivist)
+    click(page, "Publish")
+    click(page, "Add all subfolders…")
+    pick(page, holdings)
+    expect(page.get_by_text("200 new collections")).to_be_visible()
+    page.get_by_label("The catalogue\u2019s title").fill("Boxes")
+    click(page, "Publish 200 collections")
+    expect(page.get_by_text("200 unchanged collections")).to_be_visible()
+
+    def import_csv(text):
+        table = {"name": "boxes.csv", "mimeType": "text/csv", "buffer": text.encode("cp1252")}
+        page.locator("input[type=file]").set_input_files(table)
+
+    rows = f"folder,title\n{holdings}/box 3,Caf\xe9 menus\n"
+    import_csv(f"{rows}{holdings}/box 999,Lost\n")
+    expect(page.get_by_text("Line 3")).to_be_visible()
+    expect(page.locator("#altered li")).to_have_count(0)
+    look(page, "bad-csv")
+    put(holdings, {"box 7/more.txt": b"more"})
+    import_csv(rows)
+    expect(page.locator("#altered h3")).to_have_text(["Caf\xe9 menus Updated", "box 7 Updated"])
+    page.get_by_text("198 unchanged collections").click()
+    click(page, "Leave out box 0")
+    expect(page.locator("#altered li")).to_have_count(3)
+    page.get_by_text("197 unchanged collections").click()
+    look(page, "update")
+    assert page.evaluate("document.documentElement.scrollHeight") < 2000
+    click(page, "Publish 199 collections")
+    expect(page.get_by_text("199 unchanged collections")).to_be_visible()
+
+
+def test_at_phone_width_a_folder_is_shared(page, reader, archivist):
+    folder = put(archivist.folder / ("a_long_name_" * 8), {"x" * 200: os.urandom(100_000)})
+    page.set_viewport_size({"width": PHONE_WIDTH, "height": 700})
+    visit(page, archivist)
+    click(page, "Publish")
+    click(page, "One folder, by link")
+    click(page, "Choose a folder or file…")
+    pick(page, folder)
+    expect(button(page, "Share")).to_be_enabled()
+    look(page, "share")
+    page.set_viewport_size({"width": PHONE_WIDTH, "height": 700})
+    click(page, "Share")
+    expect(page.locator("#state")).to_have_text("Sharing")
+    expect(page.locator("#files li")).to_have_count(1)
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    click(page, "Copy link")
+    expect(button(page, "Copied")).to_be_visible()
+    reader.ask("get", page.evaluate("navigator.clipboard.readText()"))
+    assert reader.has(folder.name) == archivist.has(folder.name)
+    look(page, "shared")

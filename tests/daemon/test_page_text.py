@@ -1,0 +1,34 @@
+"""All of the page's text is in en.json, and that file holds nothing else."""
+
+import json
+import re
+from importlib import resources
+
+STATIC = resources.files("lanternfish.daemon.page") / "static"
+SCRIPTS = {file.name: file.read_text("utf-8") for file in STATIC.iterdir() if file.name.endswith(".js")}
+SOURCE = "\n".join(SCRIPTS.values())
+FILE_NAMES = {"icon.svg", "pdf.js", "pdf.html", "openjpeg.wasm"}
+KEYS = {
+    f"{group}.{re.sub('_(one|other)$', '', name)}"
+    for group, texts in json.loads((STATIC / "en.json").read_text("utf-8")).items()
+    for name in texts
+}
+LITERAL_KEYS = set(re.findall(r'"([a-z]+\.[a-zA-Z]+)"', SOURCE)) - FILE_NAMES
+
+
+def test_every_text_that_is_asked_for_exists():
+    assert set() == LITERAL_KEYS - KEYS
+
+
+def test_every_text_is_used():
+    computed = tuple(re.findall(r"\bt\(`([a-z]+\.)\$", SOURCE))  # such as t(`state.${name}`)
+    assert {key for key in KEYS - LITERAL_KEYS if not key.startswith(computed)} == set()
+
+
+def test_no_script_holds_words_of_its_own():
+    between_tags = r"(?<![=\s])>([^<>{}$`=;()]*[A-Za-z]{2}[^<>{}$`=;()]*)(?:<|\$\{)"
+    in_attributes = r'(?:label|title|placeholder|alt|hint|summary|action)="([^"]+)"'
+    sentences = r'"([A-Z][a-z]+ [a-z][^"]*)"'
+    for name, script in SCRIPTS.items():
+        code = re.sub(r"(?m)(^|\s)// .*", "", script)
+        assert [re.findall(one, code) for one in (between_tags, in_attributes, sentences)] == [[]] * 3, name

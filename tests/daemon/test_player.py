@@ -1,0 +1,103 @@
+"""Looking at a collection begins no transfer, stores nothing, and uses the network only where it must."""
+
+import os
+
+import pytest
+
+from lab.rigs.daemon import SimulatedDaemon
+from lab.world import World
+from lanternfish.manifest import ShareUri
+from lanternfish.runtime import Refused
+from tests.store.rig import put
+
+FILES = {"a.txt": b"side A", "b.pdf": os.urandom(300_000), "c.wav": os.urandom(300_000)}
+
+
+@pytest.fixture
+def world():
+    world = World(1, relays=10)
+    world.settle()
+    return world
+
+
+@pytest.fixture
+def owner(world, tmp_path):
+    return SimulatedDaemon(world, tmp_path / "owner")
+
+
+@pytest.fixture
+def reader(world, tmp_path):
+    return SimulatedDaemon(world, tmp_path / "reader")
+
+
+@pytest.fixture
+def link(owner):
+    return owner.do("share", path=str(put(owner.folder / "voices", FILES)))["link"]
+
+
+def read(daemon, link, file):
+    player = daemon.api.player
+    manifest = daemon.run(player.manifest(link))
+    content = b""
+    for piece in manifest.pieces_of(file):
+        parcel = daemon.run(player.parcel(link, manifest, file, [piece]))
+        content += b"".join(part for span, part in manifest.unpack(piece, parcel) if span.file == file)
+    return content
+
+
+def test_a_collection_is_listed_and_read_by_its_link_alone(reader, link):
+    before = reader.client.choices
+    assert read(reader, link, 2) == FILES["c.wav"]
+    looked = reader.call("look", link=link)
+    assert (looked["name"], looked["file_count"], looked["transfer"]) == ("voices", 3, None)
+    files = reader.call("files", id=link, indices=[1, 0, 7])["files"]
+    assert [(file["path"], file["media"], file["wanted"]) for file in files] == [
+        ("b.pdf", "pdf", False),
+        ("a.txt", "text", False),
+    ]
+    assert reader.client.choices == before
+
+
+def test_files_that_were_looked_at_are_downloaded_in_one_request(reader, link):
+    to = reader.folder / "saved"
+    with pytest.raises(Refused, match="Call `look`"):
+        reader.call("get", link=link, to=str(to), files=[1])
+    reader.call("look", link=link, patience=30)
+    with pytest.raises(Refused, match="no file with that index"):
+        reader.call("get", link=link, to=str(to), files=[3])
+    assert not reader.client.transfers
+    reader.do("get", link=link, to=str(to), files=[1])
+    assert [path.name for path in (to / "voices").iterdir()] == ["b.pdf"]
+
+
+def test_looking_says_what_it_waits_for(reader):
+    link = str(ShareUri(bytes(32), 100))
+    for _ in range(10):
+        looked = reader.call("look", link=link)
+    assert (looked["name"], looked["waiting"]["stage"]) == (None, "lookup")
+    with pytest.raises(Refused, match="not arrived"):
+        reader.call("files", id=link)
+
+
+def test_a_saved_copy_is_read_from_the_disk_after_a_restart(owner, reader, link):
+    id = reader.do("get", link=link, to=str(reader.folder / "saved"))["id"]
+    owner.kill()
+    reader.kill()
+    reader.start()
+    assert reader.call("look", link=link)["transfer"] == id
+    assert read(reader, link, 1) == FILES["b.pdf"]
+    assert not reader.client.errands
+
+
+def test_what_a_paused_download_lacks_is_viewed_and_not_stored(reader, link):
+    id = reader.call("get", link=link, to=str(reader.folder / "saved"))["id"]
+    reader.call("pause", id=id)
+    assert read(reader, link, 2) == FILES["c.wav"]
+    assert reader.call("summary", id=id)["verified_bytes"] == 0
+
+
+def test_an_owner_never_asks_the_network_for_its_own_share(owner, link):
+    assert read(owner, link, 0) == FILES["a.txt"]
+    owner.call("pause", id=link)
+    assert owner.call("look", link=link)["name"] is None
+    assert not owner.client.errands
