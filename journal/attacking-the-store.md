@@ -1,0 +1,59 @@
+# Attacks on the rebuilt application layer
+
+## The problem
+
+[One store](one-store.md) was meant to end a class of defects, and its author could not judge whether it had. So somebody who
+had not written the code attacked it, on real processes over loopback, and looked for anything that loses, leaks or
+misreports data. After the fixes, a new attacker began again. This entry records every round.
+
+| round | commit | findings | lose | leak | misreport | minor |
+|---|---|---|---|---|---|---|
+| 1 | before 0fc3e6c | 14 | 0 | 8 | 6 | 0 |
+| 2 | 5b009dc | 35 | 2 | 12 | 18 | 3 |
+
+No finding was a lost or torn write, a request that acted before its commit, or a late callback. Those were the causes that the
+rebuild addressed. What remains is of another kind: a rule that guesses what a person meant, or a fact that was true when it was recorded.
+
+## Round 1
+
+The attacker's notes have not survived, so this list is made from the commits that answered them.
+
+| | what happened | the fix |
+|---|---|---|
+| 1 | A second `--exclude` replaced the first. | Only an empty pattern ends an exclusion (f5ad820). |
+| 2 | Naming an excluded folder lifted its exclusion, and a shell's wildcard names it too. | An exclusion holds in every share above or inside it (7d7b032). |
+| 3 | An earlier release's exclusion was ignored until its own folder was shared again. | The same. |
+| 4 | After damage, an outer share went on without an inner folder's lost exclusions. | The same. |
+| 5 to 7 | A collection was renamed, an inner folder was renamed, or a collection was moved with a link left behind. Each published what had been excluded. | The files that were kept out are recognised (f5f7a82). |
+| 8 | A wildcard without quotes made paths to share of all its matches but the first. | Such a list is refused (f5f7a82). |
+| 9 | Without the cache of hashes, rot was signed as an edit. | The cache is restored from the link (db38eb3). |
+| 10 | An earlier link whose record had rotted died in silence. | It is reported (c2a723d). |
+| 11 | Each publication briefly claimed that collections were not served. | e48108c |
+| 12 | Removing a share ended the checks of a folder that was still published. | 8b9d4d7 |
+| 13 | A refused `share` of two paths left the first one shared. | One transaction (7db4436). |
+| 14 | A mistyped `--only` erased the earlier choice. | It is refused before the commit (8e6d929). |
+
+## Round 2
+
+The findings are grouped by cause. Their tests are in `tests/client/test_exclusions.py`, `test_saved_downloads.py` and `test_checks.py`,
+and in `tests/library`.
+
+| cause | what happened | the rule now |
+|---|---|---|
+| Consent outlived its request (6) | A refused request's lifting of exclusions was applied to the next request. A waiver outlasted a new exclusion. An abandoned list was signed over a later edition. A hidden edition was served publicly. An empty pattern dropped an exclusion of the same request. A mistaken `--replace` stayed for ever. | A proposal ends with its request, and a waiver with a new exclusion. A publication knows which edition it follows. |
+| A request that could not be met was met in part (3) | A path that could not be shared fell back to its last link, which published hidden files or left out new ones. A refused exclusion killed a bag's link. | The fallback is deleted. The request is refused, and the earlier links stay. |
+| Exclusions missed files (6) | A folder ending in a dot; `**/` at the top; a rename before the hashing; a large excluded folder that crowded out the others; patterns of c5145e2; a seeding download of the same files. | What is really hashed is checked, and a seeding download obeys exclusions too. |
+| A change was undone unasked (4) | Seeding restored edited and removed files. A repair reverted a published redaction. `get --only`, with and without `--update`, took saved files out of the folder. | Downloads record their files' dates, and mend only rot. A download answers for every file that it has in view. |
+| A check had the wrong baseline (5) | A discard or a `cp -r` lost a download's record. An excluded file left the baseline. `--accept` took in rot. An older log hid a newer result. | One edition counts as saved under a name. A baseline only grows, until its owner accepts a new one. |
+| A state was not looked at again (5) | A deleted download stayed `saved`. A mirror's rotten copy left its verdict. Sharing found damage, and a later edition ended seeding, both in silence. A stopped `publish` exited with 0. | Each is now reported. |
+| Files were lost (2) | A seeder behind a bind mount of a mirror's own copy passed for a witness. Migration deleted any `progress.json` in the home. | One file leaves the copy's folder during the proof. Old files are known by their content. |
+| Others (4) | `public=1` from Python made the database unreadable. Two folders of one name swapped descriptions. | A record is decoded before it is committed. Descriptions go by path. |
+
+Two minor findings were documented and not fixed. Removing a share in the daemon also ends that link for a program in the same home.
+A collection that is the whole of a disk cannot be repaired.
+
+## What went wrong
+
+- **A test's idea of rot had shaped the product.** Several tests made rot by writing to a file, which changes its date. To pass them,
+  downloads compared only sizes, and so reverted a correction of one digit. Those tests now restore the date, as a failing disk would.
+- **[The model](model-based-test.md) found none of these 49.** It has no renames, no nested shares, no second process and no seeding download.
