@@ -172,3 +172,14 @@ def test_two_folders_release_their_files_in_one_edition(owner, voices):
     paths = [voices, str(put(owner.folder / "maps", {"map": b"map", "survey.csv": b"survey"}))]
     for exclude in ["*.csv"], [""], None:
         owner.do("publish", paths=paths, title="Harbour", exclude=exclude)
+
+
+def test_consent_to_share_an_excluded_folder_does_not_cover_publishing_it(owner, voices):
+    owner.do("share", path=voices, exclude=["interviews"])
+    for exclude in [""], None:
+        owner.do("share", path=f"{voices}/interviews", exclude=exclude)
+    with pytest.raises(Refused, match="is excluded from"):
+        owner.call("publish", paths=[f"{voices}/tape", f"{voices}/interviews"], title="Harbour")
+    owner.call("remove", id="interviews")
+    with pytest.raises(Refused, match="is excluded from"):
+        owner.call("share", path=f"{voices}/interviews")

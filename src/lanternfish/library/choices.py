@@ -23,7 +23,8 @@ from lanternfish.store.selection import FROM_TOP, Parts
 
 LATEST = "latest"  # the only key of the tables that have one row
 
-Waiver = tuple[str, str]  # an outer folder, and a pattern of its that excludes a path which is shared anyway
+Bar = tuple[str, str]  # an outer folder, and one of its patterns that excludes the whole of an inner path
+Waiver = tuple[str, Bar]  # a transfer that gives out the inner path all the same, as its owner has asked
 
 
 class Record(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -180,9 +181,7 @@ class RulesInForce(Rules):
 
     top: Parts = ()
     others: tuple[tuple[Parts, Rules], ...] = ()
-    barred_by: tuple[
-        Waiver, ...
-    ] = ()  # outer folders' patterns that exclude the whole path, and are not waived
+    barred_by: tuple[Bar, ...] = ()  # without those that are waived
 
     def excludes(self, parts: Parts) -> bool:
         whole = self.top + parts
@@ -242,11 +241,11 @@ class Choices:
             if path.proposal and path.proposal.transfer == transfer:
                 self.paths[key] = replace(path, proposal=None)
 
-    def drop_waivers(self, ended: Collection[Waiver]) -> None:
+    def drop_waivers(self, ended: Collection[Bar]) -> None:
         """In a transaction: makes patterns hold for the inner paths that had been shared in spite of them."""
         for key, path in self.paths.items():
-            if any(one in ended for one in (path.proposal or path).waived):
-                waived = tuple(one for one in (path.proposal or path).waived if one not in ended)
+            if any(bar in ended for _, bar in (path.proposal or path).waived):
+                waived = tuple(one for one in (path.proposal or path).waived if one[1] not in ended)
                 proposal = path.proposal and replace(path.proposal, waived=waived)
                 kept = tuple(one for one in path.waived if one in waived)
                 self.paths[key] = replace(path, waived=kept, proposal=proposal)
@@ -255,10 +254,17 @@ class Choices:
         path = self.paths.get(key_of(root))
         return path.links if path else ()
 
-    def in_force(self, root: str, own: Rules, proposer: str | None = None) -> RulesInForce:
-        """With `proposer`, all paths are taken to be as that transfer has proposed."""
+    def in_force(
+        self, root: str, own: Rules, transfer: str | None = None, *, as_proposed: bool = False
+    ) -> RulesInForce:
+        """The rules for one transfer, or else for any. `as_proposed` takes all paths as it has proposed."""
+        proposer, holders = (
+            transfer if as_proposed else None,
+            self.transfers if transfer is None else [transfer],
+        )
         top, others, barred_by = named(PurePath(root).parts), [], []
-        waived = self.paths.get(key_of(root), OwnPath()).as_proposed_by(proposer).waived
+        waivers = self.paths.get(key_of(root), OwnPath()).as_proposed_by(proposer).waived
+        waived = [bar for holder, bar in waivers if holder in holders]
         for other_root, path in self._related_to(root).items():
             rules, other, patterns = path.as_proposed_by(proposer).rules, _folded(other_root), []
             for pattern in (
@@ -346,14 +352,14 @@ class Choices:
         """What is to be served, by root and link: each transfer's own links, and their earlier ones."""
         main: list[Offer] = []
         earlier: dict[str, Offer] = {}
-        for transfer in self.transfers.values():
+        for id, transfer in self.transfers.items():
             if transfer.paused or not isinstance(request := transfer.request, Share | Publish):
                 continue
             for root, link in self.main_links(transfer):
                 path = self.paths.get(key_of(root))
                 if path is None or path.rules is None or path.doubted:
                     continue
-                exclusions = self.in_force(root, Rules(exclude=path.rules.exclude))
+                exclusions = self.in_force(root, Rules(exclude=path.rules.exclude), id)
                 # Those who hold a hidden link must not learn the address from a public seeder of it.
                 for issued in (one for one in path.links if one.public or not request.public):
                     offer = Offer(root, issued.link, issued.document, request.public, exclusions)

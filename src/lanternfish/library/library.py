@@ -66,6 +66,8 @@ from lanternfish.store.selection import Selection, select
 
 NO_SUCH_TRANSFER = "There is no such collection. Give an id or name that `list` shows."
 
+MAX_WAIVERS = 64  # for one path. Each command that works alone leaves its own behind, and the oldest go
+
 # A download may fill the home's disk. This file then makes room for the request that pauses or discards it.
 RESERVE = "library.reserve"
 RESERVE_SIZE = 128 << 10
@@ -87,7 +89,7 @@ def refuse_if_barred(root: str, rules: RulesInForce) -> None:
     for outer, pattern in rules.barred_by:
         raise Refused(
             f"{shown(root)} is excluded from {shown(outer)}, by '{shown(pattern)}'. Leave it off the list of"
-            " paths. To give it out all the same, share it with --exclude ''"
+            " paths. To give it out all the same, state its own exclusions anew, beginning with --exclude ''"
         )
 
 
@@ -228,11 +230,11 @@ class Library:
         if backup and Path(backup).is_relative_to(LOCAL.resolve(path)) and os.path.lexists(backup):
             raise Refused(f"{shown(backup)} is your secret key. Move it out of {shown(path)} first.")
 
-    def rules_if_asked(self, root: str, asked: Rules) -> RulesInForce:
+    def rules_if_asked(self, root: str, asked: Rules, transfer: str | None = None) -> RulesInForce:
         """The rules by which a request would have a path read."""
         self._locate_inner_paths(root)
         choices = self.database.read()
-        rules = choices.in_force(root, self.rules_for(choices, root, asked))
+        rules = choices.in_force(root, self.rules_for(choices, root, asked), transfer)
         return dataclasses.replace(rules, barred_by=()) if asked.lifts_exclusions else rules
 
     def _locate_inner_paths(self, root: str) -> None:
@@ -330,11 +332,16 @@ class Library:
             if isinstance(transfer.request, Share | Publish)
             for path, rules in rules_by_path(transfer.request).items()
         }
+        ids = {
+            root: _same_as(self.database.choices, one.request) or ""
+            for one in transfers
+            for root in one.roots.values()
+        }
         selections, faults = {}, []
         for root in asked:
             from lanternfish.archive.bags import require_whole  # not above, for every download's sake
 
-            refuse_if_barred(root, rules := self.rules_if_asked(root, asked[root]))
+            refuse_if_barred(root, rules := self.rules_if_asked(root, asked[root], ids[root]))
             try:
                 selections[Path(root)] = selection = select(LOCAL, Path(root), rules)
                 selection.require_usable(Path(root), rules)
@@ -409,7 +416,8 @@ class Library:
         )
         earlier = (path.rules and path.rules.exclude) or ()
         draft.drop_waivers({(root, pattern) for pattern in wanted.exclude or () if pattern not in earlier})
-        waived = path.waived + (draft.in_force(root, wanted).barred_by if asked.lifts_exclusions else ())
+        bars = draft.in_force(root, wanted, id).barred_by if asked.lifts_exclusions else ()
+        waived = (*path.waived, *((id, bar) for bar in bars))[-MAX_WAIVERS:]
         if (wanted, waived) != (path.rules, path.waived):
             rules = stricter(wanted, path.rules or AS_BEFORE)
             path = replace(path, rules=rules, proposal=Proposal(id, wanted, waived))

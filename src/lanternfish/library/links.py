@@ -218,7 +218,7 @@ def _restore_cache(library: Library, root: str) -> None:
 
 def _rules_of(library: Library, choices: Choices, id: str, root: str) -> RulesInForce:
     own, path = library.rules_for(choices, root), choices.paths.get(key_of(root))
-    return choices.in_force(root, (path and path.as_proposed_by(id).rules) or own, id)
+    return choices.in_force(root, (path and path.as_proposed_by(id).rules) or own, id, as_proposed=True)
 
 
 def hashes_in(database: Database, document: str) -> Hashes:
