@@ -278,11 +278,15 @@ def publish_without_the_daemon(owner, path):
     owner.start()
 
 
-def test_an_abandoned_request_is_not_signed_over_a_later_edition(owner, voices):
+@pytest.mark.parametrize("is_first", [True, False])
+def test_an_abandoned_request_is_not_signed_over_a_later_edition(owner, voices, is_first):
+    maps = str(put(owner.folder / "maps", {"map": b"map"}))
+    if not is_first:
+        owner.do("publish", paths=[maps], title="Harbour")
     owner.machine.job_seconds = 1
     owner.call("publish", paths=[voices], title="Harbour")
     owner.machine.job_seconds = 0.001
-    publish_without_the_daemon(owner, str(put(owner.folder / "maps", {"map": b"map"})))
+    publish_without_the_daemon(owner, maps)
     assert settle(owner) == {"map"} and "another edition" in owner.call("summary", id="Harbour")["notice"]
 
 

@@ -45,7 +45,7 @@ class Transfer(Record, frozen=True):
     # The rest is for shares and publications.
     roots: dict[str, str] = {}  # where each of the request's paths led, with symbolic links followed
     answered: int = 0  # the last round that ended, with new links or with a refusal. 0 until there are links
-    follows: bytes | None = None  # the pointer of the home's last edition when a publication was asked for
+    follows: int = 0  # the `number` of the home's last edition when a publication was asked for
 
     @property
     def unanswered(self) -> bool:
@@ -129,6 +129,7 @@ class Edition(Record, frozen=True):
     size: int
     listings: tuple[Listing, ...]
     public: bool = False
+    number: int = 1  # rises with each publication, even one that changes nothing
 
 
 class Withheld(Record, frozen=True):

@@ -91,6 +91,7 @@ def answer_publish(
             size,
             tuple(listings),
             visibility_of(transfer.request) == "public",
+            draft.edition.number + 1 if draft.edition else 1,
         )
         subscriptions.see_in(draft, pointer, catalogue)
 

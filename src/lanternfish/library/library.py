@@ -367,7 +367,7 @@ class Library:
     def _add(self, draft: Choices, new: Transfer, staged: bool) -> str:
         request = new.request
         if isinstance(request, Publish) and draft.edition:
-            new = replace(new, follows=draft.edition.pointer)
+            new = replace(new, follows=draft.edition.number)
         for other in draft.transfers.values():
             if {visibility_of(request), theirs := visibility_of(other.request)} == {"public", "hidden"}:
                 raise Refused(MIXED_SHARES.format(theirs))

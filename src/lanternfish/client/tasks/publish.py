@@ -163,7 +163,7 @@ class PublishTask(OfferingTask):
     def _is_overtaken(self) -> bool:
         """Whether another command has published since the request was made."""
         edition = self.client.choices.edition
-        return edition is not None and edition.pointer != self.transfer.follows
+        return edition is not None and edition.number != self.transfer.follows
 
     @property
     def _edition(self) -> Edition | None:
