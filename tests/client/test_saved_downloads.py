@@ -6,9 +6,11 @@ import shutil
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
-from lanternfish.runtime import Refused
-from lanternfish.store import STAGING
+from lanternfish.library.library import Library
+from lanternfish.runtime import Home, Refused
+from lanternfish.store import STAGING, Rules
 from tests.client.test_reconciling import VOICES, owner, served, settle, voices, world  # noqa: F401
+from tests.library.rig import share
 from tests.store.rig import contents, edit, put, rot
 
 # ruff: noqa: F811
@@ -139,3 +141,10 @@ def test_a_download_does_not_seed_a_file_that_has_been_excluded(reader, get, sha
     reader.start()
     assert "names.csv" not in settle(reader)
     assert reader.call("summary", id=id)["waiting"]["stage"] == "excluded"
+
+
+def test_another_commands_exclusion_reaches_a_seeding_download(reader, get, folder):
+    reader.do("get", seed=True, **get)
+    share(Library(Home(reader.home)), folder, rules=Rules(exclude=("*.csv",)))
+    reader.sim.run(2)
+    assert not served(reader)

@@ -441,7 +441,7 @@ class Client:
     async def _watch_other_commands(self) -> None:
         while not self._closed:
             await self.host.sleep(POLL_INTERVAL)
-            if any(transfer.roots for transfer in self.choices.transfers.values()):
+            if any(requests.visibility_of(one.request) for one in self.choices.transfers.values()):
                 with contextlib.suppress(OSError, Refused):  # the choices that were read last still hold
                     await self.host.job("library", self.library.database.read)
                 if self.library.database.choices is not self.choices:
