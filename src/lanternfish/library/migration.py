@@ -59,9 +59,9 @@ from lanternfish.wire import Malformed
 
 # A home may be a folder that holds other things too, so each file is known by how it begins.
 OLD_FILES = {
-    "library.json": rb'\[\s*(\]|\{\s*"kind")',
-    "progress.json": rb'\{(\}|"[0-9a-f]{6}": \[)',
-    "checks.json": rb'\{(\}|".*?":\{"terms":)',
+    "library.json": rb'\[\s*\{\s*"kind"',
+    "progress.json": rb'\{"[0-9a-f]{6}": \[',
+    "checks.json": rb'\{".*?":\{"terms":',
     "catalogues.db-wal": rb"\x37\x7f\x06|$",
     "catalogues.db": rb"SQLite format 3\0.*CREATE TABLE (catalogues|awaited) ",
     "edition/catalogue.json": rb'\{.*"title".*"publisher".*"collections"',
