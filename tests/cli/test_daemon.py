@@ -278,7 +278,7 @@ def test_commands_beside_the_daemon_keep_to_its_limits(reader, archivist):
     mirror = reader.start("catalogue", "mirror", catalogue, "--to", reader.folder / "mirror")
     mirror.wait_for("waiting", lambda event: event["stage"] == "monthly limit")
     assert not mirror.said("mirrored")
-    assert mirror.terminate() == 0
+    assert mirror.terminate() == 1
 
     (copy := reader.folder / "tape").write_bytes(content)
     reader.ask("verify", copy)
