@@ -443,6 +443,6 @@ class Client:
             await self.host.sleep(POLL_INTERVAL)
             if any(requests.visibility_of(one.request) for one in self.choices.transfers.values()):
                 with contextlib.suppress(OSError, Refused):  # the choices that were read last still hold
-                    await self.host.job("library", self.library.database.read)
+                    await self.host.job("library", self.library.refresh)
                 if self.library.database.choices is not self.choices:
                     self.reconcile(self.host.now)

@@ -109,6 +109,11 @@ class Library:
         self.resume_data = dict(self.database.read().resume_data) if for_daemon else {}
         self._make_reserve()
 
+    def refresh(self) -> None:
+        """Reads what other commands have committed, unless this home has never had a database."""
+        if self.database.choices.paths or self.database.path.exists():
+            self.database.read()
+
     def add(self, *requests: TransferRequest) -> list[str]:
         """Adds transfers, all or none, and returns their ids. Asking again for one resumes and widens it."""
         with refusing(), contextlib.ExitStack() as stack:
@@ -286,6 +291,8 @@ class Library:
     def _validated_get(self, request: Get) -> Get:
         files = (request.files or []) if request.only else request.files
         request = replace(request, link=share_link(request.link), to=absolute(request.to), files=files)
+        if request.seed:  # exclusions hold for it too
+            self.refresh()
         # A command that works alone finds these faults at once anyway, and waits for a disk that is away.
         if self.database.for_daemon and not _same_as(self.database.choices, request):
             try:
