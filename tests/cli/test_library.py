@@ -12,6 +12,7 @@ from lanternfish.library.database import Database
 from lanternfish.library.requests import Get
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home
+from lanternfish.store import STAGING, staging_name
 from tests.cli.browser import (
     button,
     click,
@@ -235,11 +236,14 @@ def test_a_reader_subscribes_searches_plays_downloads_and_mirrors(page, archivis
 
 
 def test_two_thousand_collections_are_paged_and_filtered_and_the_damaged_stand_out(page, reader):
+    shelf = reader.folder / "shelf"
     with Database(Home(reader.home), for_daemon=True).transaction() as draft:
         for n in range(2000):
-            draft.transfers[f"{n:06}"] = Transfer(Get(str(ShareUri(os.urandom(32), 100)), "/a"))
-            draft.resume_data[f"{n:06}"] = ResumeData(round=1, name=f"Tape {n}", saved=f"/a/{n}")
-    entry = {"event": "checked", "time": "2027-01-01T00:00:00+00:00", "path": "/a/7", "intact": False}
+            uri = ShareUri(os.urandom(32), 100)
+            put(shelf, {f"{n}": b"", f"{STAGING}/{staging_name(uri)}/saved": b""})
+            draft.transfers[f"{n:06}"] = Transfer(Get(str(uri), str(shelf)))
+            draft.resume_data[f"{n:06}"] = ResumeData(round=1, name=f"Tape {n}", saved=f"{shelf}/{n}")
+    entry = {"event": "checked", "time": "2027-01-01T00:00:00+00:00", "path": f"{shelf}/7", "intact": False}
     (reader.home / "fixity.log").write_text(json.dumps(entry | {"damaged": ["side A.wav"], "missing": []}))
     visit(page, reader)
     click(page, "My collections")
