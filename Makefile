@@ -21,15 +21,15 @@ test: .venv/installed-dev
 slow-test: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --maxprocesses 16 --dist worksteal -m slow --durations 10
 
-## The source archive, the wheel and the Windows bundle. NETWORK=FILE puts a network file in the bundle, and
-## WINDOWS_PYTHON=ZIP names another embeddable Python 3.11 than that of deploy/windows/python.txt.
+## The source archive, the wheel, and the Windows installer and bundle. Needs NSIS. NETWORK=FILE puts a network file
+## in those two, and WINDOWS_PYTHON=ZIP names another embeddable Python 3.11 than that of deploy/windows/python.txt.
 dist: .venv/installed-dev
 	rm -rf dist
 	LANTERNFISH_PURE=1 $(BIN)/python -m build --quiet
 	$(BIN)/python deploy/windows/bundle.py dist/*.whl \
 		$(if $(NETWORK),--network '$(NETWORK)') $(if $(WINDOWS_PYTHON),--python '$(WINDOWS_PYTHON)')
 
-## Installs each of those somewhere clean, and downloads with it. Needs Wine and MinGW: see .ci/run.
+## Installs each of those somewhere clean, and downloads with it. Needs Wine, MinGW and Chromium: see .ci/run.
 ## With addresses at random, the heap now and then lies where Wine must put a page, and Wine does not start.
 dist-test: dist
 	$(BIN)/mypy --platform win32 --cache-dir .mypy_cache/win32 -p lanternfish.system

@@ -1,4 +1,7 @@
-"""Makes the Windows bundle from a wheel, on any system: Python, the libraries, and files to double-click."""
+"""Makes the Windows installer, and a bundle that needs no installing, from a wheel and on any system.
+
+Each holds Python and the libraries. The installer needs NSIS, which Debian packages as `nsis`.
+"""
 
 import argparse
 import io
@@ -49,9 +52,17 @@ def add_packages(packages: Path, scratch: Path, wheel: Path) -> None:
         origin.unlink()
 
 
+def make_installer(top: Path, output: Path) -> None:
+    if not shutil.which("makensis"):
+        sys.exit("The installer was not made, since makensis is missing. Install NSIS.")
+    definitions = f"-DBUNDLE={top}", f"-DVERSION={__version__}", f"-DOUTPUT={output}"
+    subprocess.run(["makensis", "-V2", "-WX", *definitions, HERE / "installer.nsi"], check=True)
+    print(output)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("wheel", type=Path, help="the bundle is put beside it")
+    parser.add_argument("wheel", type=Path, help="both are put beside it")
     parser.add_argument("--network", type=Path, help="a network file, so that readers need only a link")
     parser.add_argument("--python", type=Path, help="the embeddable package, as Python's makers publish it")
     given = parser.parse_args()
@@ -70,6 +81,7 @@ def main() -> None:
             shutil.copyfile(given.network, top / "program/network.toml")
         name = given.wheel.absolute().with_name(f"lanternfish-{__version__}-windows")
         print(shutil.make_archive(str(name), "zip", scratch, top.name))
+        make_installer(top, name.with_name(f"{name.name}-setup.exe"))
 
 
 if __name__ == "__main__":

@@ -1,6 +1,5 @@
-"""The Windows bundle, on Windows's own Python, under Wine. The network and the other user run on Linux."""
+"""The Windows installer and bundle, on Windows's own Python, under Wine. All else runs on Linux."""
 
-import contextlib
 import json
 import os
 import shutil
@@ -13,7 +12,9 @@ from urllib.request import Request, urlopen
 
 import pytest
 
+from lab import sample_archive
 from lanternfish.system.names import escape
+from tests.cli.browser import click, wait_until_played, watched_tab
 from tests.cli.conftest import TIMEOUT, Person, Running
 from tests.store.rig import put, rot
 
@@ -46,9 +47,9 @@ def windows_path(path):
 
 
 class WindowsUser(Person):
-    """Has a Windows of their own, with nothing on it but the bundle, and keeps the default home."""
+    """Has a Windows of their own, with nothing on it but the bundle if any, and keeps the default home."""
 
-    def __init__(self, folder, bundle):
+    def __init__(self, folder, bundle=None):
         super().__init__(folder)
         self.environment = {"PATH": os.environ["PATH"], "HOME": str(folder), "LC_ALL": "C.UTF-8"}
         self.environment |= {"WINEPREFIX": str(folder / "wine"), "WINEDEBUG": "-all,err+virtual"}
@@ -65,8 +66,12 @@ class WindowsUser(Person):
         if not library.exists():
             compiler = ["x86_64-w64-mingw32-gcc", "-shared", "-o", library, source / "bcryptprimitives.c"]
             subprocess.run(compiler, check=True)
-        shutil.unpack_archive(bundle, self.drive / "Zoë's things")
-        self.top = self.drive / "Zoë's things/Lanternfish"
+        if bundle:
+            shutil.unpack_archive(bundle, self.drive / "Zoë's things")
+            self.top = self.drive / "Zoë's things/Lanternfish"
+        else:  # where the installer is to put it
+            [self.profile] = (one for one in self.drive.glob("users/*") if one.name != "Public")
+            self.top = self.profile / "AppData/Local/Programs/Lanternfish"
         self.python = self.top / "program/python.exe"
         self.command = ["bash", "-c", THROUGH_PIPES, "wine", self.python, "-m", "lanternfish"]
 
@@ -74,6 +79,21 @@ class WindowsUser(Person):
         """With no warning, as the Task Manager does. Wine tells Linux a status of 0 all the same."""
         self.wine(self.python, "-c", f"import os; os.kill({self.ask('status')['pid']}, 9)")
         running.process.wait(TIMEOUT)
+
+    def set_browser(self):
+        """Gives Windows a browser that only writes down the address. Returns a function that takes it."""
+        put(self.drive, {"browser.cmd": b"@echo %1> C:\\opened\r\n"})
+        command = r'C:\browser.cmd "%1"'
+        self.wine("reg", "add", r"HKCR\http\shell\open\command", "/f", "/ve", "/d", command, cwd=self.drive)
+
+        def opened():
+            note = self.drive / "opened"
+            self.wait_for(lambda: note.exists() and note.read_bytes().endswith(b"\n"))
+            address = note.read_text().strip().strip('"')
+            note.unlink()
+            return address
+
+        return opened
 
     def wine(self, *argv, timeout=TIMEOUT, cwd=None):
         """What it printed. It may leave a daemon running, which keeps the pipe open."""
@@ -192,15 +212,9 @@ def test_a_double_click_on_a_federations_bundle_opens_a_page_that_needs_only_a_l
         [sys.executable, ROOT / "deploy/windows/bundle.py", wheel, "--network", network_file], check=True
     )
     with WindowsUser(tmp_path / "user", next(tmp_path.glob("*.zip"))) as user:
-        put(user.drive, {"browser.cmd": b"@echo %1> C:\\opened\r\n"})
-        user.wine("reg", "add", r"HKCR\http\shell\open\command", "/f", "/ve", "/d", r'C:\browser.cmd "%1"')
-
-        def opened():
-            with contextlib.suppress(FileNotFoundError):
-                return (user.drive / "opened").read_text().strip().strip('"')
-
+        opened = user.set_browser()
         user.wine("cmd", "/c", "Open Lanternfish.cmd")
-        page, _, token = user.wait_for(opened).partition("#")
+        page, _, token = opened().partition("#")
         assert "<title>Lanternfish" in urlopen(page).read().decode()
 
         def call(method, **params):
@@ -210,10 +224,11 @@ def test_a_double_click_on_a_federations_bundle_opens_a_page_that_needs_only_a_l
 
         link = archivist.offer("tapes", FILES)
         user.wine("cmd", "/c", "Open links with Lanternfish.cmd")
+        assert opened() == f"{page}#{token}"
         # Windows merges a user's classes with the machine's by itself, and Wine 8 does not.
         user.wine("reg", "copy", r"HKCU\Software\Classes\lanternfish", r"HKCR\lanternfish", "/s", "/f")
         user.wine("start", link)
-        user.wait_for(lambda: opened() == f"{page}#{token}&{link}")
+        assert opened() == f"{page}#{token}&{link}"
         assert not call("list")["transfers"]
 
         call("get", link=link, to=r"C:\out")
@@ -227,3 +242,81 @@ def test_a_double_click_on_a_federations_bundle_opens_a_page_that_needs_only_a_l
         user.wine("cmd", "/c", "lanternfish.cmd", "open", "--no-handle-links", "--no-at-login")
         assert "pythonw.exe" not in user.wine("reg", "query", run)
         assert "Stopped" in user.wine("cmd", "/c", "Stop Lanternfish.cmd")
+
+
+def test_the_installer_leads_from_an_invitation_to_a_recording_and_removes_only_the_program(
+    dist, archivist, tmp_path
+):
+    [installer] = dist.glob("*-setup.exe")
+    assert b'level="asInvoker"' in installer.read_bytes()  # so Windows asks for no administrator
+    sample_archive.write(sample := archivist.folder)
+    listing = "--subfolders", sample / "holdings", "--csv", sample / "descriptions.csv", "--title", "Harbour"
+    catalogue = archivist.start("catalogue", "publish", *listing).wait_for("published")["link"]
+    invitation = archivist.ask(
+        "network", "invite", catalogue, "--name", "Driftwood", "--file", "a.lanternfish"
+    )
+    with WindowsUser(tmp_path / "user") as user, watched_tab() as page:
+        opened, home = user.set_browser(), user.profile / "AppData/Local/lanternfish"
+        menu = user.profile / "AppData/Roaming/Microsoft/Windows/Start Menu/Programs"
+
+        def double_click(path):
+            user.wine("start", "/unix", path, cwd=user.drive)
+
+        def registry():
+            user.wine("reg", "export", r"HKCU\Software", r"C:\software.reg", "/y", cwd=user.drive)
+            return (user.drive / "software.reg").read_text("utf-16")
+
+        def call(method, **params):
+            address, _, token = first.partition("#")
+            request = Request(f"{address}api/{method}", json.dumps(params).encode())
+            request.add_header("Authorization", f"Bearer {token}")
+            return json.load(urlopen(request))["result"]
+
+        user.wine(installer, "/S", cwd=user.drive)
+        assert (
+            "pythonw.exe".encode("utf-16-le") in (menu / "Lanternfish.lnk").read_bytes()
+        )  # it has no console
+        double_click(menu / "Lanternfish.lnk")
+        page.goto(first := opened())
+        page.get_by_label("Paste your invitation").fill(invitation["link"])
+        for name in "Open", "Join", "Bells and tunes of the harbour", "Play 02 Music box.wav":
+            click(page, name)
+        wait_until_played(page, 0.2)
+        page.close()
+
+        # Windows merges a user's classes with the machine's by itself, and Wine 8 does not.
+        for name in "lanternfish", ".lanternfish", "Lanternfish.Invitation":
+            user.wine("reg", "copy", rf"HKCU\Software\Classes\{name}", rf"HKCR\{name}", "/s", "/f")
+        user.wine("start", invitation["link"], cwd=user.drive)
+        assert opened() == f"{first}&{invitation['link']}"
+        double_click(
+            shutil.copy(archivist.folder / "a.lanternfish", user.drive / "Zoë's invitation.lanternfish")
+        )
+        assert opened() == f"{first}&{invitation['link']}"
+
+        assert {"C:\\", "Z:\\"} <= {*call("browse")["drives"]}
+        call("configure", at_login=True)
+        call("get", link=(link := call("search", words="log")["collections"][0]["link"]), to=r"C:\out")
+        user.wait_for(lambda: call("summary", id=link)["saved"])
+        shutil.copytree(sample / "holdings/coast-charts", user.drive / "holdings/charts")
+        call("publish", subfolders=[r"C:\holdings"], title="Mine", csv="folder,cover\ncharts,Sheet 2.jpg")
+        [mine] = user.wait_for(
+            lambda: [one for one in call("search")["collections"] if one["name"] == "charts"]
+        )
+        assert mine["cover"] and not call("back_up_key", folder="C:\\out")["needs_backup"]
+        key = (home / "catalogue.key").read_bytes()
+
+        put(user.top, {"program/packages/stale.py": b"", "notes.txt": b"mine"})
+        user.wine(installer, "/S", cwd=user.drive)  # an upgrade, while the daemon is running
+        assert not (user.top / "program/packages/stale.py").exists()
+        double_click(menu / "Lanternfish.lnk")
+        first = opened()
+        assert call("list")["network"]["name"] == "Driftwood" and call("list")["total"] == 2
+        assert "--no-browser" in registry()
+
+        user.wine(user.top / "Uninstall.exe", "/S", cwd=user.drive)  # which goes on in a copy of itself
+        user.wait_for(lambda: not (user.top / "Uninstall.exe").exists())
+        assert user.has(user.top) == {"notes.txt": b"mine"} and not list(menu.glob("*Lanternfish*"))
+        assert "lanternfish" not in registry().lower() and not (home / "run/daemon.sock").exists()
+        assert (home / "catalogue.key").read_bytes() == key and (home / "library.db").exists()
+        assert user.has(user.drive / "out/lighthouse-log") == archivist.has("holdings/lighthouse-log")

@@ -72,7 +72,7 @@ def main() -> NoReturn:
         sys.exit(MISUSED)
     except click.UsageError as error:
         path = error.ctx.command_path if error.ctx else "lanternfish"
-        _fail(f"{_sentence(error.format_message())} See '{path} --help'.", MISUSED)
+        _fail(f"{_sentence(error.format_message())} See '{path} --help'.", MISUSED, _sentence(error.message))
     except click.Abort:
         _fail("Interrupted.", INTERRUPTED)
     except Refused as refusal:
@@ -86,6 +86,8 @@ def _sentence(text: str) -> str:
     return text if text.endswith((".", "?", ".)", "?)")) else text + "."
 
 
-def _fail(message: str, exit_status: int) -> NoReturn:
+def _fail(message: str, exit_status: int, brief: str | None = None) -> NoReturn:
+    """`brief` is for somebody who has clicked on something, and typed no command."""
     click.echo(f"lanternfish: {printable(message)}", err=True)
+    system.alert(printable(brief or message))
     sys.exit(exit_status)

@@ -25,9 +25,11 @@ def _parse_target(argument: str) -> object:
     """A collection's link, an invitation's link, or the path of an invitation file."""
     from lanternfish.archive.invitation import PREFIX
     from lanternfish.library.joining import open_invitation
+    from lanternfish.manifest.share_uri import SCHEME
 
     text = link_text(argument)
-    if not (text.lower().startswith(PREFIX) or os.path.isfile(text)):
+    is_file = not text.lower().startswith(SCHEME) and os.path.isfile(text)
+    if not (is_file or text.lower().startswith(PREFIX)):
         return LINK.convert(text, None, None)
     try:
         return open_invitation(text)

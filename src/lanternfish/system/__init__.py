@@ -41,6 +41,7 @@ how_to_make_private = _this.how_to_make_private
 
 STOP_SIGNALS = _this.STOP_SIGNALS
 DETACHED = _this.DETACHED
+alert = _this.alert
 prepare_process = _this.prepare_process
 resident_bytes = _this.resident_bytes
 major_page_faults = _this.major_page_faults

@@ -150,6 +150,10 @@ def how_to_make_private(folder: Path) -> str:
     return f"chmod 700 {folder}"
 
 
+def alert(message: str) -> None:
+    """Shows an error in a window, if the process was started without any standard error to write to."""
+
+
 def prepare_process() -> None:
     """Sets up the process. It is called before a command does anything else."""
     if sys.getfilesystemencoding() != "utf-8":

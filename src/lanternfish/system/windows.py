@@ -202,6 +202,11 @@ def major_page_faults() -> int:
     return 0  # Windows counts them together with the faults that need no disk
 
 
+def alert(message: str) -> None:
+    if sys.__stderr__ is None:  # as from the Start menu, or by a click on a link
+        ctypes.windll.user32.MessageBoxW(None, message, "Lanternfish", 0x10)  # MB_ICONERROR
+
+
 def prepare_process() -> None:
     for name in "stdout", "stderr":
         stream = getattr(sys, name)
