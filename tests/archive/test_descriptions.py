@@ -226,9 +226,28 @@ def test_the_key_is_backed_up_only_where_nothing_would_give_it_out(owner):
     key = owner.call("back_up_key", folder=owner.maps)
     assert not key["needs_backup"] and key == owner.call("back_up_key", folder=owner.maps)
     assert Path(key["backup"]).read_text() == (owner.home / "catalogue.key").read_text()
+    renamed = Path(key["backup"]).rename(Path(owner.maps, "notes.txt"))
+    owner.call("back_up_key", folder=str(owner.folder))
     for method, params in ("share", {"path": str(owner.holdings)}), ("publish", {"paths": [owner.maps]}):
         with pytest.raises(Refused, match="your secret key"):
             owner.call(method, exclude=[""], **params)
+
+    aside = renamed.rename(owner.folder / "aside")
+    id = owner.call("share", path=owner.maps)["id"]
+    aside.rename(renamed)  # after the request was confirmed, and before the folder is read
+    with pytest.raises(Refused, match="your secret key"):
+        owner.follow(id)
+
+
+def test_keeping_the_last_edition_does_not_undo_a_request_that_is_still_being_prepared(owner):
+    publish(owner, paths=[owner.voices, owner.maps])
+    id = owner.call("publish", keep=True, without=[owner.voices])["id"]
+    owner.call("pause", id=id)
+    with pytest.raises(Refused, match="not been signed yet"):
+        owner.call("publish", keep=True)
+    owner.do("resume", id=id)
+    publish(owner)
+    assert [*listed(owner)] == ["maps"]
 
 
 def test_an_earlier_release_reads_an_edition_that_has_descriptions(owner):

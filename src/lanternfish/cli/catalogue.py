@@ -117,7 +117,12 @@ def publish(
         without=[*map(os.path.abspath, without)],
         csv=csv.read().decode(errors="replace") if csv else None,
     )
-    wanted = expanded(typed, library.database.read().edition)
+    wanted = expanded(typed, library.database.read())
+    if keep and (
+        edition := library.database.choices.edition
+    ):  # only a daemon knows whether it is preparing another
+        dropped = [listing.path for listing in edition.listings if listing.path not in wanted.paths]
+        wanted = replace(wanted, keep=True, without=dropped)
     each = library.resolve(wanted.paths, rules, Path.cwd())
     choices = {path: WithRules(**asdict(its_rules)) for path, its_rules in each.items()}
     wanted = replace(wanted, choices=choices, exclude_as_is=True)

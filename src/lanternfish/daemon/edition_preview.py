@@ -26,7 +26,7 @@ def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
     """A fault that concerns one collection is given as its `trouble`, so that its owner can leave it out."""
     with refusing():
         choices, last = library.database.read(), last_catalogue(library)
-        request = expanded(request, choices.edition)
+        request = expanded(request, choices)
         describer, kept_out = (
             Describer(request, choices.edition, last),
             withheld.recall(library.database, choices),

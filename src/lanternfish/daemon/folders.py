@@ -8,6 +8,7 @@ from typing import Any
 from lanternfish import system
 from lanternfish.archive import bags
 from lanternfish.library import withheld
+from lanternfish.library.keys import refuse_to_give_out
 from lanternfish.library.library import Library, refuse_if_barred
 from lanternfish.library.validation import refusing
 from lanternfish.manifest import shown
@@ -57,7 +58,7 @@ def survey(
 ) -> tuple[Rules, Selection, str | None]:
     """The rules by which a path would be shared, the files that they select, and what would prevent it."""
     with refusing():
-        library.refuse_to_share(path)
+        library.home.refuse_to_share(path)
         rules = library.rules_if_asked(str(root := LOCAL.resolve(path)), asked)
         selection = select(LOCAL, root, rules)
         if (moved := withheld.recognised(root, selection, kept_out)) and not asked.lifts_exclusions:
@@ -65,6 +66,7 @@ def survey(
     try:
         refuse_if_barred(str(root), rules)
         selection.require_usable(root, Rules(skip_bad_names=True))
+        refuse_to_give_out(library.home, root, selection)
         bags.require_whole(root, selection)
     except (StoreError, Refused) as error:
         return rules, selection, str(error)

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from lanternfish.archive import bags
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.dublin_core import About
-from lanternfish.library.choices import Edition, Listing
+from lanternfish.library.choices import Choices, Edition, Listing
 from lanternfish.library.requests import Description, Publish
 from lanternfish.library.spreadsheets import read_descriptions
 from lanternfish.library.validation import absolute, readable
@@ -40,9 +40,17 @@ class Entry(NamedTuple):
     quoted: tuple[str, ...]  # the files that the entry is made from
 
 
-def expanded(request: Publish, last: Edition | None) -> Publish:
+def expanded(request: Publish, choices: Choices) -> Publish:
     """The same request, with every path in `paths` and every description in `descriptions`."""
-    kept = [listing.path for listing in last.listings] if last and request.keep else []
+    kept = [listing.path for listing in choices.edition.listings] if choices.edition and request.keep else []
+    # Keeping the last edition's list would undo the request before, and bring back what that had left out.
+    if kept and any(
+        one.unanswered and one.answered and isinstance(one.request, Publish)
+        for one in choices.transfers.values()
+    ):
+        raise Refused(
+            "The edition that you asked for last has not been signed yet. Wait for it, or resume it."
+        )
     inner = [path for folder in request.subfolders for path in _subfolders(readable(folder))]
     paths = dict.fromkeys([*kept, *map(absolute, request.paths), *inner])
     for path in dict.fromkeys(map(absolute, request.without)):

@@ -18,11 +18,13 @@ from lanternfish.library.validation import absolute, refusing
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import SECRET_BYTES, Home
-from lanternfish.store import LOCAL
+from lanternfish.store import LOCAL, below
+from lanternfish.store.selection import Selection
 from lanternfish.wire import Malformed
 
 ROLE = "catalogue"
 WORKING = "catalogue-working.key"
+_KEY_FILE_SIZES = range(2 * SECRET_BYTES, 2 * SECRET_BYTES + 3)  # in hexadecimal, with any ending of the line
 
 
 def has_key(home: Home) -> bool:
@@ -36,6 +38,19 @@ def signer_of(home: Home) -> Signer:
     if signer := _working(home):
         return signer
     raise Refused(f"{home.path / WORKING} is damaged. Make another with `lanternfish catalogue rekey`.")
+
+
+def refuse_to_give_out(home: Home, root: Path, selection: Selection) -> None:
+    """Raises Refused if a selection has a copy of the lasting key, wherever it lies and whatever its name."""
+    likely = [
+        below(root, *parts) for parts, entry in selection.files.items() if entry.size in _KEY_FILE_SIZES
+    ]
+    if not (likely and has_key(home)):
+        return
+    uri = signer_of(home).uri
+    for path in likely:
+        if len(secret := _read_hex(system.native(path))) == SECRET_BYTES and CatalogueUri.of(secret) == uri:
+            raise Refused(f"{shown(path)} is your secret key. Move it out of {shown(root)} first.")
 
 
 def describe_key(library: Library) -> dict[str, Any] | None:

@@ -228,13 +228,6 @@ class Library:
             )
         return asked.over(known or AS_BEFORE)
 
-    def refuse_to_share(self, path: Path) -> None:
-        """Raises Refused if the path holds the home, or the backup of the catalogue's key."""
-        self.home.refuse_to_share(path)
-        backup = self.database.read().current_settings.key_backup
-        if backup and Path(backup).is_relative_to(LOCAL.resolve(path)) and os.path.lexists(backup):
-            raise Refused(f"{shown(backup)} is your secret key. Move it out of {shown(path)} first.")
-
     def rules_if_asked(self, root: str, asked: Rules, transfer: str | None = None) -> RulesInForce:
         """The rules by which a request would have a path read."""
         self._locate_inner_paths(root)
@@ -284,7 +277,7 @@ class Library:
             case Publish():
                 request = self._validated_publish(request)
         for path in rules_by_path(request):
-            self.refuse_to_share(Path(path))
+            self.home.refuse_to_share(Path(path))
         roots = {path: str(LOCAL.resolve(Path(path))) for path in rules_by_path(request)}
         return Transfer(request, roots=roots)
 
@@ -306,7 +299,7 @@ class Library:
     def _validated_publish(self, request: Publish) -> Publish:
         from lanternfish.library import descriptions, editions  # not above, for every download's sake
 
-        request = descriptions.expanded(request, self.database.read().edition)
+        request = descriptions.expanded(request, self.database.read())
         if not (paths := [*map(readable, request.paths)]):
             raise Refused("A catalogue must list something. Give the path of a file or folder.")
         choices = {
@@ -347,11 +340,13 @@ class Library:
         selections, faults = {}, []
         for root in asked:
             from lanternfish.archive.bags import require_whole  # not above, for every download's sake
+            from lanternfish.library.keys import refuse_to_give_out
 
             refuse_if_barred(root, rules := self.rules_if_asked(root, asked[root], ids[root]))
             try:
                 selections[Path(root)] = selection = select(LOCAL, Path(root), rules)
                 selection.require_usable(Path(root), rules)
+                refuse_to_give_out(self.home, Path(root), selection)
                 require_whole(
                     Path(root), Selection(excluded=[*filter(asked[root].excludes, selection.excluded)])
                 )

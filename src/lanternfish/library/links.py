@@ -26,6 +26,7 @@ from lanternfish.library.choices import (
     key_of,
 )
 from lanternfish.library.database import Database
+from lanternfish.library.keys import refuse_to_give_out
 from lanternfish.library.library import Library, refuse_if_barred
 from lanternfish.library.requests import Get, Mirror, Share, rules_by_path
 from lanternfish.manifest import Manifest, shown
@@ -81,6 +82,7 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     )
     if released and not rules_by_path(transfer.request)[path].lifts_exclusions:
         raise Refused(withheld.complaint(released.values()))
+    refuse_to_give_out(library.home, Path(root), _selection_of(shared_path))
     remarks = _omissions(shared_path)
     if shared_path.rotten:
         remarks.append(
