@@ -1,9 +1,11 @@
 """A daemon's first start, its invitations and its settings, in the simulator."""
 
 import random
+from functools import partial
 
 import pytest
 
+from lab import sample_archive
 from lab.rigs.daemon import SimulatedDaemon
 from lab.rigs.directory import NETWORK as ANOTHER_NETWORK
 from lab.world import World
@@ -150,3 +152,39 @@ def test_starting_at_login_is_registered_only_if_it_is_recorded(reader, monkeypa
     assert reader.call("configure", at_login=True)["at_login"]
     assert registered[-1][-3:] == ["--home", str(reader.home), "--no-browser"]
     assert Library(Home(reader.home)).database.read().current_settings.at_login
+
+
+def test_newcomers_who_join_at_once_all_get_the_descriptions_while_they_and_relays_are_killed(
+    world, tmp_path
+):
+    """Each is killed at another moment of its `join`, and asks again only if that was not confirmed."""
+
+    def note(answers, result, error):
+        assert error is None
+        answers.append(result)
+
+    archive = SimulatedDaemon(world, tmp_path / "archive")
+    sample_archive.write(archive.folder)
+    listing = {"subfolders": [str(archive.folder / "holdings")], "title": "Harbour"}
+    link = archive.do("publish", csv=(archive.folder / "descriptions.csv").read_text(), **listing)["link"]
+    text = str(Invitation.create("Driftwood", world.network, {CatalogueUri.parse(link): "Harbour"}))
+    newcomers, confirmed = [SimulatedDaemon(world, tmp_path / f"{n}", joined=False) for n in range(12)], []
+    for number, newcomer in enumerate(newcomers):
+        newcomer.machine.job_seconds = 0.05
+        answers = []
+        newcomer.client.host.spawn(newcomer.api.answer("join", {"text": text}), partial(note, answers))
+        world.sim.run(0.01 * 1.8**number)
+        newcomer.start()
+        confirmed.append(bool(answers))
+        followed = newcomer.client.choices.catalogues
+        assert (newcomer.client.network, [*followed]) in [(world.network, [link])] + [(None, [])] * (
+            not answers
+        )
+        if not answers:
+            newcomer.call("join", text=text)
+        if number % 6 == 3:
+            world.relays[number].kill()
+    assert any(confirmed) and not all(confirmed)
+    world.sim.run(120)
+    assert all(newcomer.call("search") == archive.call("search") for newcomer in newcomers)
+    assert archive.call("search")["matches"] == len(sample_archive.DESCRIPTIONS)

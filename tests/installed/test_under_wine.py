@@ -11,10 +11,10 @@ from random import Random
 from urllib.request import Request, urlopen
 
 import pytest
-from tests.cli.browser import click, wait_until_played, watched_tab
 
 from lab import sample_archive
 from lanternfish.system.names import escape
+from tests.cli.browser import click, wait_until_played, watched_tab
 from tests.cli.conftest import TIMEOUT, Person, Running
 from tests.store.rig import put, rot
 
