@@ -1,5 +1,6 @@
 """Relays that nobody can call, and relays whose address changes."""
 
+from collections import Counter
 from dataclasses import replace
 from random import Random
 
@@ -359,3 +360,11 @@ def test_a_relay_that_misses_its_calls_several_times_in_a_day_is_reachable_again
         sim.run_until(lambda: outbound_listing(relay, federation.a), 3 * REAL.consensus, 10)
         relay.hide("")
         sim.run_until(lambda: listing(relay, federation.a), 3 * REAL.consensus, 10)
+
+
+def test_doubts_about_some_outbound_relays_move_circuits_to_the_others_of_their_kind():
+    guard, last = made_up(0, Side.DOWNLOAD), made_up(1)
+    sound, failed, random = made_up_outbound(2), made_up_outbound(3), Random(1)
+    middles = OutboundMiddles(RelayList(0, [guard, last, sound, failed]))
+    drawn = Counter(middles.draw(guard, last, random, lambda relay: relay == sound) for _ in range(1000))
+    assert drawn[sound] > 750 and drawn[None] > 100 and not drawn[failed]

@@ -14,6 +14,7 @@ from lanternfish.directory.relays import SUBNET, Relay, RelayList
 
 # Reachable relays always keep some circuits, so a flood of outbound-only relays cannot take them all.
 MAX_SHARE = 0.9
+MAX_DRAWS = 8  # then a reachable relay is taken
 
 
 class OutboundMiddles:
@@ -29,15 +30,18 @@ class OutboundMiddles:
     ) -> Relay | None:
         """Draws the middle between these hops, or returns None if a reachable relay is to be drawn instead.
 
-        `appeal` is between 0 and 1. Whatever a relay loses by it goes to the reachable relays.
+        `appeal` is between 0 and 1. Whatever a relay loses by it is shared among all other relays.
         """
         if guard.id not in self._pools:
             self._pools[guard.id] = Pool(self._anchors.anchored_at(guard), lambda relay: relay.capacity)
         pool = self._pools[guard.id]
-        if not pool.capacity or random.random() >= self._share(guard, pool):
-            return None
-        middle = pool.draw(random, lambda relay: not _shares_subnet(relay, (guard, last)))
-        return middle if middle and random.random() < appeal(middle) else None
+        for _ in range(MAX_DRAWS):
+            if not pool.capacity or random.random() >= self._share(guard, pool):
+                break
+            middle = pool.draw(random, lambda relay: not _shares_subnet(relay, (guard, last)))
+            if middle and random.random() < appeal(middle):
+                return middle
+        return None
 
     def _share(self, guard: Relay, pool: Pool) -> float:
         """The part of this guard's circuits that its anchored relays can carry, beside their other anchors'.
