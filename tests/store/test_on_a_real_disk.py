@@ -392,3 +392,11 @@ def test_rot_in_any_piece_of_this_run_is_found_before_it_is_published(tmp_path, 
     assert error.value.pieces == [at]
     assert contents(fetch.fill(store).publish()) == files
     fetch.destination.close()
+
+
+def test_discarding_leaves_only_the_pieces_of_saved_files(fetch):
+    (store := fetch.fill(fetch.start([0]))).publish()
+    saved = store.pieces()
+    fetch.fill(fetch.start())
+    fetch.destination.discard()
+    assert fetch.start().pieces() == saved

@@ -30,7 +30,15 @@ from lanternfish.store.pieces import PieceStore
 from lanternfish.store.places import Places
 from lanternfish.store.removal import discard, remove_if_empty
 from lanternfish.store.reuse import Reuse
-from lanternfish.store.saved import FORMAT, Holding, check_format, saved_at, staging_name, stored_format
+from lanternfish.store.saved import (
+    FORMAT,
+    Holding,
+    Record,
+    check_format,
+    saved_at,
+    staging_name,
+    stored_format,
+)
 from lanternfish.store.source import STAGING, StoreError, read_or_nothing, require
 from lanternfish.store.update import Update
 from lanternfish.wire.stamps import STAMP_FILE, write_stamp
@@ -206,14 +214,20 @@ class Destination:
     def discard(self) -> None:
         """Closes, and removes whatever is unfinished. Saved files stay, and so does the record of them."""
         self.wake()
-        self._ledger.close()
         try:
             manifest = self._disk.stat(self._staging / "saved") and self.stored_manifest()
             if manifest and self._disk.stat(below(self.directory, manifest.name)):
+                marks = Record(self._disk, self._staging, None).marks(manifest)
+                kept = {
+                    piece for file, mark in enumerate(marks) if mark for piece in manifest.pieces_of(file)
+                }
+                self._ledger.remove({*self._ledger.load()} - kept)
                 discard(self._disk, self._staging / "draft")
             else:
+                self._ledger.close()
                 self._clear()
         finally:
+            self._ledger.close()
             self._unlock()
 
     def _clear(self) -> None:
