@@ -82,9 +82,12 @@ def test_a_copy_is_checked_against_the_later_edition_whatever_its_dates(owner, v
 
 def test_a_download_is_called_saved_only_while_its_folder_is_there(world, reader, get, folder):
     id = reader.do("get", **get)["id"]
+    rot(folder / "tape")
+    checked(reader, folder)
     folder.rename(folder.with_name("away"))
     world.sim.run(20)
     summary = reader.call("summary", id=id)
+    assert summary["at_risk"]
     assert (summary["state"], summary["saved"], summary["waiting"]["stage"]) == ("waiting", None, "disk")
     folder.with_name("away").rename(folder)
     world.sim.run(20)

@@ -369,7 +369,7 @@ class DownloadTask(TransferTask):
 
     @property
     def places(self) -> list[str]:
-        return [saved] if (saved := self.resume_data.saved) and not self.absence else []
+        return [saved] if (saved := self.resume_data.saved) else []
 
     @property
     def seeded(self) -> Collection[str]:
