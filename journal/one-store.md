@@ -59,3 +59,24 @@ Paths are keyed by a hash of their name only because earlier releases recorded n
   `pause` and `remove`, which are how a person makes room. Another program may take that room in the moment when it is free.
 - Rules are found by a folder's path, so a folder that is moved starts without any. `library/withheld.py` recognises the files that were
   kept out and refuses the request, but not if they have all been edited as well, or were excluded only under an earlier release.
+
+## The tests of the 24 defects
+
+The attack on c5145e2 found 20 defects, and a trial by a new user found four more. Paths are under `tests/`.
+
+| defects | tests |
+|---|---|
+| An update erases the earlier edition; an abandoned update undoes a later one | `store/test_editions.py` |
+| A mirror is its own witness; a mirror deletes the last whole copy | `archive/test_last_copy.py` |
+| `--exclude` matches nothing | `defects/test_typed_exclusions.py` |
+| An exclusion is undone by a restart, lost in a crash, or forgotten silently | `defects/test_exclusions.py` |
+| A refused publication, a removed share or a timeout in Python kills links; a daemon announces what it does not serve; "database is locked" | `defects/test_links.py` |
+| Stalling seeders starve the manifest | `swarm/download/test_liars.py` |
+| A catalogue exhausts memory | `archive/test_search.py` |
+| A mirror overruns its disk | `archive/test_catalogues.py` |
+| A download is saved but never intact | `manifest/test_parcels.py` |
+| A slip of the clock silences a directory | `directory/test_clock_slips.py` |
+| `verify` ignores later files; a collection named `saved` breaks it | `archive/test_preservation.py` |
+| A huge `disk` kills the daemon | `defects/test_absurd_numbers.py` |
+| A repair reverts an edit | `defects/test_repairs.py` |
+| Viewing a photo shrinks a download; one file of nine is "Saved" | `defects/test_partial_copies.py` |
