@@ -17,7 +17,7 @@ from lab.world import World
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.covers import MAX_COVER, MAX_COVERS, is_harmless, make_cover
 from lanternfish.archive.dublin_core import MAX_SUBJECTS, MAX_VALUE, About
-from lanternfish.archive.search import MAX_FACET_VALUES, Index, count_facets
+from lanternfish.archive.search import MAX_FACET_VALUES, MAX_FACETS, Index, count_facets
 from lanternfish.library.keys import replace_key
 from lanternfish.library.library import Library
 from lanternfish.library.subscriptions import Subscriptions
@@ -294,6 +294,8 @@ def test_a_strangers_covers_and_descriptions_are_bounded():
     assert (len(item.dublin_core().title), len(item.dublin_core().subject)) == (MAX_VALUE, MAX_SUBJECTS)
     facets = count_facets(Index([Catalogue("", "", (item,))]).search(""))
     assert len(facets["subject"]) == len(facets["decade"]) == MAX_FACET_VALUES
+    many = (Item("name", item.link, 1, 1, about=About(date="1000-2999")),) * 20_000
+    assert sum(len(hit.facets) for hit in Index([Catalogue("", "", many)]).hits) == MAX_FACETS
 
 
 def test_folders_of_one_name_keep_their_own_descriptions(owner):

@@ -8,7 +8,7 @@ import re
 import sqlite3
 import unicodedata
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from lanternfish.archive.catalogue import MAX_NAMES_EACH, Catalogue, Item
@@ -20,6 +20,7 @@ MAX_FACET_VALUES = 30  # that are offered for each filter; rarer ones can still 
 # A catalogue's text comes from a stranger. Text beyond these limits cannot be searched for.
 MAX_TEXT = MAX_NAMES_EACH  # characters of one collection's title, description or list of names
 MAX_NAMES_SEARCHED = MAX_NAMES_EACH // 8  # in one collection; our own publisher lists fewer
+MAX_FACETS = 300_000  # values that filters can match, in one catalogue; a short date can stand for 32
 # Normalisation can turn one character into eighteen. A text may come out with as many characters as it had
 # bytes in UTF-8, and this many more.
 MAX_GROWTH = 32
@@ -39,11 +40,7 @@ class Hit(NamedTuple):
 
 class Index:
     def __init__(self, catalogues: Sequence[Catalogue]) -> None:
-        self.hits = [
-            Hit(at, item, place, tuple(item.about.bounded().facets()) if item.about else ())
-            for at, one in enumerate(catalogues)
-            for place, item in enumerate(one.collections)
-        ]
+        self.hits = [hit for at, one in enumerate(catalogues) for hit in _hits_of(one, at)]
         self._database = sqlite3.connect(":memory:", check_same_thread=False)
         self._database.execute("PRAGMA temp_store = MEMORY")
         self._database.execute(
@@ -98,6 +95,14 @@ def matching_names(item: Item, query: str) -> list[str]:
     scores = [sum(word in name for word in words) for name in map(_plain, names)] if words else []
     best = max(scores, default=0)
     return [name for name, score in zip(names, scores, strict=True) if score == best] if best else [*names]
+
+
+def _hits_of(catalogue: Catalogue, at: int) -> Iterator[Hit]:
+    room = MAX_FACETS
+    for place, item in enumerate(catalogue.collections):
+        facets = tuple(item.about.bounded().facets())[:room] if item.about and room else ()
+        room -= len(facets)
+        yield Hit(at, item, place, facets)
 
 
 def _texts(item: Item) -> tuple[str, str, str]:
