@@ -115,6 +115,15 @@ def test_a_limit_holds_at_once_and_after_a_restart_until_it_is_lifted(reader, ar
     reader.follow(id, timeout=20)
 
 
+def test_a_limit_on_uploads_holds_at_once_until_it_is_lifted(reader, archive):
+    archive.call("configure", upload_limit=20_000)
+    id = reader.call("get", link=archive.voices, to=str(reader.folder))["id"]
+    reader.sim.run(60)
+    assert 0 < reader.call("summary", id=id)["verified_bytes"] < 60 * 20_000
+    archive.call("configure", upload_limit=None)
+    reader.follow(id, timeout=40)
+
+
 def test_a_bad_setting_changes_none_of_the_others(reader):
     before = reader.call("settings")
     for bad in {"folder": str(reader.folder / "gone")}, {"folder": str(reader.home)}, {"upload_limit": 1}:

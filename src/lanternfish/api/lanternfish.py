@@ -13,7 +13,6 @@ from lanternfish.api.runner import Runner
 from lanternfish.client.client import Limits
 from lanternfish.client.events import Event, Progress, Saved, Sharing, Waiting
 from lanternfish.client.task import TransferTask
-from lanternfish.library.joining import join, open_invitation
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Get, Remove, Share, visibility_of
 from lanternfish.library.validation import share_link
@@ -47,7 +46,9 @@ class Lanternfish:
         network = network or os.environ.get("LANTERNFISH_NETWORK")
         library = Library(Home(Path(home) if home else None))
         named = read_network(library.home, Path(network)) if network else None
-        if invitation:
+        if invitation:  # this is not imported above, where every download would wait for it
+            from lanternfish.library.joining import join, open_invitation
+
             join(library, open_invitation(invitation), named)
         joined = named or read_network(library.home, None)
         library.home.stamp()

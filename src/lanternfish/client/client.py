@@ -375,12 +375,15 @@ class Client:
 
     def _adopt_limits(self) -> None:
         given, stored = self.given_limits, self.choices.current_settings
-        self.limits = Limits(
-            given.upload or stored.upload_limit,
-            given.download or stored.download_limit,
-            given.monthly or stored.monthly_limit,
+        before, self.limits = (
+            self.limits,
+            Limits(
+                given.upload or stored.upload_limit,
+                given.download or stored.download_limit,
+                given.monthly or stored.monthly_limit,
+            ),
         )
-        if self._user:
+        if self._user and self.limits != before:
             self._user.limit(self.limits.upload, self.limits.download)
 
     def _new_task(self, id: str, transfer: Transfer) -> TransferTask:
