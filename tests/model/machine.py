@@ -4,6 +4,7 @@ from hypothesis import HealthCheck, Phase, seed, settings
 from hypothesis.stateful import run_state_machine_as_test
 
 from tests.model.mirroring import Mirroring
+from tests.model.nesting import Nesting
 from tests.model.reading import Reading
 from tests.model.sharing import Sharing
 
@@ -14,7 +15,7 @@ class Everything(Sharing, Reading, Mirroring):
     """One daemon that does it all. Each scene alone reaches its own rare states sooner."""
 
 
-SCENES = {scene.__name__.lower(): scene for scene in (Sharing, Reading, Mirroring, Everything)}
+SCENES = {scene.__name__.lower(): scene for scene in (Sharing, Reading, Mirroring, Everything, Nesting)}
 
 
 def play(scene: str, *steps) -> None:
