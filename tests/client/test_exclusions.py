@@ -183,3 +183,11 @@ def test_consent_to_share_an_excluded_folder_does_not_cover_publishing_it(owner,
     owner.call("remove", id="interviews")
     with pytest.raises(Refused, match="is excluded from"):
         owner.call("share", path=f"{voices}/interviews")
+
+
+def test_a_file_is_recognised_although_the_folder_above_was_published_with_it(owner, voices):
+    paths = [str(owner.folder / "holdings"), voices]
+    owner.do("publish", paths=paths, title="Harbour", choices={voices: {"exclude": ["*.csv"]}})
+    Path(voices, "interviews/names.csv").rename(Path(voices, "names.txt"))
+    with pytest.raises(Refused, match=r"names\.txt"):
+        owner.call("publish", paths=paths)

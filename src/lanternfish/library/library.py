@@ -324,7 +324,7 @@ class Library:
     def _require_shareable(self, transfers: Sequence[Transfer]) -> list[withheld.Fingerprint]:
         """Finds the faults that need no hashing, and names those of all the paths together.
 
-        Returns the files that the requests keep out, unless they also give out a twin.
+        Returns the files that the requests keep out.
         """
         asked = {
             transfer.roots[path]: rules
@@ -353,16 +353,13 @@ class Library:
             except StoreError as error:
                 faults.append(str(error))
         known = withheld.recall(self.database, self.database.choices) if asked else []
-        kept_out = [one for pair in selections.items() for one in withheld.left_out(*pair)]
-        twins: set[withheld.Fingerprint] = set()
         for folder, selection in selections.items():
             found = withheld.recognised(folder, selection, known)
             if found and not asked[str(folder)].lifts_exclusions:
                 faults.append(withheld.complaint(found.values()))
-            twins.update(withheld.recognised(folder, selection, kept_out))
         if faults:
             raise Refused(". ".join(faults))
-        return [one for one in kept_out if one not in twins]
+        return withheld.kept_out_by(selections)
 
     # Applying.
 

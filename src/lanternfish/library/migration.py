@@ -218,15 +218,12 @@ class _Reader:
             set_aside(file, "Schedule your checks again, with `lanternfish verify --every`.", in_place=True)
 
     def note_withheld(self) -> None:
-        kept_out = []
+        selections = {}
         for path in self.choices.paths.values():
             if path.root and path.rules and path.rules.exclude:
                 with contextlib.suppress(OSError, StoreError):
-                    selection = select(LOCAL, root := Path(path.root), path.rules)
-                    found = withheld.left_out(root, selection)
-                    twins = withheld.recognised(root, selection, found)
-                    kept_out += [one for one in found if one not in twins]
-        if kept_out:
+                    selections[Path(path.root)] = select(LOCAL, Path(path.root), path.rules)
+        if kept_out := withheld.kept_out_by(selections):
             self.choices.withheld[LATEST] = Withheld(self._add_document(msgspec.msgpack.encode(kept_out)))
 
     def _with_links(self, old: _OldTransfer, transfer: Transfer) -> Transfer:

@@ -8,7 +8,7 @@ import contextlib
 import hashlib
 import itertools
 import os
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,7 +17,7 @@ import msgspec
 from lanternfish.library.choices import LATEST, Choices, Withheld
 from lanternfish.library.database import Database
 from lanternfish.manifest import shown
-from lanternfish.store import LOCAL, Kind, below, walk
+from lanternfish.store import LOCAL, Kind, below, named, walk
 from lanternfish.store.disk import Stat
 from lanternfish.store.selection import Selection, some
 
@@ -35,7 +35,29 @@ class Fingerprint(NamedTuple):
     sample: bytes
 
 
-def left_out(root: Path, selection: Selection) -> list[Fingerprint]:
+def kept_out_by(selections: Mapping[Path, Selection]) -> list[Fingerprint]:
+    """The files that some selections exclude, unless they give out a twin from another place."""
+    found = [one for pair in selections.items() for one in _left_out(*pair)]
+    inside: dict[Path, list[Path]] = {}
+    for root in selections:
+        for parent in root.parents:
+            inside.setdefault(parent, []).append(root)
+    twins: set[Fingerprint] = set()
+    for root, selection in selections.items() if found else ():
+        # Each selection was made without the exclusions that the others are about to add.
+        related = [*inside.get(root, ()), *(one for one in root.parents if one in selections)]
+        excluded = (below(one, *parts) for one in related for parts in selections[one].excluded)
+        inner = {named(path.relative_to(root).parts) for path in excluded if root in path.parents}
+        files = {
+            parts: entry
+            for parts, entry in selection.files.items()
+            if not any(parts[: depth + 1] in inner for depth in range(len(parts)))
+        }
+        twins.update(recognised(root, Selection(files), found))
+    return [one for one in found if one not in twins]
+
+
+def _left_out(root: Path, selection: Selection) -> list[Fingerprint]:
     """The fingerprints of the files that a selection excludes."""
 
     def files(tops: list[Path]) -> Iterator[tuple[Path, Stat]]:
