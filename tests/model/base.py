@@ -176,6 +176,8 @@ class Scene(RuleBasedStateMachine):
     def ask(self, method: str, fault=None, *, may_refuse: bool = False, **params):
         """Makes a request, and returns whether it was confirmed. A refusal must change nothing."""
         may_refuse = may_refuse or fault == FULL_BEFORE or self.database_is_damaged
+        if self.database_is_damaged:  # an earlier request was not waited for, and must not end meanwhile
+            self.wait_until(lambda: all(one["state"] != "reading" for one in self.transfers().values()))
         before = self.visible_choices() if may_refuse else None
         self._is_asking = True
         try:
