@@ -191,3 +191,12 @@ def test_a_file_is_recognised_although_the_folder_above_was_published_with_it(ow
     Path(voices, "interviews/names.csv").rename(Path(voices, "names.txt"))
     with pytest.raises(Refused, match=r"names\.txt"):
         owner.call("publish", paths=paths)
+
+
+def test_a_request_may_list_a_folder_that_it_excludes_only_expressly(owner, voices):
+    inner = f"{voices}/interviews"
+    request = {"paths": [inner, voices], "title": "Harbour", "choices": {voices: {"exclude": ["interviews"]}}}
+    with pytest.raises(Refused, match="is excluded from"):
+        owner.call("publish", **request)
+    request["choices"][inner] = {"exclude": [""]}
+    owner.do("publish", **request)

@@ -124,7 +124,11 @@ class Library:
             transfers_only = not any(one.roots for one in validated)
             with self.database.transaction(transfers_only=transfers_only) as draft:
                 withheld.remember(self.database, draft, kept_out)
-                return [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
+                ids = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
+                for id in ids:  # one of its paths may exclude another
+                    for root in draft.transfers[id].roots.values():
+                        refuse_if_barred(root, draft.in_force(root, AS_BEFORE, id, as_proposed=True))
+                return ids
 
     def change(self, request: TransferChange, places: Collection[str] = ()) -> None:
         """Changes a transfer. Removing one also ends the scheduled checks of its `places`."""
@@ -381,8 +385,9 @@ class Library:
             )
         if isinstance(request, Share | Publish):
             draft.drop_proposals(id)
-            for path, asked in rules_by_path(request).items():
-                self._propose(draft, id, new.roots[path], asked)
+            stated = {new.roots[path]: asked for path, asked in rules_by_path(request).items()}
+            for root in sorted(stated):  # outer folders first, so that an inner one can waive their patterns
+                self._propose(draft, id, root, stated[root])
         return id
 
     def _asked_again(self, id: str, old: Transfer, new: Transfer, staged: bool) -> Transfer:
