@@ -61,7 +61,7 @@ def lanes() -> Iterator[None]:
     with (
         patch.object(UserNode, "get", get_along_lanes),
         patch.object(Circuits, "build", build_unpadded),
-        patch.object(weights, "MIDDLE_DUTY", 2 * weights.MIDDLE_DUTY),
+        patch.object(weights, "LANE_MIDDLE_DUTY", 2 * weights.LANE_MIDDLE_DUTY),
     ):
         yield
 
@@ -69,7 +69,7 @@ def lanes() -> Iterator[None]:
 @contextmanager
 def seeders_without_lanes() -> Iterator[None]:
     """Seeders have eight padded middles again, and so the weights keep no capacity free for their lanes."""
-    with mesh(Side.SEED), patch.object(weights, "MIDDLE_DUTY", 0):
+    with mesh(Side.SEED), patch.object(weights, "LANE_MIDDLE_DUTY", 0):
         yield
 
 

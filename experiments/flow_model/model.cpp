@@ -128,8 +128,8 @@ double listed_mbit;
 
 // ---- Paths: directory/client/weights.py and path_selection.py
 
-// The fastest relays of a side that hold `part` of its capacity. They are charged with a fifth of all traffic.
-Pool assign_duty(int side, double part, size_t fewest) {
+// The fastest relays of a side that hold `part` of its capacity. They are charged with `duty` of all traffic.
+Pool assign_duty(int side, double part, size_t fewest, double duty = .2) {
   vector<int> ids;
   double total = 0, sum = 0, squares = 0, shares = 0;
   for (size_t id = 0; id < relays.size(); id++)
@@ -144,7 +144,7 @@ Pool assign_duty(int side, double part, size_t fewest) {
     }
   auto share = [&](double mbit) { return mbit * pow(mbit / (mbit + 2 * squares / sum), SETTING(duty_power)); };
   for (int id : pool.ids) shares += share(relays[id].mbit);
-  for (int id : pool.ids) relays[id].duty += share(relays[id].mbit) / shares * listed_mbit / 5;
+  for (int id : pool.ids) relays[id].duty += share(relays[id].mbit) / shares * listed_mbit * duty;
   return pool;
 }
 
@@ -153,7 +153,7 @@ void weigh() {
   for (auto& relay : relays) relay.duty = 0, listed_mbit += relay.listed * relay.mbit;
   guard_pool[SEED] = assign_duty(SEED, .8, 6);
   guard_pool[DOWNLOAD] = assign_duty(DOWNLOAD, SETTING(download_guard_capacity), 6);
-  if (SETTING(lanes)) lane_pool = assign_duty(ANY, .7, 12);
+  if (SETTING(lanes)) lane_pool = assign_duty(ANY, .7, 12, .1);
   for (auto& pool : free_pool) pool = {};
   for (size_t id = 0; id < relays.size(); id++)
     if (auto& relay = relays[id]; relay.listed)

@@ -82,6 +82,12 @@ def test_a_very_fast_relay_keeps_as_large_a_part_of_its_capacity_for_other_posit
     assert parts[0] == pytest.approx(parts[1])
 
 
+def test_guards_and_lanes_together_reserve_half_of_the_relays_capacity():
+    relays = [made_up(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
+    weights = Weights(RelayList(0, relays))
+    assert sum(map(weights.spare, relays)) == pytest.approx(weights.capacity / 2)
+
+
 def test_a_relay_that_has_many_of_our_circuits_is_seldom_drawn_for_another():
     relays = [made_up(n, (Side.DOWNLOAD, Side.SEED)[n % 2]) for n in range(12)]
     _, paths = paths_over(relays)

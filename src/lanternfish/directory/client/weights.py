@@ -32,7 +32,11 @@ MIN_STABLE_CAPACITY = 0.1
 # together hold this much of all capacity.
 MIDDLE_CAPACITY = 0.7
 MIN_MIDDLE_CANDIDATES = 12
-MIDDLE_DUTY = 1 / 5  # likewise, for seeders' middles, and as much again for downloaders'
+MIDDLE_DUTY = 1 / 5  # of all relayed bytes, for downloaders' middles
+# Lanes' middles could carry as much. But public seeders have no lanes, and a lane fills only its slower
+# relay. Capacity that is kept free for them in vain stays idle, while circuits soon leave a relay that is too
+# full, so we keep half.
+LANE_MIDDLE_DUTY = 1 / 10
 MIN_SPARE = 0.1  # a relay keeps at least this fraction of its capacity as its weight for other positions
 
 DRAWS_BEFORE_SCAN = 24
@@ -78,7 +82,7 @@ class Weights:
         self.others: dict[Side | None, Pool] = {}
         middles = _fastest(listed.relays, MIDDLE_CAPACITY, MIN_MIDDLE_CANDIDATES)
         self.middles = Pool(middles, _capacity)
-        self._duty = _duty(middles, traffic * MIDDLE_DUTY, _capacity)
+        self._duty = _duty(middles, traffic * LANE_MIDDLE_DUTY, _capacity)
         for side in Side:
             relays = [relay for relay in listed.relays if relay.side is side]
             part = SEED_GUARD_CAPACITY if side is Side.SEED else DOWNLOAD_GUARD_CAPACITY
