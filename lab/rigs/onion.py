@@ -95,7 +95,7 @@ class NotedPaths:
     def doubt(self, relay: Relay, now: float) -> None:
         pass
 
-    def cut(self, guard: Relay) -> None:
+    def cut(self, guard: Relay, life_left: float) -> None:
         pass
 
     def closed(self, part: float) -> None:

@@ -1,5 +1,6 @@
 """A user's circuits in one role: builds them, and reports their failures to paths and the retry budget."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 
@@ -21,6 +22,10 @@ CUT = (Closed.DESTROYED, Closed.SILENT, Closed.FORGED)  # how a guard can end a 
 # others late, and those would then be replaced too.
 MAX_BACKLOG = 0.25
 
+# A cut circuit keeps its place at its guard for the rest of the time that we keep a circuit open. Circuits
+# that only fetch an answer, and so are open for less than this, would make that time too short.
+BRIEF = 1.0
+
 MAX_DELAYED_LINKS = 6  # then the least recently used is left to the circuits that it still has
 
 
@@ -33,7 +38,8 @@ class Circuits:
         self.busy: Counter[bytes] = Counter()  # open or building circuits through each relay, by id
         self.budget = RetryBudget()
         self._host = host
-        self._open_count = 0
+        self._turnover = 0.0  # rises by one in the time for which we keep a circuit open, on average
+        self._open: dict[Circuit, tuple[float, float]] = {}  # when each opened, and the turnover then
         self._delayed_links: dict[bytes, DelayedLink] = {}  # by guard id
         self.links = links
         links.on_stray = UnknownCircuits(links).disown
@@ -79,7 +85,7 @@ class Circuits:
         return circuit
 
     def opened(self, circuit: Circuit, now: float) -> None:
-        self._open_count += 1
+        self._open[circuit] = now, self._turnover
         self.paths.opened(circuit.path, now)
         self.budget.opened(circuit.path[0].id, now)
         self._pace(circuit, now)
@@ -88,16 +94,16 @@ class Circuits:
         self.paths.measured(circuit.path, rate, now)
 
     def ended(self, circuit: Circuit, why: Closed | None, now: float) -> None:
-        if why is None and circuit.has_opened:
-            # Only open circuits count. A cut circuit has held its place while it was being built, and would
-            # otherwise be charged for that time twice.
-            self.paths.closed(1 / self._open_count)
+        opened_at, turnover_then = self._open.pop(circuit, (now, 0))
+        if why is None and now > opened_at + BRIEF:
+            part = 1 / (1 + len(self._open))
+            self._turnover += part
+            self.paths.closed(part)
         elif why in CUT and circuit.has_opened:
             if circuit.spare:
                 self.paths.failed_through(circuit.path[0], now, opened=True)
             else:
-                self.paths.cut(circuit.path[0])
-        self._open_count -= circuit.has_opened
+                self.paths.cut(circuit.path[0], math.exp(turnover_then - self._turnover))
         for relay in self._counted(circuit.path):
             self.busy[relay.id] -= 1
             if not self.busy[relay.id]:

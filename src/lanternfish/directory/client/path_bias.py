@@ -33,9 +33,9 @@ class PathBias:
         """Turns a circuit that was counted as opened into a failure."""
         self._record(guard_id, max(0.0, self.success(guard_id, now) - NEWS_WEIGHT), now)
 
-    def keep_place(self, guard_id: bytes) -> None:
+    def keep_place(self, guard_id: bytes, life_left: float) -> None:
         """Goes on counting a cut circuit as open, or the guard that cuts the most would get the next."""
-        self.kept_places[guard_id] = self.kept_places.pop(guard_id, 0.0) + 1
+        self.kept_places[guard_id] = self.kept_places.pop(guard_id, 0.0) + life_left
         trim(self.kept_places, MAX_RECORDS)
 
     def free_places(self, part: float) -> None:

@@ -187,10 +187,13 @@ class PathSelector:
         if len(path) > 1 and (lane := self._lane(path[0])) and path[1].id == lane.middle_id:
             lane.note_rate(rate, now)
 
-    def cut(self, guard: Relay) -> None:
-        """Notes that somebody else ended an open circuit. For a seeder, that is how they all end."""
+    def cut(self, guard: Relay, life_left: float) -> None:
+        """Notes that somebody else ended an open circuit, with this part of its expected life left.
+
+        For a seeder, that is how they all end.
+        """
         if self.side is not Side.SEED:
-            self._path_bias.keep_place(guard.id)
+            self._path_bias.keep_place(guard.id, life_left)
 
     def closed(self, part: float) -> None:
         """Notes that we closed this part of our open circuits ourselves."""
