@@ -166,3 +166,12 @@ def test_a_third_of_the_capacity_leaving_and_returning_draws_nothing():
     for hour in range(1, 10):
         reader.publish(without(RELAYS, without(RELAYS, ours)[: 66 * (hour % 2)]))
         assert lanes(paths, hour * HOUR) == before
+
+
+def test_nothing_is_drawn_when_the_stable_relays_become_too_few_to_count():
+    relays = [made_up(n, stable=n < 48) for n in range(400)]
+    reader, paths = seeder_over(relays)
+    before = lanes(paths, 0)
+    ours = [*paths._guard_sample.members, *paths._lane_middles.values()]
+    reader.publish(without(relays, without(relays[:48], ours)[:20]))
+    assert lanes(paths, HOUR) == before

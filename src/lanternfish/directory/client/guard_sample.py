@@ -42,7 +42,7 @@ class GuardSample:
         return relay_id in self._ends
 
     def review(self, listed: Callable[[bytes], Relay | None], draw: Draw, pool: int, now: float) -> None:
-        """Follows the list. `pool` is the capacity of all the relays that `draw` chooses from."""
+        """Follows the list. `pool` is the capacity of all the listed relays of this side."""
         unix = self._host.unix_time(now)
         self._ends = {id: end for id, end in self._ends.items() if end > unix}
         self._tenures = {id: self._tenures.get(id) or Tenure(pool) for id in self._ends}

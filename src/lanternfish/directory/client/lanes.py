@@ -86,7 +86,7 @@ class Lanes:
         """Follows the list, and returns the middle of each lane that has both its relays, by guard id.
 
         `guards` are the sample's listed members. `draw` is given a guard and the relays that its middle had
-        better not be. `pool` is the capacity of all the relays that it chooses from.
+        better not be. `pool` is the capacity of all listed relays.
         """
         unix = self._host.unix_time(now)
         self.by_guard = {id: lane for id, lane in self.by_guard.items() if id in sample}

@@ -252,12 +252,14 @@ class PathSelector:
                 [relay for relay in listed.relays if self._as_guard(relay.id)], lambda relay: relay.capacity
             )
         sample = self._guard_sample
-        sample.review(self._as_guard, partial(self._recruit, candidates), candidates.capacity, now)
+        # Tenure goes by the capacity of all the relays that could serve, whatever their flags. The
+        # candidates' own capacity jumps when stability begins or ceases to count, which a few relays decide.
+        pool = (candidates if self._ipv6_only else self._weights.others[self.side]).capacity
+        sample.review(self._as_guard, partial(self._recruit, candidates), pool, now)
         members = sample.members
         if self._lanes is not None:
-            pool = self._weights.middles.capacity
             self._lane_middles = self._lanes.review(
-                sample, members, listed.get, self._recruit_middle, pool, now
+                sample, members, listed.get, self._recruit_middle, self._weights.capacity, now
             )
             members = [guard for guard in members if guard.id in self._lane_middles] or members
         self._guards.update([_by_ipv6(relay) for relay in members] if self._ipv6_only else members)
