@@ -15,8 +15,13 @@ from lanternfish.directory import Side
 from lanternfish.onion import SeedGuards
 from lanternfish.store import SharedPath
 
+# Without the rule on sides, a run of 30 transfers has about three breaches, and one run in eight has none.
+SEEDS = range(101, 105)
 
-@pytest.mark.parametrize(("seed", "transfers"), [(101, 30), pytest.param(102, 250, marks=pytest.mark.slow)])
+
+@pytest.mark.parametrize(
+    ("seed", "transfers"), [*((seed, 30) for seed in SEEDS), pytest.param(102, 250, marks=pytest.mark.slow)]
+)
 def test_no_relay_is_next_to_both_ends_or_reads_an_address(seed, transfers):
     found = audit(seed, transfers)
     assert found["channels"] >= transfers and 0 < found["to public seeders"] < found["channels"]
@@ -26,8 +31,9 @@ def test_no_relay_is_next_to_both_ends_or_reads_an_address(seed, transfers):
     assert found["addresses read"] == 0
 
 
-def test_the_promise_holds_among_relays_behind_nat_which_are_only_ever_downloaders_middles():
-    found = audit(101, 30, outbound=True)
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_promise_holds_among_relays_behind_nat_which_are_only_ever_downloaders_middles(seed):
+    found = audit(seed, 30, outbound=True)
     assert found["outbound middles of downloaders"] > 10 and found["outbound relays anywhere else"] == 0
     assert found["next to both ends of anything"] == found["public ends at a guard of the downloader"] == 0
     assert found["short downloader paths"] == found["addresses read"] == 0
@@ -35,8 +41,9 @@ def test_the_promise_holds_among_relays_behind_nat_which_are_only_ever_downloade
 
 def test_the_check_fails_without_the_sides_rule():
     with without_sides():
-        found = audit(101, 30)
-    assert found["next to both ends of anything"] >= found["next to both ends of a channel"] > 0
+        runs = [audit(seed, 30) for seed in SEEDS]
+    assert all(run["next to both ends of anything"] >= run["next to both ends of a channel"] for run in runs)
+    assert sum(run["next to both ends of a channel"] for run in runs) >= len(SEEDS)
 
 
 @pytest.mark.parametrize("spell", [str.encode, socket.inet_aton])
