@@ -3,7 +3,7 @@
     python -m benchmarks.home_lines [--real-periods] [--older COMMAND]
 
 It reports how each relay is listed, and how long each takes to recover from a change of address. With
-`--real-periods` the network is made without `--testing`, and the run takes about three quarters of an hour.
+`--real-periods` the network is made without `--testing`, and the run takes about 25 minutes.
 With `--older`, that release runs one directory, two relays, the seeder and one reader.
 """
 
