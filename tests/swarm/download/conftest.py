@@ -25,6 +25,7 @@ def peer():
 def connect(monkeypatch, peer):
     """Makes a connection with a round trip of a second that was opened at time 0, and is never silent."""
     monkeypatch.setattr(module, "Receiver", lambda *_, **__: Mock(rtt=1.0, loss=0.0, heard_at=1e9))
+    monkeypatch.setattr(module.parity, "AVAILABLE", True)  # nothing is encoded, so any Python will do
 
     def make(rate: float, to: PeerState | None = None, *, new: bool = False) -> DownloadConnection:
         hello = Hello(token=bytes(16), fair_rate=100, rtt=1.0, watch=False, wants_manifest=False, seeds=False)
