@@ -52,12 +52,28 @@ def seek(pieces: int, seed: int) -> tuple[float, float]:
     return world.sim.now - began, (relayed(world) - before) / (download.verified_bytes - verified)
 
 
+def click(seed: int) -> tuple[float, float]:
+    """A daemon that is standing by reads a collection's manifest, and then the start of a recording."""
+    world, original = seeded(20_000_000, seed)
+    sim, node = world.sim, world.seeder().machine.node
+    node.stand_by(True, sim.now)
+    sim.run(5)
+    began, before, viewer = sim.now, relayed(world), node.on_demand(original.uri, sim.now, lambda now: None)
+    sim.run_until(lambda: viewer.manifest)
+    sim.run(0.1)  # for the page to ask
+    for piece in 0, 1:
+        viewer.want(range(piece, piece + READ_AHEAD), sim.now)
+        sim.run_until(partial(viewer.parcel, piece))
+    return sim.now - began, (relayed(world) - before) / sum(map(len, viewer._cache.values()))
+
+
 TRIALS = {
     "200 KB saved": partial(download, 200_000),
     "1 MB saved": partial(download, 1_000_000),
     "15 MB saved": partial(download, 15_000_000),
     "2 pieces after a seek": partial(seek, 2),
     "60 pieces after a seek": partial(seek, 60),
+    "2 pieces after a click": click,
 }
 
 

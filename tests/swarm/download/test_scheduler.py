@@ -205,9 +205,9 @@ def test_a_seek_to_a_parcel_that_is_far_back_in_a_queue_brings_it_to_the_front(c
 def test_new_connections_each_get_a_share_of_an_awaited_parcel_as_they_open(connect, peer):
     table, scheduler = wanting(100)
     connections = []
+    scheduler.awaited, table.picker.preferred = [7], 1 << 7
     for _ in range(5):
         connections.append(connect(100, peer(parity=True), new=True))
-        scheduler.awaited, table.picker.preferred = [7], 1 << 7
         scheduler.assign(connections, NOW)
     assert not table.open[7].free
     assert [connection.asked[7].bit_count() for connection in connections] == [56, 56, 56, 56, 39]

@@ -66,9 +66,7 @@ class Scheduler:
         usual = connections[len(connections) // 4].horizon
         for connection in connections:
             self._relieve(connection, OVERDUE * min(connection.horizon, 2 * usual), now)
-        if self.awaited:
-            endgame.rush(table, connections, self.awaited, now)
-            self.awaited = []
+        endgame.rush(table, connections, self.awaited, now)
         for connection in connections:
             self._top_up(connection, now)
             self._try_out(connection, now)
