@@ -151,3 +151,14 @@ def test_another_commands_exclusion_reaches_a_seeding_download(reader, get, fold
     share(Library(Home(reader.home)), folder, rules=Rules(exclude=("*.csv",)))
     reader.sim.run(2)
     assert not served(reader)
+
+
+def test_an_edition_is_not_called_saved_once_an_update_has_replaced_it(
+    world, owner, voices, reader, get, folder
+):
+    earlier = reader.client.transfers[reader.do("get", **get)["id"]]
+    reader.machine.job_seconds = 0.1
+    reader.call("get", replace="voices", **later_edition(owner, voices, get))
+    world.sim.run_until((folder / "more").exists, step=0.01)
+    world.sim.run(0.02)
+    assert earlier.id in reader.client.transfers and reader.api._describe(earlier)["state"] != "saved"

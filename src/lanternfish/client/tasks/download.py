@@ -191,6 +191,9 @@ class DownloadTask(TransferTask):
         assert download.store
         download.store.fetch_missing = False
         library, request, chosen = self.client.library, self.request, download.store.chosen
+        for other in self.client.transfers.values():  # its removal has yet to be committed
+            if isinstance(other, DownloadTask) and other is not self and other.resume_data.saved == path:
+                other._is_away = True
         if request.files and not set(chosen) <= set(
             request.files
         ):  # an update keeps the files that were saved
