@@ -191,8 +191,8 @@ def exclusion_undone_by_restart():
         for transfer in draft.transfers.values():
             if isinstance(request := transfer.request, Share) and request.exclude and not transfer.unanswered:
                 key = key_of(transfer.roots[request.path])
-                path = draft.paths[key]
-                draft.paths[key] = replace(path, rules=request.rules.over(path.rules or request.rules))
+                if path := draft.paths.get(key):
+                    draft.paths[key] = replace(path, rules=request.rules.over(path.rules or request.rules))
 
     return [at_each_start(restore_old_rules)]
 
