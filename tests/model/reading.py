@@ -151,6 +151,13 @@ class Reading(Scene):
 
     # The invariants.
 
+    def transfers(self) -> dict:
+        """An answer takes a moment to arrive, and is asked for again if the folder has changed meanwhile."""
+        while True:
+            before, listed = read_tree(self.room / NAME), super().transfers()
+            if read_tree(self.room / NAME) == before:
+                return listed
+
     def check_choices(self, listed) -> None:
         # A later edition takes the place of the earlier one's transfer, and of updates that it overtakes.
         for key in [key for key in self.paused if key[0] == "get" and key not in listed]:
