@@ -13,7 +13,7 @@ from lanternfish.wire.sizes import MAX_PARCEL
 
 # Parcels are cached, because slow connections take a parcel a few chunks at a time, and a swarm asks for the
 # same new ones. The least recently used goes first. One cache serves all of a node's collections.
-MAX_CACHED_PARCELS = 96
+MAX_CACHED_PARCELS = 48
 
 # An unreadable disk may come back, so its pieces are offered again after this long.
 UNREADABLE_RETRY = 30.0
