@@ -65,7 +65,7 @@ ACKNOWLEDGEMENT_WEIGHT = 16
 # After failing to answer, a peer is left alone for twice as long each time, and only briefly if we have
 # nobody else.
 MAX_REST = 60.0
-MAX_REST_WHEN_STRANDED = 3.0
+MAX_REST_WHEN_STRANDED = 2.0
 MAX_FAILURES = 6  # more are not counted, since the rest is then at its longest
 LATELY = 1.0  # a peer that delivered this recently is alive
 REST_AFTER_IDLING = 15.0
