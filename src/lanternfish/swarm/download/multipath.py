@@ -139,7 +139,7 @@ class Multipath:
         full_peers = sum(peer.is_full(now) for peer in peers)
         self.crowded = rate < tuning.crowded_download_rate and not full_peers
         wanted = target_size(tuning, rate, chunks_left, now - self._started_at)
-        wanted = max(wanted, 1 + int(tuning.size_per_full_peer * full_peers))
+        wanted = max(wanted, 1 + tuning.size_per_full_peer * full_peers)
         return min(wanted, tuning.max_size, 1 + sum(self._useful_connections(peer, now) for peer in peers))
 
     def _useful_connections(self, peer: PeerState, now: float) -> float:

@@ -36,8 +36,8 @@ class Tuning:
     connections_per_full_peer: int = 8
     # Where a swarm waits for a first copy, more would ask too far ahead, for pieces that others ask for too.
     connections_per_full_origin: int = 2
-    # Above one, because a peer on a thin line takes ten seconds or more to find that its uplink is full.
-    size_per_full_peer: float = 1.3
+    # Well above one, because a peer on a thin line takes ten seconds or more to find that its uplink is full.
+    size_per_full_peer: float = 2
 
     # Relays send 6.4 bytes for each byte from a hidden seeder, and 3.8 for each from a public one. The
     # preference is larger than that ratio, because hidden seeders crowd their own side of the network first.
