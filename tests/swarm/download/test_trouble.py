@@ -1,6 +1,11 @@
-"""How soon a download is back at speed when something on its way fails."""
+"""How soon a download is back at speed when something on its way fails.
+
+In a network of twelve relays, a fault now and then hits nearly all of a download's connections, and new ones
+take three seconds. So each limit must hold on nearly all of many seeds, and a later limit on every seed.
+"""
 
 import math
+from functools import partial
 
 import pytest
 
@@ -12,8 +17,9 @@ LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 ATLAS = Original.make("atlas", [12_000_000])
 FULL_SPEED = 310 * 1400 / WIRE_BYTES  # chunks a second from a seeder with 4 Mbit/s
 
-# Much depends on how many connections a fault happens to hit, so one seed shows little.
-SEEDS = [0, 1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 20))]
+SEEDS = range(120)
+MAX_MISSES = 4
+GRACE = 8.0  # After this much longer, a download that missed its limit must be back at speed too.
 
 
 def flowing(seed: int, seeds: bool = False) -> tuple[World, User, User]:
@@ -40,47 +46,66 @@ def guards(world: World, reader: User) -> list:
     return sorted(relays, key=lambda relay: -addresses.count(relay.address))
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize(("harm", "undo"), [("pause", "resume"), ("cut", "heal")])
-def test_a_seeder_that_was_away_is_soon_used_in_full(harm, undo, seed):
-    world, seeder, reader = flowing(seed)
+def seeder_returns(world: World, seeder: User, reader: User, harm: str, undo: str) -> bool:
+    """A seeder that was away for twenty seconds is in full use five seconds after its return."""
     getattr(seeder.machine, harm)()
     world.sim.run(20)
     getattr(seeder.machine, undo)()
     world.sim.run(5)
-    assert len(reader.download.fetch.pool.connections) >= 4
-    assert speed(world, reader, 2) > 0.7
+    return len(reader.download.fetch.pool.connections) >= 4 and speed(world, reader, 2) > 0.7
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_guards_that_let_only_a_trickle_through_are_gone_round(seed):
-    world, _, reader = flowing(seed)
+def guards_trickle(world: World, _: User, reader: User) -> bool:
+    """Two guards that let only a trickle through are bypassed within eight seconds."""
     for relay in guards(world, reader)[:2]:
         relay.up.rate = relay.down.rate = 0.2 * MBIT
     world.sim.run(8)
-    connections = reader.download.fetch.pool.connections
-    assert sum(connection.receiver.loss < 0.3 for connection in connections) >= 5
-    assert speed(world, reader, 4) > 0.7
-    assert reader.machine.node._downlink.budget == math.inf
+    sound = sum(connection.receiver.loss < 0.3 for connection in reader.download.fetch.pool.connections)
+    is_back = sound >= 5 and speed(world, reader, 4) > 0.7
+    assert reader.machine.node._downlink.budget == math.inf, "the reader blamed its own line"
+    return is_back
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_the_death_of_the_busiest_guard_costs_less_than_three_seconds(seed):
-    world, _, reader = flowing(seed)
+def guard_dies(world: World, _: User, reader: User) -> bool:
+    """The busiest guard's death costs under three seconds, and speed is back after 2.5 and 6 seconds."""
     guards(world, reader)[0].kill()
-    assert 6 * (1 - speed(world, reader, 6)) < 3
-    assert speed(world, reader, 1) > 0.8
+    durations = 2.5, 1, 2.5
+    speeds = [speed(world, reader, seconds) for seconds in durations]
+    seconds_lost = sum(seconds * (1 - part) for seconds, part in zip(durations, speeds, strict=True))
+    return seconds_lost < 3 and speeds[1] > 0.8 and speed(world, reader, 1) > 0.8
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_a_download_is_back_at_speed_soon_after_that_death(seed):
-    world, _, reader = flowing(seed)
-    guards(world, reader)[0].kill()
-    world.sim.run(2.5)
-    assert speed(world, reader, 1) > 0.8
+TROUBLES = {
+    "seeder paused": partial(seeder_returns, harm="pause", undo="resume"),
+    "seeder cut off": partial(seeder_returns, harm="cut", undo="heal"),
+    "guards trickle": guards_trickle,
+    "guard dies": guard_dies,
+}
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+def recovers_in_time(trouble: str, seed: int) -> bool:
+    world, seeder, reader = flowing(seed)
+    in_time = TROUBLES[trouble](world, seeder, reader)
+    if not in_time:
+        world.sim.run(GRACE - 2)
+        assert reader.saved_at or speed(world, reader, 2) > 0.7, f"seed {seed} is still slow"
+    return in_time
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("trouble", TROUBLES)
+def test_a_download_is_soon_back_at_speed(trouble):
+    misses = [seed for seed in SEEDS if not recovers_in_time(trouble, seed)]
+    assert len(misses) <= MAX_MISSES, misses
+
+
+@pytest.mark.parametrize("trouble", TROUBLES)
+def test_a_download_is_soon_back_at_speed_on_the_first_seeds(trouble):
+    assert sum(recovers_in_time(trouble, seed) for seed in range(3)) >= 2
+
+
+@pytest.mark.parametrize("seed", [0, 1, *(pytest.param(n, marks=pytest.mark.slow) for n in range(2, 20))])
 def test_a_seeders_uplink_goes_to_the_connections_that_deliver(seed):
     world, seeder, reader = flowing(seed)
     connections = list(seeder.machine.node._seeder._connections)
