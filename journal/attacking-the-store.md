@@ -10,6 +10,7 @@ misreports data. After the fixes, a new attacker began again. This entry records
 |---|---|---|---|---|---|---|
 | 1 | before 0fc3e6c | 14 | 0 | 8 | 6 | 0 |
 | 2 | 5b009dc | 35 | 2 | 12 | 18 | 3 |
+| 2, after the fixes | e6f62ca | 5 | 0 | 5 | 0 | 0 |
 
 No finding was a lost or torn write, a request that acted before its commit, or a late callback. Those were the causes that the
 rebuild addressed. What remains is of another kind: a rule that guesses what a person meant, or a fact that was true when it was recorded.
@@ -52,8 +53,17 @@ and in `tests/library`.
 Two minor findings were documented and not fixed. Removing a share in the daemon also ends that link for a program in the same home.
 A collection that is the whole of a disk cannot be repaired.
 
+The same attacker then tried the fixes, and found three of them incomplete. An edition that changes nothing keeps its pointer, so
+publications are now counted. A waiver outlived its share, so it now belongs to one transfer. A seeding command did not look for
+another command's exclusions. Two more leaks were in features that had just been added: only the latest backup of the catalogue's key was
+kept from being shared, and `publish --keep` undid a `--without` that was still being carried out.
+
+Two storms on real processes found nothing. One made 24 exclusions on nested shares through 13 kills of the daemon, though few of its probes
+were answered in time. The other made 14 updates through 40 to 48 kills, and lost none of 161 contents.
+
 ## What went wrong
 
 - **A test's idea of rot had shaped the product.** Several tests made rot by writing to a file, which changes its date. To pass them,
   downloads compared only sizes, and so reverted a correction of one digit. Those tests now restore the date, as a failing disk would.
-- **[The model](model-based-test.md) found none of these 49.** It has no renames, no nested shares, no second process and no seeding download.
+- **[The model](model-based-test.md) found none of these.** It had no renames and no nested shares. A scene with both has been added, and at once found two more
+  leaks. It still has no second process and no seeding download.

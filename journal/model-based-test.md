@@ -19,6 +19,7 @@ only what the daemon's owner knows: which files they made, and which requests we
 | `reading` | get, select, update, abandon an update, work in the download, verify, hostile editions, a seeder that leaves |
 | `mirroring` | mirror two catalogues into one folder, shrink the disk, subscribe, work in the mirror, publishers that lose files or leave |
 | `everything` | all of these in one daemon |
+| `nesting` | share and publish folders that lie inside one another, add and lift exclusions, rename. It checks only for losses and leaks |
 
 Every scene can also pause, resume, remove, wait, kill the daemon and damage its cache. Three requests in eight carry a fault:
 a disk that is full before or just after the confirmation, or a kill after a given number of the daemon's disk jobs.
@@ -33,3 +34,45 @@ After every step, five invariants must hold.
 5. **A confirmed request survived:** the daemon's transfers, pauses, rules, selections and subscriptions are the model's.
 
 It also checks that editions are never mixed, that `saved` and `intact` are true, and that a repair undoes no edit without asking.
+
+## 100,000 steps
+
+    python -m tests.model --steps 100000 --seed 101 --processes 3 --keep-going
+
+At 7ff79d2 that made 101,848 steps in the first four scenes. They held 35,581 confirmed and 5,664 refused requests, 17,388 kills, 5,167 full disks,
+3,706 damaged caches, 267 damaged databases and 2,179 hostile editions. It reported two violations, and both were the model's own.
+
+| run | report | cause |
+|---|---|---|
+| `sharing`, seed 140 | A refused request changed something. | An earlier, confirmed request ended between the model's two looks. The model now waits for it. |
+| `reading`, seed 193 | A saved download lacks a file. | An update's swap fell into the 2 ms between the daemon's answer and the look at the folder. The model now asks again. The daemon had a window just after that one, until the earlier transfer's removal was committed, and that is closed too. |
+
+So the long run found almost nothing, in code in which [an attacker](attacking-the-store.md) had just found 40 defects. More steps do not make up for
+a step that the model lacks. The `nesting` scene was written afterwards. On 0fc3e6c it reported a leak for 7 of its first 17 seeds, and in 37,000 steps on
+the mended code it found two that nobody had seen. Both came from one request that listed a folder together with the folder above it,
+and both let a later rename release an excluded file.
+
+## Does it find old defects?
+
+`tests/model/bugs.py` puts fourteen defects back as patches. CI replays a short run for each. This table is of a blind search from seed 1, at 8d4896f:
+
+    python -m tests.model --bug NAME --steps 15000
+
+| defect | steps until it was found |
+|---|---|
+| `partial_copy_is_shown_as_saved` | 152 |
+| `exclude_matches_nothing` | 158 |
+| `exclusion_lost_in_crash` | 166 |
+| `removed_share_kills_catalogue_link` | 170 |
+| `download_reverts_an_edit_of_the_same_size` | 222 |
+| `repair_reverts_an_edit` | 228 |
+| `update_erases_earlier_edition` | 318 |
+| `exclusion_forgotten_silently` | 328 |
+| `mirror_is_its_own_witness` | 398 |
+| `exclusion_undone_by_restart` | 550, once a crash in the patch itself had been mended |
+| `abandoned_update_undoes_later` | 683 |
+| `refused_publish_takes_archive_down` | 1,219 |
+| `mirror_deletes_last_whole_copy` | 9,100 |
+| `verify_ignores_later_files` | not found in 15,427; it needs six particular steps in order |
+
+The counts include Hypothesis's replay of the failing run.

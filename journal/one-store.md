@@ -46,7 +46,7 @@ Paths are keyed by a hash of their name only because earlier releases recorded n
 - **The layer grew.** The aim was fewer than the 6,894 lines of c5145e2, and a review had estimated a saving of 600 to 900. The patches
   had taken it to 7,314, and the rebuilt layer has about 8,300, counting `library`. Coroutines shortened the tasks less than was
   expected, since most of their length is states and messages. The database with its salvage, the migration, and a
-  docstring for each class are new. Count with `cat $(find src/lanternfish/{archive,library,client,daemon,api} -name '*.py') | wc -l`.
+  docstring for each class are new. The answers to [the attacks](attacking-the-store.md), and features such as invitations and descriptions, have since taken it to about 10,600. Count with `cat $(find src/lanternfish/{archive,library,client,daemon,api} -name '*.py') | wc -l`.
 - **The first attack on the rebuilt layer published an excluded file in eight ways**, none of them through a lost write. Each was a
   rule that guessed what its owner meant: a second `--exclude` replaced the first, naming a folder lifted its exclusion, a rename left the
   patterns behind. There is now one rule: only an empty pattern ends an exclusion.
@@ -58,7 +58,7 @@ Paths are keyed by a hash of their name only because earlier releases recorded n
 - On a full disk a change is refused, since nothing is acted on that has not been committed. The daemon keeps 128 KiB in reserve for
   `pause` and `remove`, which are how a person makes room. Another program may take that room in the moment when it is free.
 - Rules are found by a folder's path, so a folder that is moved starts without any. `library/withheld.py` recognises the files that were
-  kept out and refuses the request, but not if they have all been edited as well, or were excluded only under an earlier release.
+  kept out and refuses the request, but not if they have all been edited as well, or were excluded under an earlier release from a folder that its daemon did not list.
 
 ## The tests of the 24 defects
 
