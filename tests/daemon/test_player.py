@@ -6,7 +6,7 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
-from lanternfish.manifest import ShareUri
+from lanternfish.manifest import PIECE, ShareUri
 from lanternfish.runtime import Refused
 from tests.store.rig import put
 
@@ -101,3 +101,16 @@ def test_an_owner_never_asks_the_network_for_its_own_share(owner, link):
     owner.call("pause", id=link)
     assert owner.call("look", link=link)["name"] is None
     assert not owner.client.errands
+
+
+def test_nothing_more_is_fetched_ahead_for_a_reader_that_has_left(world, owner, reader):
+    link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": os.urandom(64 * PIECE)})))["link"]
+    player = reader.api.player
+    manifest = reader.run(player.manifest(link))
+    reading = reader.client.host.spawn(player.parcel(link, manifest, 0, [*range(64)]))
+    world.sim.run(0.3)
+    reading.cancel(world.sim.now)
+    world.sim.run(50)
+    [seed] = owner.client.transfers.values()
+    assert seed.activity(world.sim.now)["sent_bytes"] < 16 * PIECE
+    assert reader.run(player.parcel(link, manifest, 0, [63]))

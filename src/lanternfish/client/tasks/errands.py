@@ -122,7 +122,13 @@ class Viewer:
             return pieces.parcel(coming[0])
 
         await self.manifest(patience)
-        await self._client.news.until(lambda: arrived() is not None, patience)
+        try:
+            await self._client.news.until(lambda: arrived() is not None, patience)
+        finally:
+            # A reader that has left needs nothing fetched ahead. Other readers are woken to ask again.
+            if self._pieces and self._pieces.parcel(coming[0]) is None:
+                self._pieces.give_up(coming[1:])
+                self._client.news.notify()
         if (parcel := arrived()) is None:
             raise self._timeout()
         return parcel

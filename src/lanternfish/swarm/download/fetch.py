@@ -80,6 +80,12 @@ class Fetch:
         self.table.picker.unstarted |= pieces << self._parts
         self._timer.set_by(now)
 
+    def give_up(self, pieces: int) -> int:
+        """No longer wants those of these pieces that have not been begun, and returns them."""
+        unstarted = self.table.picker.unstarted & pieces << self._parts
+        self.table.picker.unstarted ^= unstarted
+        return unstarted >> self._parts
+
     def want_heads(
         self, manifest: Manifest, pieces: list[int], on_head: Callable[[int, bytes, float], None], now: float
     ) -> None:

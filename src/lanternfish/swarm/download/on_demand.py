@@ -58,6 +58,10 @@ class OnDemand:
             self._fetch.want(self.manifest, bits.of(new), now)
         self._fetch.prefer(missing)
 
+    def give_up(self, pieces: Sequence[int]) -> None:
+        """Leaves these pieces unfetched, apart from those that are under way, until they are wanted again."""
+        self._asked.difference_update(bits.members(self._fetch.give_up(bits.of(pieces))))
+
     def parcel(self, piece: int) -> bytes | None:
         """A piece's parcel, already verified, or None if it is not in memory."""
         if piece in self._cache:
