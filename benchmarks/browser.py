@@ -3,7 +3,8 @@
     python -m benchmarks.browser [--trials 10]
 
 An archivist publishes a catalogue as a hidden seeder, and a reader's daemon follows it. Each trial uses a
-collection that the daemon has not seen. It needs Chromium, and a quiet machine.
+collection that the daemon has not seen. Last, the reader shares 50,000 files, and looks at their tree.
+It needs Chromium, and a quiet machine.
 """
 
 import contextlib
@@ -22,6 +23,7 @@ import wave
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 from playwright.sync_api import Page, sync_playwright
@@ -36,6 +38,7 @@ LOOK_S = 3  # at a photo, before turning to the next
 TIMEOUT_MS = 120_000
 
 PLAYS_PAST = "seconds => document.querySelector('#stage audio')?.currentTime > seconds"
+HAS_ROWS = "count => document.querySelectorAll('#files li').length === count"
 SHOWS = """name => {
     const image = document.querySelector('#stage img:not([hidden])');
     return image?.alt === name && image.complete && image.naturalWidth > 0;
@@ -80,18 +83,20 @@ def running(folder: Path, home: str, event: str, *arguments: object) -> Iterator
             process.kill()
 
 
+def time_until(page: Page, action: Callable[[], object], until: str, argument: object) -> float:
+    began = time.monotonic()
+    action()
+    page.wait_for_function(until, arg=argument, polling=20)
+    return time.monotonic() - began
+
+
 def trial(page: Page, name: str) -> Iterator[tuple[str, float]]:
     def button(label: str) -> Callable[[], None]:
         target = page.get_by_role("button", name=label, exact=True)
         target.wait_for()
         return target.click
 
-    def seconds(action: Callable[[], object], until: str, argument: object) -> float:
-        began = time.monotonic()
-        action()
-        page.wait_for_function(until, arg=argument, polling=20)
-        return time.monotonic() - began
-
+    seconds = partial(time_until, page)
     button("Library")()
     page.locator("#words").fill(f"{name}tape")
     yield "a click plays", seconds(button(f"Play {name}tape.wav"), PLAYS_PAST, 0)
@@ -106,6 +111,17 @@ def trial(page: Page, name: str) -> Iterator[tuple[str, float]]:
     yield f"the next photo shows, after {LOOK_S} s", seconds(button("Next"), SHOWS, "photo1.png")
     yield "the next photo shows, asked for at once", seconds(button("Next"), SHOWS, "photo2.png")
     button("Close")()
+
+
+def tree_trial(page: Page, link: str) -> Iterator[tuple[str, float]]:
+    """The list of files is on this machine, so these times are the daemon's and the page's own."""
+    seconds = partial(time_until, page)
+    page.get_by_role("button", name="Open a link").click()
+    page.reload()  # so that the page forgets the tree
+    page.get_by_label("Paste a link").fill(link)
+    yield "50,000 files are listed", seconds(partial(page.keyboard.press, "Enter"), HAS_ROWS, 200)
+    yield "a range of them opens", seconds(page.locator("#files button").first.click, HAS_ROWS, 450)
+    yield "they are searched", seconds(partial(page.get_by_label("Find a file").fill, "4999"), HAS_ROWS, 15)
 
 
 def measure(folder: Path, trials: int) -> dict[str, list[float]]:
@@ -128,6 +144,13 @@ def measure(folder: Path, trials: int) -> dict[str, list[float]]:
         for name in names:
             for step, seconds in trial(page, name):
                 times[step].append(seconds)
+        (census := folder / "census").mkdir()
+        for number in range(50_000):
+            (census / f"sheet {number}.txt").touch()
+        with running(folder, "reader", "sharing", "share", census) as shared:
+            for _ in names:
+                for step, seconds in tree_trial(page, shared["link"]):
+                    times[step].append(seconds)
     return times
 
 
