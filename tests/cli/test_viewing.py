@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 
 import pytest
 from playwright.sync_api import expect
@@ -222,6 +223,21 @@ def test_a_second_collection_of_one_name_updates_the_first_or_goes_elsewhere(pag
         expect(page.locator("#state")).to_have_text("Downloaded")
     assert reader.has("downloads/talks") == {"notes.txt": b"edition 1"}
     assert reader.has("other/talks") == {"notes.txt": b"edition 2"}
+
+
+def test_a_download_whose_folder_was_deleted_is_still_viewed_and_can_be_fetched_anew(page, reader, archivist):
+    visit(page, reader)
+    open_link(page, archivist.offer("diary", files := {"monday.txt": b"Rain"}))
+    click(page, "Download all")
+    expect(page.locator("#state")).to_have_text("Downloaded")
+    shutil.rmtree(reader.folder / "downloads/diary")
+    expect(page.locator("#why")).to_contain_text("no longer at")
+    click(page, "Read monday.txt")
+    expect(page.locator("#stage pre")).to_have_text("Rain")
+    look(page, "away")
+    click(page, "Download all")
+    expect(page.locator("#state")).to_have_text("Downloaded")
+    assert reader.has("downloads/diary") == files
 
 
 def test_without_its_token_the_page_says_what_to_do(page, reader):

@@ -103,6 +103,15 @@ def test_an_owner_never_asks_the_network_for_its_own_share(owner, link):
     assert not owner.client.errands
 
 
+def test_nor_for_a_collection_of_its_own_catalogue(owner):
+    id = owner.do("publish", paths=[str(put(owner.folder / "voices", FILES))], title="Harbour")["id"]
+    [listed] = owner.call("show", id=id)["collections"]
+    assert read(owner, listed["link"], 0) == FILES["a.txt"]
+    owner.call("pause", id=id)
+    assert owner.call("look", link=listed["link"])["yours"]
+    assert not owner.client.errands
+
+
 def test_nothing_more_is_fetched_ahead_for_a_reader_that_has_left(world, owner, reader):
     link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": os.urandom(64 * PIECE)})))["link"]
     player = reader.api.player

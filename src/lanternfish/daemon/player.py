@@ -52,6 +52,7 @@ class Player:
             "file_count": manifest and len(manifest.files),
             "total_bytes": manifest and manifest.total_bytes,
             "transfer": next((task.id for task in self.transfers(link)), None),
+            "yours": self._is_own(link),
             "waiting": wait and {"stage": wait.stage, "cause": wait.cause, "retry_s": wait.retry_s},
         }
 
@@ -82,7 +83,7 @@ class Player:
             if isinstance(task, DownloadTask) and not (task.manifest or task.running):
                 task.look_inside(self._host.now)
                 await self._host.job(store_queue(ShareUri.parse(link)), ignore)  # until it has looked
-        if self.known_manifest(link) or any(task.running or _is_own(task) for task in tasks):
+        if self.known_manifest(link) or self._is_own(link) or any(task.running for task in tasks):
             return await self._client.news.until(partial(self.known_manifest, link), patience)
         with contextlib.suppress(TimeoutError), self._viewing(link, None) as viewer:
             self._manifests[link] = await viewer.manifest(patience)
@@ -94,14 +95,19 @@ class Player:
         link = str(manifest.uri)
         if shared_path := self._client.seeds.serving(link):
             return await self._host.job("playback", partial(shared_path.read, coming[0]))
-        tasks = self.transfers(link)
-        for task in tasks:
+        for task in self.transfers(link):
             if isinstance(task, DownloadTask) and task.supplies(file, coming[0]):
                 return await task.parcel(coming)
-        if not any(map(_is_own, tasks)):
+        if not self._is_own(link):
             with contextlib.suppress(TimeoutError), self._viewing(link, manifest) as viewer:
                 return await viewer.parcel(coming, KEEP_WARM / 2)
         return None
+
+    def _is_own(self, link: str) -> bool:
+        """What the home shares is never looked for on the network, where asking might point to its owner."""
+        edition = self._client.choices.edition
+        is_listed = edition is not None and any(listing.link == link for listing in edition.listings)
+        return is_listed or any(not isinstance(task, DownloadTask) for task in self.transfers(link))
 
     @contextlib.contextmanager
     def _viewing(self, link: str, manifest: Manifest | None) -> Iterator[Viewer]:
@@ -120,8 +126,3 @@ class Player:
     def _close_viewers(self, spared: int, now: float) -> None:
         while len(self._viewers) > spared:
             self._viewers.pop(next(iter(self._viewers))).close(now)
-
-
-def _is_own(task: TransferTask) -> bool:
-    """A share is never looked for on the network, where asking for it might point to its owner."""
-    return not isinstance(task, DownloadTask)

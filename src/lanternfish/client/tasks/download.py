@@ -410,7 +410,8 @@ class DownloadTask(TransferTask):
     def supplies(self, file: int, piece: int) -> bool:
         """Whether it holds this piece of a chosen file, or is at work on it."""
         chosen = self.request.files
-        return (chosen is None or file in chosen) and (self.running or piece in self.held())
+        is_held = piece in self.held() and not self.absence
+        return (chosen is None or file in chosen) and (self.running or is_held)
 
     async def parcel(self, coming: list[int]) -> bytes | None:
         """Reads the first of these pieces for a player, or returns None if it has not arrived yet."""

@@ -13,6 +13,8 @@ import { dotted, extent, languageName, sentence, t, waitingFor } from "./words.j
 const MAIN_FIELDS = ["creator", "date", "language", "rights"];
 export const OTHER_FIELDS = ["publisher", "contributor", "coverage", "type", "format", "identifier", "source", "relation"];
 
+const isAway = ({ waiting }) => waiting?.stage === "disk"; // its folder has gone, so it can be downloaded anew
+
 export function CollectionPage({ here, node }) {
   const { result: named, error: lost } = useAnswer(here.id && "summary", { id: here.id });
   const link = here.link ?? (named && !isCatalogue(named) ? named.link : null);
@@ -26,8 +28,17 @@ export function CollectionPage({ here, node }) {
   const title = listed?.title ?? looked?.name ?? transfer?.name ?? t("collection.untitled");
   const waiting = looked?.waiting ?? transfer?.waiting;
   const download = useDownload(link, looked?.name ?? listed?.name, transfer, node);
-  const isWhole = transfer && (transfer.kind !== "get" || !(transfer.part || transfer.state === "choosing"));
+  const isWhole = looked?.yours || (transfer && !(transfer.part || transfer.state === "choosing" || isAway(transfer)));
   const [count, bytes] = [looked?.file_count ?? listed?.files, looked?.total_bytes ?? listed?.bytes];
+  function contents() {
+    if (looked?.name) {
+      return html`<${Contents} key=${link} looked=${looked} here=${here} transfer=${transfer} waiting=${waiting} download=${download} />`;
+    }
+    if (error) return html`<${Notice} bad>${sentence(error)}<//>`;
+    if (!link || transfer) return null; // a transfer's status says what it is waiting for
+    if (looked?.yours) return html`<${Notice}>${t("collection.notShared")}<//>`;
+    return html`<${Busy}>${t("collection.fetching")} ${waiting && waiting.stage !== "transfer" && waitingFor(waiting)}<//>`;
+  }
   if (lost && !named) return html`<${Notice} bad>${lost}<//>`;
   return html`
     <${Description} title=${title} listed=${listed}>
@@ -37,11 +48,7 @@ export function CollectionPage({ here, node }) {
     <//>
     ${download.outlet}
     ${transfer && html`<${Status} transfer=${transfer} />`}
-    ${looked?.name
-      ? html`<${Contents} key=${link} looked=${looked} path=${here.file} transfer=${transfer} waiting=${waiting} download=${download} />`
-      : error
-        ? html`<${Notice} bad>${sentence(error)}<//>`
-        : link && !transfer && html`<${Busy}>${t("collection.fetching")} ${waiting?.stage !== "transfer" && waiting && waitingFor(waiting)}<//>`}
+    ${contents()}
     ${transfer?.fixity && html`<${Care} transfer=${transfer} />`}
     ${transfer && html`<${Connections} transfer=${transfer} />`}`;
 }
@@ -81,7 +88,9 @@ function useDownload(link, name, transfer, node) {
   const get = (terms) => call("get", { link, to: node.folder, seed: node.seed, ...terms });
   const begin = (files, then) =>
     act(async () => {
-      if (transfer) {
+      if (transfer && isAway(transfer)) {
+        await get({ files, to: transfer.path });
+      } else if (transfer) {
         await call("choose", { id: transfer.id, files });
       } else {
         const { transfers } = name ? await call("list", { search: name }) : { transfers: [] };
@@ -104,22 +113,22 @@ function useDownload(link, name, transfer, node) {
   return { begin, outlet: html`${complaint}${question}` };
 }
 
-function Contents({ looked: { link, ticket, file_count }, path, transfer, waiting, download }) {
+function Contents({ looked: { link, ticket, file_count, yours }, here, transfer, waiting, download }) {
   const [whole, setWhole] = useKept("tree", link, null);
   const [filter, setFilter] = useKept("filter", link, "");
   const [selection, setSelection] = useKept("selection", link, null);
   const { result: listing, error } = useAnswer(!whole && "files", { id: link, limit: file_count }, { every: null });
   if (listing && !whole) setWhole(growTree(listing.files));
   const root = useMemo(() => (whole && filter.trim() ? growTree(matching(whole.files, filter)) : whole), [whole, filter]);
-  const file = useMemo(() => whole?.files.find((one) => one.path === path), [whole, path]);
+  const file = useMemo(() => whole?.files.find((one) => one.path === here.file), [whole, here.file]);
   if (!root) return error ? html`<${Notice} bad>${error}<//>` : html`<${Busy}>${t("collection.fetching")}<//>`;
 
-  const canDownload = !transfer || (transfer.kind === "get" && (transfer.part || !transfer.saved));
+  const canDownload = !yours && (!transfer?.saved || transfer.part);
   const chosen = selection ? whole.files.filter(({ index }) => selection.has(index)) : [];
   const chosenBytes = chosen.reduce((sum, { size }) => sum + size, 0);
   function close() {
     document.querySelector("#files [aria-current=true]")?.focus();
-    go({ ...history.state, file: null });
+    go({ ...here, file: null });
   }
   return html`
     <div class="desk ${file ? "open" : ""}">
@@ -147,7 +156,7 @@ function Contents({ looked: { link, ticket, file_count }, path, transfer, waitin
           </div>`}
         ${root.files.length === 0 && html`<p role="status">${t("files.nothing")}</p>`}
         <${Tree} link=${link} root=${root} current=${file} selection=${selection} onSelect=${setSelection}
-          isDownloading=${transfer?.kind === "get"} onOpen=${(one) => one === file || go({ ...history.state, file: one.path })} />
+          isDownloading=${transfer?.kind === "get"} onOpen=${(one) => one === file || go({ ...here, file: one.path })} />
       </section>
     </div>`;
 }

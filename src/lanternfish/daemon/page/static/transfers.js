@@ -2,7 +2,7 @@
 
 import { call, useAction, useAnswer } from "./api.js";
 import { Circuits, Pieces, Speed } from "./charts.js";
-import { amend, open } from "./navigation.js";
+import { amend, open, place } from "./navigation.js";
 import { html, useState } from "./vendor/preact.js";
 import { Check, Dialog, Facts, Fold, Notice } from "./widgets.js";
 import { date, dotted, duration, has, seeders, sentence, size, speed, t, waitingFor } from "./words.js";
@@ -98,7 +98,7 @@ export function Status({ transfer, children }) {
   const why = state !== "paused" && explanation(transfer);
   async function remove({ discard }) {
     await call("remove", { id, discard: Boolean(discard) });
-    if (history.state.id) amend({ page: "transfers", id: null });
+    if (place().id) amend({ page: "transfers", id: null });
   }
   const usual = html`
     ${isCatalogue(transfer) && link && html`<button onClick=${() => open({ page: "library", catalogue: link })}>${t("status.browse")}</button>`}
