@@ -178,6 +178,14 @@ def test_photos_are_paged_through_and_the_next_is_fetched_ahead(page, reader, ar
     expect(page.get_by_alt_text("photo10.png")).to_have_js_property("naturalWidth", 900)
     expect(button(page, "Next")).to_be_disabled()
     assert asked == ["0", "3", "2"]
+    photo = page.get_by_alt_text("photo10.png")
+    fitted = photo.bounding_box()
+    click(page, "Full screen")
+    page.wait_for_function("() => document.fullscreenElement")
+    click(page, "Zoom in")
+    expect(button(page, "Fit")).to_be_in_viewport()
+    assert photo.bounding_box()["width"] > 2 * fitted["width"]
+    expect(button(page, "Previous")).to_be_in_viewport()
     page.go_back()
     expect(page.locator("#viewer")).to_have_count(0)
     assert not (reader.folder / "downloads").exists()

@@ -22,16 +22,23 @@ export async function call(method, params = {}) {
 }
 
 const askers = new Set(); // each repeats one question that is on the screen
-const latest = new Map(); // the last answer of each method, with which Back draws a page at once
+// The last few answers of these methods. With them Back draws a page at once, and so can restore its scrolling.
+const recent = { catalogues: [], search: [], look: [], list: [] };
+const MAX_RECENT = 3;
+
+function remember(method, question, result) {
+  if (method in recent) recent[method] = [{ question, result }, ...recent[method].filter((one) => one.question !== question)].slice(0, MAX_RECENT);
+}
 
 export const refresh = () => askers.forEach((ask) => ask());
 document.addEventListener("visibilitychange", () => document.hidden || refresh());
+addEventListener("focus", refresh); // the person may have been changing files in another window
 
 // Returns the latest `{ result, error }` of a query. It is asked again after `every` milliseconds (or never, for
 // null), after each action, and when `params` or `version` change. No question is asked while `method` is false.
 export function useAnswer(method, params = {}, { every = POLL_MS, version = null } = {}) {
   const question = JSON.stringify(params);
-  const [answer, setAnswer] = useState(latest.get(method)?.question === question ? latest.get(method) : {});
+  const [answer, setAnswer] = useState(recent[method]?.find((one) => one.question === question) ?? {});
   useEffect(() => {
     if (!method) return setAnswer({});
     let newest = 0; // the answer to an earlier request than this one is out of date
@@ -41,7 +48,7 @@ export function useAnswer(method, params = {}, { every = POLL_MS, version = null
       const mine = ++newest;
       const fresh = await call(method, params).then((result) => ({ result }), ({ message }) => ({ error: message }));
       if (mine !== newest) return;
-      if (!fresh.error) latest.set(method, { ...fresh, question });
+      if (!fresh.error) remember(method, question, fresh.result);
       setAnswer(({ result }) => ({ result, ...fresh }));
       const pause = fresh.error ? POLL_MS : typeof every === "function" ? every(fresh.result) : every;
       if (pause !== null) timer = setTimeout(() => document.hidden || ask(), pause);

@@ -17,6 +17,7 @@ const EXPLAIN_AFTER_MS = 15_000; // a shorter wait is ordinary, and needs no rea
 export function Viewer({ file, files, address, waiting, onTurn, onClose, children }) {
   const [attempt, setAttempt] = useState(0);
   const [step, setStep] = useState(1);
+  const [zoomed, setZoomed] = useState(false);
   const ref = useRef();
   const alike = files.filter(({ media }) => media === file.media);
   const at = alike.indexOf(file);
@@ -31,7 +32,7 @@ export function Viewer({ file, files, address, waiting, onTurn, onClose, childre
   }
   function onKeyDown({ key, altKey }) {
     if (key === "Escape") onClose();
-    if (file.media === "image" && !altKey && key in STEPS) turn(STEPS[key]);
+    if (file.media === "image" && !zoomed && !altKey && key in STEPS) turn(STEPS[key]);
   }
   const Stage = STAGES[file.media] ?? Unknown;
   const failure = html`<${Notice} bad><p>${t("viewer.failed")}</p><button onClick=${() => setAttempt(attempt + 1)}>${t("common.retry")}</button><//>`;
@@ -39,10 +40,14 @@ export function Viewer({ file, files, address, waiting, onTurn, onClose, childre
     <section ref=${ref} id="viewer" class="panel stack" tabindex="-1" aria-label=${file.path} onKeyDown=${onKeyDown}>
       <div class="actions">
         <h2 class="grow" dir="auto">${file.path.split("/").pop()}</h2>
-        <button onClick=${onClose}>${t("common.close")}</button>
+        ${file.media === "image" && html`
+          <button onClick=${() => setZoomed(!zoomed)}>${t(zoomed ? "viewer.fit" : "viewer.zoom")}</button>`}
+        ${["image", "pdf"].includes(file.media) && document.fullscreenEnabled && html`
+          <button onClick=${() => (document.fullscreenElement ? document.exitFullscreen() : ref.current.requestFullscreen())}>${t("viewer.fullScreen")}</button>`}
+        <button key="close" onClick=${onClose}>${t("common.close")}</button>
       </div>
-      <div id="stage" class="stack">
-        <${Stage} key=${`${attempt} ${file.media === "image" || file.index}`} file=${file} ahead=${alike[at + step]}
+      <div id="stage" class="stack" data-media=${file.media}>
+        <${Stage} key=${`${attempt} ${file.media === "image" || file.index}`} file=${file} ahead=${alike[at + step]} zoomed=${zoomed}
           address=${address} failure=${failure} waiting=${waiting} />
       </div>
       <div class="actions">
@@ -88,13 +93,13 @@ function Recording({ file, address, failure, waiting }) {
 
 // The browser may not cache content, so the next photo loads in a hidden element that is later shown. It begins
 // only once the photo on the screen has arrived, or the two would compete.
-function Photo({ file, ahead, address, failure, waiting }) {
+function Photo({ file, ahead, zoomed, address, failure, waiting }) {
   const states = useRef(new Map()).current; // "ready" or "failed", by file
   const [, redraw] = useState();
   const mark = (one, state) => ({ target }) => target.isConnected && (states.set(one, state), redraw({}));
   const photos = [file, states.has(file) && ahead].filter(Boolean);
   return html`
-    <div class="mount">
+    <div class="mount ${zoomed ? "zoomed" : ""}" tabindex=${zoomed ? 0 : null}>
       ${photos.map((one) => html`
         <${Media} key=${one.index} as="img" src=${address(one)} alt=${one.path} hidden=${one !== file || states.get(one) === "failed"}
           onload=${mark(one, "ready")} onerror=${mark(one, "failed")} onGone=${() => states.delete(one)} />`)}
