@@ -1,11 +1,13 @@
 """Looking at a collection begins no transfer, stores nothing, and uses the network only where it must."""
 
 import os
+import random
 
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
+from lanternfish.daemon.page.playback import READ_AHEAD, lead
 from lanternfish.manifest import PIECE, ShareUri
 from lanternfish.runtime import Refused
 from tests.store.rig import put
@@ -123,3 +125,50 @@ def test_nothing_more_is_fetched_ahead_for_a_reader_that_has_left(world, owner, 
     [seed] = owner.client.transfers.values()
     assert seed.activity(world.sim.now)["sent_bytes"] < 16 * PIECE
     assert reader.run(player.parcel(link, manifest, 0, [63]))
+
+
+def test_a_recordings_lead_grows_as_it_is_played_and_a_documents_is_whole_at_once():
+    assert lead("tape.wav", 0) < lead("tape.wav", 10) < lead("tape.wav", 1000) == READ_AHEAD
+    assert lead("minutes.pdf", 0) == READ_AHEAD
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_readers_who_jump_about_get_the_right_bytes_while_relays_and_the_seeder_die(tmp_path, seed):
+    world, dice = World(seed, relays=12), random.Random(seed)
+    world.settle()
+    owner = SimulatedDaemon(world, tmp_path / "owner")
+    film = dice.randbytes(24 * PIECE)
+    link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": film})))["link"]
+    readers = [SimulatedDaemon(world, tmp_path / f"reader{n}") for n in range(4)]
+    for reader in readers:
+        reader.run(reader.api.player.manifest(link))
+    before = [(reader.client.choices, sorted(reader.folder.iterdir())) for reader in readers]
+    endings = []
+
+    async def watch(reader, order):
+        """Before each piece, it begins to wait for another place in the film and then leaves that."""
+        player, host = reader.api.player, reader.client.host
+        manifest = await player.manifest(link)
+        for piece in order:
+            left = host.spawn(player.parcel(link, manifest, 0, [*range(dice.randrange(24), 24)]))
+            await host.sleep(dice.uniform(0, 2))
+            left.cancel(host.now)
+            parcel = await player.parcel(link, manifest, 0, [*range(piece, min(24, piece + 2))])
+            [(span, content)] = manifest.unpack(piece, parcel)
+            assert content == film[span.offset : span.offset + PIECE]
+
+    for reader in readers * 2:  # two tabs each
+        reader.client.host.spawn(
+            watch(reader, dice.sample(range(24), 24)), lambda _, error: endings.append(error)
+        )
+    world.sim.run(1)
+    for relay in dice.sample(world.relays, 3):
+        relay.kill()
+    world.sim.run(1)
+    owner.kill()
+    world.sim.run(90)
+    assert len(endings) < 8
+    owner.start()
+    world.sim.run_until(lambda: len(endings) == 8, 600)
+    assert endings == [None] * 8
+    assert [(reader.client.choices, sorted(reader.folder.iterdir())) for reader in readers] == before

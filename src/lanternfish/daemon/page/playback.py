@@ -11,7 +11,7 @@ from urllib.parse import quote
 from aiohttp import web
 
 from lanternfish.daemon.player import Player
-from lanternfish.daemon.views import media_type
+from lanternfish.daemon.views import media_kind, media_type
 from lanternfish.manifest import PIECE, Manifest
 from lanternfish.runtime.bridge import Bridge
 from lanternfish.runtime.errors import Refused
@@ -19,6 +19,8 @@ from lanternfish.store import Damaged, StoreError
 
 # In pieces. One takes several seconds from its request to the disk, so a short lead would cap the bit rate.
 READ_AHEAD = 64
+# A recording's lead starts here, and grows with each piece read, since a listener may soon jump or leave.
+FIRST_LEAD = 8
 
 # Even if it is opened in a tab of its own, content gets no scripts and an origin that is not the page's.
 SANDBOX = "sandbox; default-src 'none'; frame-ancestors 'none'"
@@ -59,7 +61,7 @@ class Playback:
         pieces = manifest.pieces_of(file)[start // PIECE : (stop + PIECE - 1) // PIECE]
         with contextlib.suppress(Refused, Damaged, StoreError, OSError):
             for at, piece in enumerate(pieces):
-                coming = [*pieces[at : at + READ_AHEAD]]
+                coming = [*pieces[at : at + lead(path[-1], at)]]
                 if kind and start == at == 0:
                     coming.insert(2, pieces[-1])  # many formats keep an index there, which a player needs
                 parcel = await asyncio.wrap_future(
@@ -73,6 +75,12 @@ class Playback:
         if request.transport:
             request.transport.close()
         return response
+
+
+def lead(name: str, pieces_read: int) -> int:
+    """How many pieces of a file to have under way."""
+    is_recording = media_kind(name) in ("audio", "video")
+    return min(READ_AHEAD, FIRST_LEAD + pieces_read) if is_recording else READ_AHEAD
 
 
 def _range(request: web.Request, size: int) -> tuple[int, int]:
