@@ -242,6 +242,7 @@ def test_a_download_whose_folder_was_deleted_is_still_viewed_and_can_be_fetched_
     expect(page.locator("#why")).to_contain_text("no longer at")
     click(page, "Read monday.txt")
     expect(page.locator("#stage pre")).to_have_text("Rain")
+    expect(page.get_by_role("img", name="Downloaded")).to_have_count(0)
     look(page, "away")
     click(page, "Download all")
     expect(page.locator("#state")).to_have_text("Downloaded")

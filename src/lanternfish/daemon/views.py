@@ -169,7 +169,7 @@ class Views:
             files = transfer.request.files
         if transfer.manifest is None:
             return None
-        held = transfer.held()
+        held = () if isinstance(transfer, DownloadTask) and transfer.absence else transfer.held()
         if transfer.running and transfer.resume_data.verified_bytes and not held:
             return None  # its store is being opened, and until then its pieces would seem to have gone
         chosen = None if files is None else frozenset(files)

@@ -3,7 +3,7 @@
 
 import { call, useAction, useAnswer } from "./api.js";
 import { amend, go, open, useKept } from "./navigation.js";
-import { Care, Connections, isCatalogue, Status } from "./transfers.js";
+import { Care, Connections, isAway, isCatalogue, Status } from "./transfers.js";
 import { growTree, matching, Tick, Tree } from "./tree.js";
 import { html, useMemo, useState } from "./vendor/preact.js";
 import { Viewer } from "./viewer.js";
@@ -12,8 +12,6 @@ import { dotted, extent, languageName, sentence, t, waitingFor } from "./words.j
 
 const MAIN_FIELDS = ["creator", "date", "language", "rights"];
 export const OTHER_FIELDS = ["publisher", "contributor", "coverage", "type", "format", "identifier", "source", "relation"];
-
-const isAway = ({ waiting }) => waiting?.stage === "disk"; // its folder has gone, so it can be downloaded anew
 
 export function CollectionPage({ here, node }) {
   const { result: named, error: lost } = useAnswer(here.id && "summary", { id: here.id });

@@ -14,6 +14,7 @@ const PERIODS = [7 * DAY, 30 * DAY, 365 * DAY];
 const TONES = { downloading: "warm", stalled: "warm", saved: "good", seeding: "good", failed: "bad" };
 
 export const isCatalogue = ({ kind }) => kind === "publish" || kind === "mirror";
+export const isAway = ({ waiting }) => waiting?.stage === "disk"; // its folder has gone, so it can be downloaded anew
 const isUnsound = ({ fixity }) => fixity?.state === "damaged" || fixity?.state === "failed";
 const isStalled = ({ state, waiting }) =>
   state === "downloading" && waiting !== null && (has(`wait.${waiting.stage}`) || waiting.stage === "blocked");
@@ -25,8 +26,8 @@ function State({ transfer, ...attributes }) {
   return html`<span class="pill" data-tone=${TONES[state]} ...${attributes}>${t(`state.${key}`)}</span>`;
 }
 
-function Progress({ transfer: { saved, kind, verified_bytes, total_bytes } }) {
-  if (saved || !total_bytes || (kind !== "get" && verified_bytes === total_bytes)) return null;
+function Progress({ transfer: { saved, verified_bytes, total_bytes } }) {
+  if (saved || !total_bytes || verified_bytes === total_bytes) return null;
   return html`<progress aria-label=${t("status.progress")} value=${verified_bytes / total_bytes}></progress>`;
 }
 
@@ -69,7 +70,7 @@ export function TransfersPage({ here: { search = "", atRisk = false, shown = PAG
         <${State} transfer=${transfer} />
       </div>
       <${Progress} transfer=${transfer} />
-      <small>${dotted(t(`kind.${transfer.kind}`), figures(transfer))}</small>
+      <small>${dotted(transfer.kind !== "get" && t(`kind.${transfer.kind}`), figures(transfer))}</small>
     </li>`;
   return html`
     <h1>${t("tabs.transfers")}</h1>
@@ -115,7 +116,7 @@ export function Status({ transfer, children }) {
         <button key="remove" onClick=${() => setRemoving(true)}>${t("status.remove")}</button>
       </div>
       <${Progress} transfer=${transfer} />
-      ${kind !== "publish" && html`<small>${t(saved || kind === "share" ? "status.kept" : "status.saving", { path: saved ?? path })}</small>`}
+      ${kind !== "publish" && !isAway(transfer) && html`<small>${t(saved || kind === "share" ? "status.kept" : "status.saving", { path: saved ?? path })}</small>`}
       ${why && html`<${Notice} bad=${error}><p id="why" title=${waiting?.cause}>${why}</p><//>`}
       ${complaint}
       ${removing && html`
