@@ -143,7 +143,8 @@ def test_a_reader_filters_by_the_descriptions_and_sees_what_is_new(page, archivi
     page.set_viewport_size({"width": 340, "height": 400})
     page.go_back()
     button(page, "Harbour voices").scroll_into_view_if_needed()
-    assert (scrolled := page.evaluate("scrollY"))
+    scrolled = page.evaluate("scrollY")
+    assert scrolled
     click(page, "Harbour voices")
     expect(button(page, "Read notes.txt")).to_be_visible()
     page.go_back()
