@@ -32,7 +32,8 @@ def play(folder: Path, browser: bool) -> None:
         reader = f"--home={folder / 'reader'}"
         _start(children, "ready", "daemon", reader, f"--downloads={downloads}")
         page = _start(children, "url", "open", reader, invitation, "--browser" if browser else "--no-browser")
-        say("The network runs until you press Ctrl-C. This page shows the archive's invitation:")
+        say("The network runs until you press Ctrl-C.")
+        say("If no browser has opened, copy this whole address into one. Then choose Join:")
         click.echo(f"\n  {page['url']}\n")
         say("Or, in another terminal, try:")
         command = shlex.quote(str(Path(sys.executable).with_name("lanternfish")))
