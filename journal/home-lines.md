@@ -70,6 +70,8 @@ overloaded machine, seed 3 gave 0.68 before that change too (82730cb). The times
 | 3,000 | 1a6a541 | 1 | 199, 212 | 7% | 55%, 44% |
 | 300 | 82730cb | 1 | 140, 165 | 18% | 84%, 77% |
 | 300 | 1a6a541 | 1 | 142, 164 | 16% | 84%, 76% |
+| 300 | 1a6a541 | 2 | 146, 169 | 16% | 83%, 76% |
+| 300 | 1a6a541 | 3 | 141, 158 | 12% | 85%, 75% |
 | 60, at `--scale 0.5` | 82730cb | 1 | 178, 206 | 16% | 94%, 86% |
 
 - The simulator can carry only a fiftieth of the peak's traffic, so each of 3,000 relays has about three circuits. Nearly half of the capacity is
