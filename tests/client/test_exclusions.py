@@ -200,3 +200,10 @@ def test_a_request_may_list_a_folder_that_it_excludes_only_expressly(owner, voic
         owner.call("publish", **request)
     request["choices"][inner] = {"exclude": [""]}
     owner.do("publish", **request)
+
+
+@pytest.mark.parametrize("pattern", ["**/names.csv", "**/voices/interviews/*.csv"])
+def test_two_stars_in_a_whole_path_reach_every_depth(owner, voices, pattern):
+    put(Path(voices), {"names.csv": b"private"} if "voices" not in pattern else {})
+    owner.do("share", path=voices, exclude=[f"{owner.folder}/holdings/{pattern}"])
+    assert served(owner) == PUBLIC

@@ -51,19 +51,26 @@ def _readings(roots: Sequence[Path], pattern: str, cwd: Path | None) -> dict[Pat
         bool(inner) and "/" in pattern.rstrip("/") and not any(_matches(root, [pattern]) for root in roots)
     )
     readings = {} if is_only_a_path else {root: [pattern] for root in roots}
-    for root, rest in inner.items():
+    for root, rest in ((root, rest) for root, rests in inner.items() for rest in rests):
         if is_only_a_path or "/".join(rest) != pattern.removeprefix("./").rstrip("/"):
             readings.setdefault(root, []).append(FROM_TOP + "/".join(rest))
     return readings
 
 
-def _relative_to(root: Path, pattern: str, cwd: Path | None) -> Parts | None:
-    """Reads a pattern as a path on this machine, and returns the rest of it if it begins with `root`."""
+def _relative_to(root: Path, pattern: str, cwd: Path | None) -> list[Parts]:
+    """Reads a pattern as a path on this machine, and returns what may be left of it after `root`."""
     for path in _spellings(pattern, cwd):
         for top in root, LOCAL.resolve(root):
-            if len(path.parts) >= len(top.parts) and all(map(_fits, top.parts, path.parts)):
-                return named(path.parts[len(top.parts) :])
-    return None
+            parts, places = path.parts, {0}  # how far the pattern may have got
+            for name in top.parts:
+                for at in range(len(parts)):
+                    if at in places and parts[at] == "**":
+                        places.add(at + 1)
+                fitting = (at for at in places if at < len(parts) and _fits(name, parts[at]))
+                places = {at + (parts[at] != "**") for at in fitting}
+            if places:
+                return [named(parts[at:]) for at in sorted(places) if parts[at:]]
+    return []
 
 
 def _spellings(pattern: str, cwd: Path | None) -> list[Path]:
