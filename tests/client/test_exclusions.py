@@ -207,3 +207,11 @@ def test_two_stars_in_a_whole_path_reach_every_depth(owner, voices, pattern):
     put(Path(voices), {"names.csv": b"private"} if "voices" not in pattern else {})
     owner.do("share", path=voices, exclude=[f"{owner.folder}/holdings/{pattern}"])
     assert served(owner) == PUBLIC
+
+
+def test_a_folder_that_has_moved_behind_a_symbolic_link_is_served_only_by_its_new_rules(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour")
+    link(owner.folder / "holdings", (owner.folder / "holdings").rename(owner.folder / "larger disk"))
+    assert not settle(owner) and "has been moved" in owner.call("summary", id="Harbour")["notice"]
+    owner.do("share", path=voices, exclude=["*.csv"])
+    assert settle(owner) == PUBLIC

@@ -57,6 +57,10 @@ class Seed:
     async def _serve(self) -> None:
         from lanternfish.library import links  # not above, where every download would wait for it
 
+        def survey() -> links.Condition:
+            links.require_in_place(self.offer.root)
+            return links.condition_of(shared_path)
+
         host, seeds, database = self._host, self._client.seeds, self._client.library.database
         shared_path = await host.job("links", partial(links.open_offer, database, self.offer))
         with closing(
@@ -67,7 +71,7 @@ class Seed:
             self.refusal = None
             seeds.notify(self.offer.root)
             while True:
-                self.sound_bytes, trouble = await host.job("survey", partial(links.condition_of, shared_path))
+                self.sound_bytes, trouble = await host.job("survey", survey)
                 if trouble != self.trouble:
                     self.trouble = trouble
                     seeding.recheck(host.now)

@@ -164,12 +164,19 @@ def open_offer(database: Database, offer: Offer) -> SharedPath:
     """What to serve for an offer. Every link that is served from its owner's files has passed this check."""
     for outer, _ in offer.exclusions.barred_by:
         raise Refused(f"you have excluded all of it from {shown(outer)}")
+    require_in_place(offer.root)
     shared_path = _load(database, offer.root, offer.document)
     if shared_path is None:
         raise Refused("the home's record of its link is damaged")
     if excluded := _excluded_from(shared_path.manifest, offer.exclusions):
         raise Refused(f"its link would give out {_some(excluded)}, which you have excluded since")
     return shared_path
+
+
+def require_in_place(root: str) -> None:
+    """Exclusions go by a folder's real path, so one stated after a move would miss the earlier links."""
+    if (place := str(LOCAL.resolve(Path(root)))) != root:
+        raise Refused(f"it has been moved to {shown(place)}")
 
 
 def last_shared(library: Library, path: Path) -> tuple[Manifest | None, Rules | None]:
