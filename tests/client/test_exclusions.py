@@ -215,3 +215,11 @@ def test_a_folder_that_has_moved_behind_a_symbolic_link_is_served_only_by_its_ne
     assert not settle(owner) and "has been moved" in owner.call("summary", id="Harbour")["notice"]
     owner.do("share", path=voices, exclude=["*.csv"])
     assert settle(owner) == PUBLIC
+
+
+def test_files_that_went_out_by_a_waiver_are_still_recognised_in_the_outer_folder(owner, voices):
+    owner.do("share", path=voices, exclude=["interviews"])
+    owner.do("share", path=f"{voices}/interviews", exclude=[""])
+    Path(voices, "interviews").rename(Path(voices, "1974"))
+    with pytest.raises(Refused, match=r"names\.csv"):
+        owner.call("share", path=voices)

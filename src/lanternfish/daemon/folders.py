@@ -61,7 +61,9 @@ def survey(
         library.home.refuse_to_share(path)
         rules = library.rules_if_asked(str(root := LOCAL.resolve(path)), asked)
         selection = select(LOCAL, root, rules)
-        if (moved := withheld.recognised(root, selection, kept_out)) and not asked.lifts_exclusions:
+        if (
+            moved := withheld.given_out(library.database, root, selection, kept_out)
+        ) and not asked.lifts_exclusions:
             return rules, selection, withheld.complaint(moved.values())
     try:
         refuse_if_barred(str(root), rules)

@@ -358,7 +358,7 @@ class Library:
                 faults.append(str(error))
         known = withheld.recall(self.database, self.database.choices) if asked else []
         for folder, selection in selections.items():
-            found = withheld.recognised(folder, selection, known)
+            found = withheld.given_out(self.database, folder, selection, known)
             if found and not asked[str(folder)].lifts_exclusions:
                 faults.append(withheld.complaint(found.values()))
         if faults:

@@ -77,11 +77,13 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
         raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
     shared_path = open_shared_path(Path(path), library.home.folder("hashes"), rules)
     # Hours may have passed since the request was validated, and an excluded folder may have been renamed.
-    released = withheld.recognised(
-        Path(root), _selection_of(shared_path), withheld.recall(library.database, choices)
+    released = withheld.given_out(
+        library.database, Path(root), _selection_of(shared_path), withheld.recall(library.database, choices)
     )
     if released and not rules_by_path(transfer.request)[path].lifts_exclusions:
         raise Refused(withheld.complaint(released.values()))
+    if choices.in_force(root, AS_BEFORE, "").barred_by:  # an outer folder still keeps them out
+        released = {}
     refuse_to_give_out(library.home, Path(root), _selection_of(shared_path))
     remarks = _omissions(shared_path)
     if shared_path.rotten:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from lanternfish.library.choices import LATEST, Choices, Withheld
+from lanternfish.library.choices import LATEST, Choices, Withheld, key_of
 from lanternfish.library.database import Database
 from lanternfish.manifest import shown
 from lanternfish.store import LOCAL, Kind, below, named, walk
@@ -93,6 +93,23 @@ def recognised(root: Path, selection: Selection, known: Iterable[Fingerprint]) -
             ):
                 sample = _sample(path, entry.size)
                 found |= {one: path for one in alike if one.sample == sample}
+    return found
+
+
+def given_out(
+    database: Database, root: Path, selection: Selection, known: Iterable[Fingerprint]
+) -> dict[Fingerprint, Path]:
+    """Like `recognised`, but without the files that the path's link has already, by a waiver."""
+    found, path = recognised(root, selection, known), database.choices.paths.get(key_of(root))
+    if (
+        found
+        and path
+        and path.waived
+        and path.links
+        and (content := database.document(path.links[0].document))
+    ):
+        shared = {below(root, *filter(None, key.split("/"))) for key in msgspec.msgpack.decode(content)[1]}
+        return {one: place for one, place in found.items() if place not in shared}
     return found
 
 
