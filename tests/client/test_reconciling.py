@@ -296,3 +296,10 @@ def test_a_hidden_edition_is_not_served_by_a_public_publication(owner, voices):
     owner.sim.run(20)
     assert all(seeding.closed for seeding in owner.client.user._shares)
     assert "hidden" in owner.call("summary", id="Harbour")["error"]
+
+
+def test_pausing_a_share_stops_the_links_that_the_catalogue_never_listed(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour")
+    put(owner.folder / "holdings" / "voices", {"draft": b"new"})
+    owner.call("pause", id=owner.do("share", path=voices)["id"])
+    assert settle(owner) == {"tape", "notes", "names.csv"}

@@ -353,6 +353,8 @@ class Choices:
         """What is to be served, by root and link: each transfer's own links, and their earlier ones."""
         main: list[Offer] = []
         earlier: dict[str, Offer] = {}
+        shares = [one for one in self.transfers.values() if isinstance(one.request, Share)]
+        paused = {root for one in shares if one.paused for root in one.roots.values()}
         for id, transfer in self.transfers.items():
             if transfer.paused or not isinstance(request := transfer.request, Share | Publish):
                 continue
@@ -366,7 +368,7 @@ class Choices:
                     offer = Offer(root, issued.link, issued.document, request.public, exclusions)
                     if issued.link == link:
                         main.append(offer)
-                    elif issued.whole:
+                    elif issued.whole and (issued.listed or isinstance(request, Share) or root not in paused):
                         earlier.setdefault(issued.link, offer)
         for offer in main:
             earlier.pop(offer.link, None)
