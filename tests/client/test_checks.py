@@ -69,3 +69,30 @@ def test_accepting_an_edit_does_not_accept_rot_beside_it(owner, reader, get, fol
             assert "tape changed" in checked(reader, path, accept=True)["message"]
         rot(path / "tape")
         assert checked(reader, path, accept=True)["intact"]
+
+
+def test_a_file_that_was_published_and_lost_between_two_checks_is_missed(owner, voices):
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    put(Path(voices), {"emptied": b"public", "deleted": b"public too"})
+    owner.do("share", path=voices)
+    put(Path(voices), {"emptied": b""}).joinpath("deleted").unlink()
+    owner.do("share", path=voices)
+    entry = checked(owner, voices)
+    assert (entry["damaged"], entry["missing"]) == (["emptied"], ["deleted"])
+
+
+def test_accepting_does_not_take_a_corrupt_copy_for_an_edit(owner, voices):
+    checked(owner, voices)
+    shutil.copytree(Path(voices).rename(owner.folder / "old disk"), voices)
+    rot(Path(voices, "tape"))
+    assert "tape changed" in checked(owner, voices, accept=True)["message"]
+
+
+def test_accepting_keeps_an_excluded_file_in_the_checks(owner, voices):
+    checked(owner, voices)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    edit(Path(voices, "tape"))
+    assert checked(owner, voices, accept=True)["intact"]
+    rot(Path(voices, "interviews/names.csv"))
+    assert checked(owner, voices)["damaged"] == ["interviews/names.csv"]

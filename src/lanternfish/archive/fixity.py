@@ -6,14 +6,14 @@ A check only reads, and takes no lock, so it can run beside a seeder. Every call
 import contextlib
 import hashlib
 import json
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
 from lanternfish import system
 from lanternfish.archive.downloads import download_at, refuse_near_downloads, spelled
-from lanternfish.manifest import HASH, MAX_MANIFEST, BadManifest, Manifest, Tree, shown
+from lanternfish.manifest import HASH, MAX_MANIFEST, BadManifest, File, Manifest, Tree, shown
 from lanternfish.manifest.names import likeness
 from lanternfish.store import (
     LOCAL,
@@ -29,7 +29,7 @@ from lanternfish.store import (
     walk,
 )
 from lanternfish.store.dates import Dates
-from lanternfish.store.hashes import recall
+from lanternfish.store.hashes import Hashes, looks_untouched, recall
 from lanternfish.store.selection import some
 from lanternfish.store.source import DAMAGE, hash_pieces, read_or_nothing
 
@@ -52,14 +52,15 @@ def expected_at(
     *,
     accept: bool = False,
     shared: Manifest | None = None,
+    earlier: Iterable[Manifest] = (),
     rules: Rules | None = None,
 ) -> Holding:
     """A download is held to its manifest. Anything else is held to a baseline, made at its first check.
 
     The baseline is the manifest under which it was last `shared`, or failing that, what is there. The files
     that a later link adds join the baseline, so sharing again hides no change to an earlier file.
-    With `accept`, files that were edited, added or removed since then make a new baseline, which
-    follows the `rules` by which the path is shared.
+    `earlier` has the links before the last, the latest first. With `accept`, files that were edited, added or
+    removed since then make a new baseline. It takes in no new file that the `rules` leave out.
     """
     record, path = _baseline(path, baselines), spelled(path)
     baseline, vetted = LOCAL.stat(record), record.with_suffix(".own")
@@ -70,18 +71,21 @@ def expected_at(
     # Early versions made baselines of downloads that they failed to recognise, so those are vetted too.
     if not (accept or (baseline and (LOCAL.stat(vetted) or saved_at(path)))):
         refuse_near_downloads(spelled(LOCAL.resolve(path)))
-    if accept:
-        _refuse_to_accept_rot(path, record, cache)
+    old = _expected_before_accepting(path, record, cache) if accept else None
     # The note names the latest link that the baseline takes account of.
     noted = read_or_nothing(LOCAL, vetted, 0, HASH)
     link = staging_name(shared.uri).encode() if shared else b""
     if accept or not baseline:
         manifest = shared if shared and not accept else SharedPath.open(path, cache, rules=rules).manifest
+        if old and rules:
+            manifest = _extended(manifest, _left_out_as_they_are(old, rules))
         _save_baseline(record, manifest)
     else:
         manifest = _load_baseline(record)
-        if shared and link != noted and (larger := _extended(manifest, shared)):
-            _save_baseline(record, manifest := larger)
+        if shared and link != noted:
+            files = [file for one in [*_since(noted, earlier), shared] for file in one.files]
+            if (larger := _extended(manifest, files)) is not manifest:
+                _save_baseline(record, manifest := larger)
         link = link or noted
     if link != noted or not LOCAL.stat(vetted):
         LOCAL.write(vetted, 0, link, len(link))
@@ -108,35 +112,68 @@ def _load_baseline(record: Path) -> Manifest:
     return Manifest(stored[HASH:])
 
 
-def _extended(baseline: Manifest, shared: Manifest) -> Manifest | None:
-    """The baseline with the files that a link adds, if there are any and their names fit beside its own."""
-    known = {file.path for file in baseline.files}
-    if baseline.is_folder and (added := [file for file in shared.files if file.path not in known]):
+def _since(noted: bytes, earlier: Iterable[Manifest]) -> list[Manifest]:
+    """The links that were issued after the noted one, oldest first. None, if that one has been forgotten."""
+    found: list[Manifest] = []
+    for manifest in earlier:
+        if staging_name(manifest.uri).encode() == noted:
+            return found
+        found.insert(0, manifest)
+    return [] if noted else found
+
+
+def _extended(baseline: Manifest, more: Iterable[File]) -> Manifest:
+    """The baseline with the first file of each new name, if those names fit beside its own."""
+    files = {file.path: file for file in baseline.files}
+    for file in more:
+        files.setdefault(file.path, file)
+    if baseline.is_folder and len(files) > len(baseline.files):
         with contextlib.suppress(BadManifest):
-            return Manifest.build(baseline.name, [*baseline.files, *added])
-    return None
+            return Manifest.build(baseline.name, files.values())
+    return baseline
 
 
-def _refuse_to_accept_rot(path: Path, record: Path, cache: Path) -> None:
-    """The cache of hashes keeps rot out of a new baseline. This does so for files that the cache lacks."""
-    baseline, suspects = LOCAL.stat(record), []
+def _left_out_as_they_are(old: Holding, rules: Rules) -> Iterator[File]:
+    for index, file in enumerate(old.manifest.files):
+        entry = LOCAL.stat(path := old.path_of(index)) if rules.leaves_out(file.path) else None
+        if entry and entry.kind is Kind.FILE:
+            yield File(file.path, entry.size, _root(path, entry.size) or file.root)
+
+
+def _expected_before_accepting(path: Path, record: Path, cache: Path) -> Holding | None:
+    """Refuses if a file has rotted that the cache of hashes would not keep out of a new baseline."""
+    baseline, old, suspects = LOCAL.stat(record), None, []
     with contextlib.suppress(StoreError):  # accepting is the way out of a damaged record
         if old := download_at(path, since=baseline.modified if baseline else 0):
             dates = Dates(LOCAL, path.parent / STAGING / staging_name(old.manifest.uri), old.manifest)
             entries = ((file, LOCAL.stat(old.path_of(file))) for file in old.files)
             suspects = [file for file, entry in entries if entry and not dates.looks_edited(file, entry)]
-        elif baseline and not recall(LOCAL, cache, LOCAL.resolve(path)):
+        elif baseline:
             old = Holding(LOCAL.resolve(path), _load_baseline(record), ())
-            for index, file in enumerate(old.manifest.files):
-                entry = LOCAL.stat(old.path_of(index))
-                if entry and entry.size == file.size and entry.modified < baseline.modified:
-                    suspects.append(index)
+            suspects = list(_unchanged_but_unknown(old, recall(LOCAL, cache, old.path), baseline.modified))
     if suspects and old and (rotten := check(replace(old, files=suspects)).damaged):
         names = some([shown("/".join(old.manifest.files[file].path)) for file in rotten], 3)
         raise StoreError(
             f"{names} changed while its size and date did not, as with rot, so nothing was accepted; `touch`"
             " it and accept again, or first mend it by verifying without --accept"
         )
+    return old
+
+
+def _unchanged_but_unknown(old: Holding, known: Hashes, made_at: int) -> Iterator[int]:
+    """A baseline's files with their old sizes and dates, which the cache lacks or knows by another inode."""
+    for index, file in enumerate(old.manifest.files):
+        entry = LOCAL.stat(path := old.path_of(index))
+        hashed = known.get("/".join(file.path) if old.manifest.is_folder else "")
+        if not entry or entry.size != file.size:
+            continue
+        if hashed is None:
+            if entry.modified < made_at:
+                yield index
+        elif (hashed.modified, Tree(hashed.tops).root) == (entry.modified, file.root) and not looks_untouched(
+            LOCAL, path, hashed
+        ):
+            yield index
 
 
 def is_known(path: Path, baselines: Path) -> bool:

@@ -124,8 +124,8 @@ def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
         if one.link != new.link and one.link not in reading.excluded
     ]
     signed = {listing.link for listing in draft.edition.listings} if draft.edition else set()
-    others.sort(key=lambda one: not one.whole)
-    kept = [one for place, one in enumerate(others, 1) if place < MAX_LINKS or one.link in signed]
+    best = sorted(others, key=lambda one: not one.whole)[: MAX_LINKS - 1]
+    kept = [one for one in others if one in best or one.link in signed]
     path = replace(path, links=(replace(new, listed=was_listed or not isinstance(request, Share)), *kept))
     draft.paths[key_of(reading.root)] = path.as_proposed_by(id)
     return new.link
@@ -190,6 +190,14 @@ def last_shared(library: Library, path: Path) -> tuple[Manifest | None, Rules | 
     _restore_cache(library, root)
     shared_path = _load(library.database, root, known.links[0].document) if known.links else None
     return shared_path.manifest if shared_path else None, choices.in_force(root, known.rules or AS_BEFORE)
+
+
+def earlier_manifests(library: Library, path: Path) -> Iterator[Manifest]:
+    """The manifests of a path's links before its latest, from the newest to the oldest."""
+    root = str(LOCAL.resolve(path))
+    for issued in library.database.choices.links_of(root)[1:]:
+        if shared_path := _load(library.database, root, issued.document):
+            yield shared_path.manifest
 
 
 def record_of_link(shared_path: SharedPath, public: bool, add_document: Callable[[bytes], str]) -> IssuedLink:

@@ -16,7 +16,7 @@ from lanternfish.client.tasks.errands import fetch_copies
 from lanternfish.directory import Side
 from lanternfish.host import ignore
 from lanternfish.library.library import Library
-from lanternfish.library.links import last_shared
+from lanternfish.library.links import earlier_manifests, last_shared
 from lanternfish.library.requests import VerifyOptions
 from lanternfish.library.validation import with_absolute_log
 from lanternfish.manifest import Manifest
@@ -107,7 +107,13 @@ class Inspection:
         shared, rules = last_shared(self._library, spelled(path))
         self._rules = rules
         self.holding = expected_at(
-            path, baselines, self._cache, accept=options.accept, shared=shared, rules=rules
+            path,
+            baselines,
+            self._cache,
+            accept=options.accept,
+            shared=shared,
+            earlier=earlier_manifests(self._library, spelled(path)),
+            rules=rules,
         )
         if self.holding.downloaded:  # the result must not be shown for another edition at the same path
             self._subject = {"download": staging_name(self.holding.manifest.uri)}
