@@ -86,7 +86,7 @@ def publish(
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
     from msgspec.structs import replace
 
-    from lanternfish.library.descriptions import expanded
+    from lanternfish.library.descriptions import expanded, refuse_expanded_wildcard
     from lanternfish.library.keys import describe_key
     from lanternfish.library.library import Library
     from lanternfish.library.requests import Publish, WithRules
@@ -117,6 +117,7 @@ def publish(
         without=[*map(os.path.abspath, without)],
         csv=csv.read().decode(errors="replace") if csv else None,
     )
+    refuse_expanded_wildcard(typed, library.database.read())
     wanted = expanded(typed, library.database.read())
     if keep and (
         edition := library.database.choices.edition

@@ -57,6 +57,9 @@ def expanded(request: Publish, choices: Choices) -> Publish:
         if path not in paths:  # a mistyped name must not leave the folder that was meant in the edition
             raise Refused(f"{shown(path)} is not among the paths to publish, so it cannot be left out.")
         del paths[path]
+    for path in map(absolute, request.without):
+        for outer in filter(paths.__contains__, map(str, PurePath(path).parents)):
+            raise Refused(f"{shown(path)} would still go out inside {shown(outer)}. Use --exclude instead.")
     descriptions = {} if request.csv is None else read_descriptions(request.csv, [*paths])
     for path, stated in request.descriptions.items():
         description = _as_description(stated).over(descriptions.get(absolute(path), About()))
@@ -74,6 +77,18 @@ def expanded(request: Publish, choices: Choices) -> Publish:
         without=[],
         csv=None,
     )
+
+
+def refuse_expanded_wildcard(request: Publish, choices: Choices) -> None:
+    """Without quotes, a shell gives `--without` a wildcard's first match, and the rest as paths."""
+    if request.without:
+        anyway = expanded(Publish(keep=request.keep, subfolders=request.subfolders), choices).paths
+        counts, folders = Counter([*anyway, *request.paths]), {*map(os.path.dirname, request.without)}
+        for path in (one for one in request.paths if counts[one] > 1 and os.path.dirname(one) in folders):
+            raise Refused(
+                f"{shown(path)} is listed twice, and may have been meant for --without. Give each path to"
+                " leave out its own --without, and name no other path twice."
+            )
 
 
 def _subfolders(folder: str) -> list[str]:

@@ -45,7 +45,7 @@ def resolve_exclusions(
 
 def _readings(roots: Sequence[Path], pattern: str, cwd: Path | None) -> dict[Path, list[str]]:
     """The patterns that a typed one stands for, in each root to which it applies."""
-    inner = {root: rest for root in roots if (rest := _relative_to(root, pattern, cwd))}
+    inner = {root: rests for root in roots if (rests := _relative_to(root, pattern, cwd))}
     # A path that leads into one root is no rule for the others, unless it means something there too.
     is_only_a_path = (
         bool(inner) and "/" in pattern.rstrip("/") and not any(_matches(root, [pattern]) for root in roots)
