@@ -343,3 +343,13 @@ def test_a_path_that_is_left_out_cannot_go_out_by_another_way(owner):
     typed = Publish([owner.voices], subfolders=[str(owner.holdings)], without=[owner.maps])
     with pytest.raises(Refused, match="meant for --without"):
         refuse_expanded_wildcard(typed, owner.client.choices)
+
+
+def test_a_first_request_is_neither_kept_nor_replaced_in_silence(owner):
+    owner.machine.job_seconds = 1
+    id = owner.call("publish", paths=[owner.voices, str(owner.holdings), owner.maps], title="Harbour")["id"]
+    follower = owner.run(owner.api.open_stream("follow", {"id": id}))
+    with pytest.raises(Refused, match="not been signed yet"):
+        owner.run(owner.client.add(Publish([owner.maps], "Harbour", keep=True)))
+    owner.run(owner.client.add(Publish([owner.maps], "Harbour")))
+    assert "not signed" in owner.run(follower.next_lines())[-1]["error"]

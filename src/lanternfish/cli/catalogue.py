@@ -119,10 +119,9 @@ def publish(
     )
     refuse_expanded_wildcard(typed, library.database.read())
     wanted = expanded(typed, library.database.read())
-    if keep and (
-        edition := library.database.choices.edition
-    ):  # only a daemon knows whether it is preparing another
-        dropped = [listing.path for listing in edition.listings if listing.path not in wanted.paths]
+    if keep:  # only a daemon knows whether it is preparing another edition
+        listings = edition.listings if (edition := library.database.choices.edition) else ()
+        dropped = [listing.path for listing in listings if listing.path not in wanted.paths]
         wanted = replace(wanted, keep=True, without=dropped)
     each = library.resolve(wanted.paths, rules, Path.cwd())
     choices = {path: WithRules(**asdict(its_rules)) for path, its_rules in each.items()}

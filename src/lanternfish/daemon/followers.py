@@ -7,6 +7,7 @@ from typing import Any
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Progress, to_json
 from lanternfish.client.task import Errand, Task
+from lanternfish.client.tasks.publish import PublishTask
 
 MAX_BACKLOG = 1024  # events for one follower that does not read; beyond it the oldest are dropped
 HEARTBEAT_INTERVAL = 1.0  # only writing shows that a follower has gone
@@ -19,6 +20,8 @@ class Follower:
         self._client = client
         self._task = task
         self._backlog = deque(client.recap(task, now), MAX_BACKLOG)
+        self._asked = task.transfer if isinstance(task, PublishTask) else None
+        self._is_superseded = False
         client.listeners.append(self._hear)
 
     def close(self, now: float) -> None:
@@ -44,6 +47,11 @@ class Follower:
         task = self._task
         if task.id not in self._client.errands and self._client.transfers.get(task.id) is not task:
             return {"error": "It has been removed from the daemon."}
+        if isinstance(task, PublishTask) and self._asked and task.request != self._asked.request:
+            self._is_superseded = task.transfer.answered < self._asked.round
+            self._asked = None
+        if self._is_superseded:
+            return {"error": "A later `publish` has taken this one's place, so this list was not signed."}
         if task.refusal:
             return {"error": task.refusal}
         return {"over": True} if task.settled else None

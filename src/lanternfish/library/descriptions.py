@@ -44,12 +44,11 @@ def expanded(request: Publish, choices: Choices) -> Publish:
     """The same request, with every path in `paths` and every description in `descriptions`."""
     kept = [listing.path for listing in choices.edition.listings] if choices.edition and request.keep else []
     # Keeping the last edition's list would undo the request before, and bring back what that had left out.
-    if kept and any(
-        one.unanswered and one.answered and isinstance(one.request, Publish)
-        for one in choices.transfers.values()
+    if request.keep and any(
+        one.unanswered and isinstance(one.request, Publish) for one in choices.transfers.values()
     ):
         raise Refused(
-            "The edition that you asked for last has not been signed yet. Wait for it, or resume it."
+            "The edition that you asked for last has not been signed yet. Wait for it, resume it or remove it."
         )
     inner = [path for folder in request.subfolders for path in _subfolders(readable(folder))]
     paths = dict.fromkeys([*kept, *map(absolute, request.paths), *inner])
