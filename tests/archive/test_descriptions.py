@@ -353,3 +353,11 @@ def test_a_first_request_is_neither_kept_nor_replaced_in_silence(owner):
         owner.run(owner.client.add(Publish([owner.maps], "Harbour", keep=True)))
     owner.run(owner.client.add(Publish([owner.maps], "Harbour")))
     assert "not signed" in owner.run(follower.next_lines())[-1]["error"]
+
+
+def test_a_description_outlasts_a_gap_and_does_not_go_to_a_namesake(owner):
+    publish(owner, paths=[owner.maps], descriptions={owner.maps: {"rights": "No reuse"}})
+    publish(owner, paths=[str(put(owner.folder / "1987" / "maps", {"other": b"other"}))], keep=False)
+    assert listed(owner)["maps"]["about"] == {}
+    publish(owner, paths=[owner.maps], keep=False)
+    assert listed(owner)["maps"]["about"] == {"rights": "No reuse"}

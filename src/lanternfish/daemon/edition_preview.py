@@ -28,7 +28,7 @@ def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
         choices, last = library.database.read(), last_catalogue(library)
         request = expanded(request, choices)
         describer, kept_out = (
-            Describer(request, choices.edition, last),
+            Describer(request, choices, last),
             withheld.recall(library.database, choices),
         )
         there = [path for path in request.paths if os.access(path, os.R_OK)]

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from lanternfish.archive import bags
 from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.dublin_core import About
-from lanternfish.library.choices import Choices, Edition, Listing
+from lanternfish.library.choices import Choices, Listing, OwnPath, key_of
 from lanternfish.library.requests import Description, Publish
 from lanternfish.library.spreadsheets import read_descriptions
 from lanternfish.library.validation import absolute, readable
@@ -108,13 +108,17 @@ def _as_description(stated: str | Description) -> Description:
 class Describer:
     """Describes the paths of one request, which has been `expanded`."""
 
-    def __init__(self, request: Publish, edition: Edition | None, last: Catalogue | None) -> None:
+    def __init__(self, request: Publish, choices: Choices, last: Catalogue | None) -> None:
         self._request = request
+        self._paths, edition = choices.paths, choices.edition
         self._listings = {listing.path: listing for listing in edition.listings} if edition else {}
         self._items = {item.link: item for item in last.collections} if last else {}
         # A folder that has been moved is recognised by its name, if no other folder can be meant.
-        still_listed = {self._listings[path].link for path in request.paths if path in self._listings}
-        gone = [item for link, item in self._items.items() if link not in still_listed]
+        wanted = {*request.paths}
+        in_place = {
+            one.link for path, one in self._listings.items() if path in wanted or os.path.exists(path)
+        }
+        gone = [item for link, item in self._items.items() if link not in in_place]
         names = Counter(PurePath(path).name for path in request.paths if path not in self._listings)
         self._moved = {item.name: item for item in gone if names[item.name] == 1}
         self._typed = {listing.link: listing.typed for listing in self._listings.values()}
@@ -141,7 +145,8 @@ class Describer:
 
     def _typed_before(self, path: str) -> Description:
         listing, item = self.last_of(path)
-        typed = listing.typed if listing else self._typed.get(item.link) if item else None
+        own = self._paths.get(key_of(LOCAL.resolve(Path(path))), OwnPath()).typed
+        typed = listing.typed if listing else own or (self._typed.get(item.link) if item else None)
         if typed or not item:
             return typed or Description()
         # An earlier release, or another home, made the last edition. What the bag does not say was typed.

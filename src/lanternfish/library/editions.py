@@ -10,7 +10,7 @@ from lanternfish.archive.catalogue import MAX_NAMES, MAX_NAMES_EACH, Catalogue, 
 from lanternfish.archive.covers import MAX_COVER, MAX_COVERS, MAX_PICTURE, make_cover
 from lanternfish.archive.publisher import EditionFile, issue
 from lanternfish.library import links
-from lanternfish.library.choices import LATEST, Edition, Listing, Transfer
+from lanternfish.library.choices import LATEST, Edition, Listing, Transfer, key_of
 from lanternfish.library.descriptions import Describer, Entry
 from lanternfish.library.keys import has_key, signer_of
 from lanternfish.library.library import Library
@@ -43,7 +43,7 @@ def require_title(library: Library) -> Catalogue:
 def draft_edition(library: Library, request: Publish, readings: dict[str, links.Reading]) -> Draft:
     """`readings` has one for each of the request's paths. Making the covers is slow, and changes nothing."""
     last = last_catalogue(library)
-    describer = Describer(request, library.database.read().edition, last)
+    describer = Describer(request, library.database.read(), last)
     entries = {
         path: describer.describe(path, _names(one.shared_path), one.shared_path.content_of)
         for path, one in readings.items()
@@ -80,6 +80,8 @@ def answer_publish(
         listings = []
         for path, reading in readings.items():
             link, entry = links.issue(library, draft, id, reading), edition.entries[path]
+            key = key_of(reading.root)
+            draft.paths[key] = replace(draft.paths[key], typed=entry.typed)
             listings.append(Listing(path, reading.root, link, entry.typed, entry.cover, entry.quoted))
         document = library.database.add_document(content)
         size = sum(item.bytes for item in catalogue.collections)
