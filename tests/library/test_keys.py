@@ -4,6 +4,8 @@ from lanternfish.library.database import Database
 from lanternfish.library.keys import WORKING, replace_key, signer_of
 from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.runtime import Home, Refused
+from tests.library.rig import offer
+from tests.store.rig import put
 
 
 def rekey(home, path, unix_time=6000):
@@ -48,3 +50,10 @@ def test_a_damaged_working_key_does_not_become_a_new_catalogue(tmp_path):
     with pytest.raises(Refused, match="does not exist"):
         rekey(home, tmp_path / "mistyped")
     assert rekey(home, tmp_path / "safe") == uri
+
+
+def test_a_copy_of_the_working_key_is_not_shared(tmp_path):
+    signer_of(home := Home(tmp_path / "home"))
+    rekey(home, tmp_path / "safe")
+    with pytest.raises(Refused, match="your secret key"):
+        offer(put(tmp_path / "backups", {"old": (home.path / WORKING).read_bytes()}), home.path)

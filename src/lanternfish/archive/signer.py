@@ -19,6 +19,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed, Reader
 
 GENERATION_SIZE = 4
+ENCODED_SIZE = 2 * KEY_SIZE + GENERATION_SIZE + DEED_SIZE
 
 
 @dataclass(frozen=True, slots=True, repr=False)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.archive.pointer import CatalogueUri, generation_of
-from lanternfish.archive.signer import Signer
+from lanternfish.archive.signer import ENCODED_SIZE, Signer
 from lanternfish.library.choices import LATEST
 from lanternfish.library.library import Library
 from lanternfish.library.requests import BackUpKey
@@ -24,7 +24,8 @@ from lanternfish.wire import Malformed
 
 ROLE = "catalogue"
 WORKING = "catalogue-working.key"
-_KEY_FILE_SIZES = range(2 * SECRET_BYTES, 2 * SECRET_BYTES + 3)  # in hexadecimal, with any ending of the line
+# In hexadecimal, with any ending of the line.
+_KEY_FILE_SIZES = {2 * size + ending for size in (SECRET_BYTES, ENCODED_SIZE) for ending in range(3)}
 
 
 def has_key(home: Home) -> bool:
@@ -41,7 +42,7 @@ def signer_of(home: Home) -> Signer:
 
 
 def refuse_to_give_out(home: Home, root: Path, selection: Selection) -> None:
-    """Raises Refused if a selection has a copy of the lasting key, wherever it lies and whatever its name."""
+    """Raises Refused if a selection has one of the catalogue's keys, wherever it lies and whatever its name."""
     likely = [
         below(root, *parts) for parts, entry in selection.files.items() if entry.size in _KEY_FILE_SIZES
     ]
@@ -49,7 +50,8 @@ def refuse_to_give_out(home: Home, root: Path, selection: Selection) -> None:
         return
     uri = signer_of(home).uri
     for path in likely:
-        if len(secret := _read_hex(system.native(path))) == SECRET_BYTES and CatalogueUri.of(secret) == uri:
+        secret = _read_hex(system.native(path))
+        if CatalogueUri.of(secret) == uri if len(secret) == SECRET_BYTES else secret.startswith(uri.key):
             raise Refused(f"{shown(path)} is your secret key. Move it out of {shown(root)} first.")
 
 
