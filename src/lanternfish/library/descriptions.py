@@ -48,7 +48,7 @@ def expanded(request: Publish, choices: Choices) -> Publish:
         one.unanswered and isinstance(one.request, Publish) for one in choices.transfers.values()
     ):
         raise Refused(
-            "The edition that you asked for last has not been signed yet. Wait for it, resume it or remove it."
+            "The edition that you asked for last has not been signed yet. Wait for it, or remove it."
         )
     inner = [path for folder in request.subfolders for path in _subfolders(readable(folder))]
     paths = dict.fromkeys([*kept, *map(absolute, request.paths), *inner])

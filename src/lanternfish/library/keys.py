@@ -42,7 +42,7 @@ def signer_of(home: Home) -> Signer:
 
 
 def refuse_to_give_out(home: Home, root: Path, selection: Selection) -> None:
-    """Raises Refused if a selection has one of the catalogue's keys, wherever it lies and whatever its name."""
+    """Raises Refused if a selection has one of the catalogue's keys, whatever its place and name."""
     likely = [
         below(root, *parts) for parts, entry in selection.files.items() if entry.size in _KEY_FILE_SIZES
     ]

@@ -151,7 +151,7 @@ class PublishTask(OfferingTask):
         names = some(unserved, links.NAMES_SHOWN, "; ")
         return (
             f"The latest edition lists collections that are not served: {names}."
-            " Run `lanternfish catalogue publish` again, with every path."
+            " It goes on naming their files. Run `lanternfish catalogue publish` again, with every path."
         )
 
     @property
