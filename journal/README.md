@@ -61,6 +61,7 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [daemon](daemon.md) | What makes a download start quickly, alone and in the daemon? |
 | [descriptors](descriptors.md) | How does a daemon seed 2,000 collections within 256 descriptors? |
 | [first-start](first-start.md) | How does a newcomer get a network, and how are collections described? |
+| [reading-room](reading-room.md) | How are a stranger's files shown safely, without saving them, in a page that stays quick? |
 | [web-page](web-page.md) | How is the page built, and a recording played while it downloads? |
 | [library](library.md) | How does the page search, publish and check collections, and what is left out of one? |
 | [other-systems](other-systems.md) | How do the promises hold on Windows and macOS? |
