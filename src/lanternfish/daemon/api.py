@@ -265,7 +265,11 @@ class Api:
 
     async def _list(self, asked: List) -> dict[str, Any]:
         everything, search = self._client.transfers.values(), asked.search.casefold()
-        found = [task for task in everything if search in (task.resume_data.name or "").casefold()]
+        found = [
+            task
+            for task in everything
+            if any(search in (name or "").casefold() for name in (task.resume_data.name, self._title(task)))
+        ]
         if asked.kind:
             found = [task for task in found if task.transfer.request.__struct_config__.tag == asked.kind]
         if asked.at_risk:
@@ -312,7 +316,10 @@ class Api:
         )
 
     def _describe(self, task: TransferTask) -> dict[str, Any]:
-        return self._views.summary(task, self._host.now) | self._care(task)
+        return self._views.summary(task, self._host.now) | self._care(task) | {"title": self._title(task)}
+
+    def _title(self, task: TransferTask) -> str | None:
+        return self._catalogues.titles.get(task.link or "", task.resume_data.name)
 
     def _care(self, task: TransferTask) -> dict[str, Any]:
         """A catalogue is as safe as the least safe of its collections."""

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import re
 from collections.abc import Sequence
 from functools import partial
 from typing import Annotated, Any
@@ -52,6 +53,7 @@ class Catalogues:
 
     def __init__(self, client: Client) -> None:
         self.seeders: dict[str, int] = {}  # by link
+        self.titles: dict[str, str] = {}  # of the listed collections, by link; replaced whole
         self._client = client
         self._host = client.host
         self._updates: dict[str, Errand] = {}  # the latest, by catalogue
@@ -168,6 +170,7 @@ class Catalogues:
             known = Subscriptions(database).all()
             if _editions(known) != _editions(self._known):
                 self._index = Index(_editions(known))
+                self.titles = {hit.item.link: _title(hit.item) for hit in reversed(self._index.hits)}
             self._known, self._indexed = known, followed
         return self._known
 
@@ -186,6 +189,8 @@ class Catalogues:
             and (not link or hit.item.link == link)
             and (not asked.only_news or hit.place in news[hit.catalogue])
         ]
+        if not asked.words.strip():
+            hits.sort(key=lambda hit: _natural(self.titles[hit.item.link]))
         if asked.scarce_first:
             hits.sort(key=lambda hit: self.seeders.get(hit.item.link, 1.5))
         found = []
@@ -205,6 +210,15 @@ class Catalogues:
             for name, values in count_facets(hits).items()
         }
         return {"matches": len(hits), "facets": facets, "collections": found}
+
+
+def _title(item: Item) -> str:
+    return (item.dublin_core().title or item.name)[:MAX_TITLE]
+
+
+def _natural(title: str) -> str:
+    """A key by which "Box 2" comes before "box 10"."""
+    return re.sub("[0-9]+", lambda number: number[0].zfill(10), title.casefold())
 
 
 def _cover_url(item: Item) -> str | None:
