@@ -119,7 +119,7 @@ def test_a_reader_filters_by_the_descriptions_and_sees_what_is_new(page, archivi
     visit(page, reader)
     open_link(page, link)
     titles = page.locator("#results h2")
-    expect(titles).to_have_count(2)
+    expect(titles).to_have_text(["Harbour voices", "Street maps"])  # by title, and not by folder
     expect(page.locator("#results img")).to_have_js_property("complete", True)
     assert page.locator("#results img").evaluate("cover => cover.naturalWidth") > 0
     look(page, "library")
@@ -165,7 +165,7 @@ def test_a_reader_filters_by_the_descriptions_and_sees_what_is_new(page, archivi
     songs = put(archivist.folder / "Songs", {"words.txt": b"la"})
     archivist.start(*holdings, songs).wait_for("published")
     page.reload()
-    expect(page.get_by_text("1 new collection \xb7 1 updated")).to_be_visible()
+    expect(page.get_by_text("1 new collection \xb7 1 updated collection")).to_be_visible()
     page.get_by_label("Show only what is new").check()
     expect(titles).to_have_count(2)
     expect(page.locator("#results > li", has_text="Songs").locator(".pill")).to_have_text("New")
@@ -241,7 +241,9 @@ def test_a_reader_subscribes_searches_plays_downloads_and_mirrors(page, archivis
     expect(page.locator("#state")).to_have_text("Sharing")
     look(page, "mirror")
     click(page, "My collections")
-    expect(page.locator("#transfers li")).to_have_count(3)
+    expect(page.locator("#transfers h2")).to_have_text(
+        ["Harbour Street Archive", "Harbour voices", "Street maps"]
+    )
     look(page, "transfers")
 
 

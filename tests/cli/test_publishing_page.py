@@ -16,6 +16,7 @@ pytestmark = pytest.mark.slow
 def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(page, archivist, reader):
     files = {"1974/tape.wav": b"RIFF", "notes.txt": b"side A", "pier.png": picture("teal")}
     private = {".env": b"me", ".git/config": b"me", "aux.txt": b"", "1974/nul": b"", "draft.tmp": b""}
+    private["1974/names, [all].csv"] = b"me"
     folder = put(archivist.folder / "holdings/harbour-voices", files | private)
     archivist.environment["HOME"] = str(archivist.folder)
     daemon = visit(page, archivist)
@@ -43,8 +44,9 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     expect(page.locator("[data-part=unacceptable] li")).to_have_count(2)
     look(page, "review")
     page.get_by_label("Skip what cannot be shared").check()
-    page.get_by_label("Exclude these names").fill("*.tmp")
-    expect(page.locator("[data-part=files] li")).to_have_text([*files])
+    page.get_by_label("Files and folders to leave out").fill("*.tmp")
+    click(page, "Leave out 1974/names, [all].csv")
+    expect(page.locator("[data-part=files] bdi")).to_have_text([*files])
     click(page, "Save")
     expect(page.locator("#go")).to_be_enabled()
     click(page, "Describe harbour-voices")
@@ -72,7 +74,7 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     expect(page.get_by_text("Back up your catalogue\u2019s key now")).to_have_count(0)
     assert len(archivist.has("stick")) == 1
     link, fingerprint = (page.locator(part).text_content() for part in ("#catalogue-link", "#fingerprint"))
-    click(page, "Safe keeping")
+    click(page, "Checks and copies")
     expect(page.locator("#seeders")).to_have_text("Only 1 copy")
     click(page, "Check and repair")
     expect(page.locator("#fixity")).to_contain_text("Intact")
@@ -96,8 +98,8 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     expect(page.locator("#state")).to_have_text("Sharing")
     put(folder, added := {"1975/tape.wav": b"more", "notes.txt": b"side B"})
     click(page, "Update…")
-    expect(page.locator("#altered")).to_contain_text("1 added \xb7 1 edited")
-    click(page, "Publish 1 collection")
+    expect(page.locator("#altered")).to_contain_text("1 file added \xb7 1 file edited")
+    click(page, "Publish the new edition")
     archivist.transfer(state="seeding", total_bytes=sum(map(len, (files | added).values())))
     expect(page.get_by_text("Nothing has changed since the last edition")).to_be_visible()
     assert reader.ask("catalogue", "subscribe", link)["signer"] == fingerprint
@@ -107,7 +109,7 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     click(page, "Library")
     expect(page.locator("#results img")).to_be_visible()
     page.go_back()
-    click(page, "Safe keeping")
+    click(page, "Checks and copies")
     click(page, "Check and repair")
     expect(page.locator("#fixity-note")).to_contain_text("nothing was undone")
     look(page, "edited")
@@ -131,6 +133,7 @@ def test_two_hundred_folders_are_added_at_once_and_an_update_shows_only_what_cha
     pick(page, holdings)
     expect(page.get_by_text("200 new collections")).to_be_visible()
     page.get_by_label("The catalogue\u2019s title").fill("Boxes")
+    put(holdings, {"made after the list was shown/private.txt": b"me"})
     click(page, "Publish 200 collections")
     expect(page.get_by_text("200 unchanged collections")).to_be_visible()
 
@@ -144,7 +147,12 @@ def test_two_hundred_folders_are_added_at_once_and_an_update_shows_only_what_cha
     expect(page.locator("#altered li")).to_have_count(0)
     look(page, "bad-csv")
     put(holdings, {"box 7/more.txt": b"more"})
+    held = []
+    page.route("**/api/preview_edition", lambda route: held.append(route))
     import_csv(rows)
+    expect(page.get_by_text("Looking through the files")).to_be_visible()
+    expect(page.locator("#go")).to_be_disabled()
+    page.unroute_all()  # which lets the requests that were held go on
     expect(page.locator("#altered h3")).to_have_text(["Caf\xe9 menus Updated", "box 7 Updated"])
     page.get_by_text("198 unchanged collections").click()
     click(page, "Leave out box 0")
@@ -152,7 +160,7 @@ def test_two_hundred_folders_are_added_at_once_and_an_update_shows_only_what_cha
     page.get_by_text("197 unchanged collections").click()
     look(page, "update")
     assert page.evaluate("document.documentElement.scrollHeight") < 2000
-    click(page, "Publish 199 collections")
+    click(page, "Publish the new edition")
     expect(page.get_by_text("199 unchanged collections")).to_be_visible()
 
 

@@ -219,6 +219,7 @@ def test_a_second_collection_of_one_name_updates_the_first_or_goes_elsewhere(pag
     for number, link in enumerate(links):
         open_link(page, link)
         expect(button(page, "Read notes.txt")).to_be_visible()
+        expect(page.get_by_text("You have an earlier download")).to_have_count(min(number, 1))
         click(page, "Download all")
         if number:
             expect(page.get_by_role("dialog")).to_contain_text("You already have")

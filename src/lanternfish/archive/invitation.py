@@ -57,7 +57,9 @@ class Invitation:
             raise ValueError("this is too long to be an invitation; give only the link, or its file")
         _, found, letters = re.sub(r"[\s>]", "", text).lower().partition(PREFIX)
         if not found:
-            raise ValueError(f"this is not an invitation; give a link that starts with '{PREFIX}'")
+            raise ValueError(
+                f"this is not an invitation; an invitation is a link that starts with '{PREFIX}'"
+            )
         try:
             size = 2 + int.from_bytes(base64.b32decode(letters[:8], casefold=True)[:2])
         except ValueError:

@@ -34,8 +34,9 @@ export const refresh = () => askers.forEach((ask) => ask());
 document.addEventListener("visibilitychange", () => document.hidden || refresh());
 addEventListener("focus", refresh); // the person may have been changing files in another window
 
-// Returns the latest `{ result, error }` of a query. It is asked again after `every` milliseconds (or never, for
-// null), after each action, and when `params` or `version` change. No question is asked while `method` is false.
+// Returns the latest `{ result, error }` of a query, with `isStale` while they still belong to earlier `params`.
+// The query is repeated after `every` milliseconds (or never, for null), after each action, and when `params` or
+// `version` change. No question is asked while `method` is false.
 export function useAnswer(method, params = {}, { every = POLL_MS, version = null } = {}) {
   const question = JSON.stringify(params);
   const [answer, setAnswer] = useState(recent[method]?.find((one) => one.question === question) ?? {});
@@ -49,7 +50,7 @@ export function useAnswer(method, params = {}, { every = POLL_MS, version = null
       const fresh = await call(method, params).then((result) => ({ result }), ({ message }) => ({ error: message }));
       if (mine !== newest) return;
       if (!fresh.error) remember(method, question, fresh.result);
-      setAnswer(({ result }) => ({ result, ...fresh }));
+      setAnswer(({ result }) => ({ result, ...fresh, question }));
       const pause = fresh.error ? POLL_MS : typeof every === "function" ? every(fresh.result) : every;
       if (pause !== null) timer = setTimeout(() => document.hidden || ask(), pause);
     }
@@ -61,7 +62,7 @@ export function useAnswer(method, params = {}, { every = POLL_MS, version = null
       askers.delete(ask);
     };
   }, [method, question, version]);
-  return answer;
+  return { ...answer, isStale: Boolean(method) && answer.question !== question };
 }
 
 // `act` makes an event handler of an async function. If that function fails, `complaint` shows why.

@@ -23,7 +23,7 @@ export function CollectionPage({ here, node }) {
   const { result: transfer } = useAnswer(id && "show", { id });
   const { result: found } = useAnswer(link && "search", { link, catalogue: here.catalogue, limit: 1 }, { every: null });
   const listed = found?.collections[0];
-  const title = listed?.title ?? looked?.name ?? transfer?.name ?? t("collection.untitled");
+  const title = listed?.title ?? looked?.name ?? transfer?.title ?? t("collection.untitled");
   const waiting = looked?.waiting ?? transfer?.waiting;
   const download = useDownload(link, looked?.name ?? listed?.name, transfer, node);
   const isWhole = looked?.yours || (transfer && !(transfer.part || transfer.state === "choosing" || isAway(transfer)));
@@ -42,6 +42,7 @@ export function CollectionPage({ here, node }) {
     <${Description} title=${title} listed=${listed}>
       ${link && !isWhole && html`<button class="primary" onClick=${download.begin(null)}>${t("collection.download")}</button>`}
       ${(link ?? transfer?.link) && html`<${CopyButton} text=${link ?? transfer.link} />`}
+      ${listed?.news && html`<span class="pill" data-tone="warm">${t(`news.${listed.news}`)}</span>`}
       ${count !== undefined && html`<small>${extent(count, bytes)}</small>`}
     <//>
     ${download.outlet}
@@ -83,6 +84,8 @@ function Description({ title, listed, children }) {
 function useDownload(link, name, transfer, node) {
   const { act, complaint } = useAction();
   const [clash, setClash] = useState(null);
+  const { result: downloads } = useAnswer(name && !transfer && "list", { search: name, kind: "get" }, { every: null });
+  const namesake = ({ transfers }) => transfers.find((one) => one.name === name && one.path === node.folder && one.link !== link);
   const get = (terms) => call("get", { link, to: node.folder, seed: node.seed, ...terms });
   const begin = (files, then) =>
     act(async () => {
@@ -91,8 +94,7 @@ function useDownload(link, name, transfer, node) {
       } else if (transfer) {
         await call("choose", { id: transfer.id, files });
       } else {
-        const { transfers } = name ? await call("list", { search: name }) : { transfers: [] };
-        const earlier = transfers.find((one) => one.kind === "get" && one.name === name && one.path === node.folder);
+        const earlier = name && namesake(await call("list", { search: name, kind: "get" }));
         earlier ? setClash({ files, canUpdate: earlier.saved !== null }) : await get({ files });
       }
       then?.();
@@ -108,7 +110,8 @@ function useDownload(link, name, transfer, node) {
     : clash && html`
       <${FolderPicker} title=${t("clash.pick", { name })} start=${node.folder} onClose=${close}
         onChoose=${(to) => get({ files: clash.files, to })} />`;
-  return { begin, outlet: html`${complaint}${question}` };
+  const note = downloads && namesake(downloads)?.saved && html`<${Notice}>${t("clash.note", { name })}<//>`;
+  return { begin, outlet: html`${note}${complaint}${question}` };
 }
 
 function Contents({ looked: { link, ticket, file_count, yours }, here, transfer, waiting, download }) {

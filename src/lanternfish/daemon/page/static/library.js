@@ -53,8 +53,9 @@ function Catalogue({ catalogue, node }) {
     <button onClick=${act(() => call("subscribe", { link }))}>${t(updating ? "library.updating" : "library.update")}</button>`;
   return html`
     <div class="stack tight">
-      <h1 dir="auto">${title ?? t("library.untitled")}</h1>
-      <${Fold} summary=${dotted(publisher && t("library.publishedBy", { publisher }), t("library.about"))}>
+      <h1 dir="auto">${title ?? t("tabs.library")}</h1>
+      ${publisher && html`<p dir="auto">${t("library.publishedBy", { publisher })}</p>`}
+      <${Fold} summary=${t("library.about")}>
         <${Facts} facts=${[
           [t("library.fingerprint"), html`<code id="signer">${signer}</code>`],
           [t("library.edition"), edition && date(edition * 1000)],

@@ -75,7 +75,7 @@ function Edition({ publication, hasEdition }) {
     return { ...rest, descriptions: listed(descriptions), choices: listed(choices) };
   }
   const isBegun = hasEdition || Object.keys(draft).length > 0;
-  const { result: preview, error } = useAnswer(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
+  const { result: preview, error, isStale } = useAnswer(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
 
   // A change that the daemon refuses never becomes part of the draft.
   async function change(changes) {
@@ -92,15 +92,18 @@ function Edition({ publication, hasEdition }) {
     if (file.size > MAX_CSV) throw new Error(t("publish.csvTooLarge", { size: size(MAX_CSV) }));
     const imported = await call("preview_edition", request({ descriptions: {}, csv: decodeText(new Uint8Array(bytes)) }));
     const plain = await call("preview_edition", request({ descriptions: {} }));
-    await change({ descriptions: withDifferences(draft.descriptions, plain, imported) });
+    setDraft({ ...draft, descriptions: withDifferences(draft.descriptions, plain, imported) });
   }
   async function add(typed) {
     const { path } = await call("preview", { path: typed }); // which refuses what is missing or may not be shared
     await change({ ...adding("paths", path), ...restoring(path) });
   }
   const terms = { title: preview?.title ?? "", publisher: preview?.publisher ?? "", public: publication?.public ?? false, ...heading };
+  // The request names the very paths that are on the screen. A subfolder made since must not go out unseen.
   async function publish() {
-    await call("publish", request({ ...terms, title: terms.title.trim(), publisher: terms.publisher.trim() }));
+    const { descriptions, choices } = request();
+    const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
+    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), descriptions, choices });
     discard();
     scrollTo(0, 0);
   }
@@ -125,7 +128,8 @@ function Edition({ publication, hasEdition }) {
           ${status !== "removed" && [button("describe", describe), button("review", review), button("leave", act(() => change(adding("without", path))))]}
           ${status === "removed" && draft.without?.includes(path) && button("restore", act(() => change(restoring(path))))}
         </div>
-        <small>${dotted(path, status !== "removed" && extent(one.files, one.bytes), ...changes, status === "changed" && one.described && t("publish.described"))}</small>
+        <small>${dotted(path, status !== "removed" && extent(one.files, one.bytes), status === "new" && !one.cover && t("publish.noCover"),
+          ...changes, status === "changed" && one.described && t("publish.described"))}</small>
         ${trouble && html`<p class="error">${trouble.includes("--skip-bad-names") ? t("publish.badNames") : trouble}</p>`}
       </li>`;
   }
@@ -145,8 +149,8 @@ function Edition({ publication, hasEdition }) {
       </div>
       <small>${t("publish.hint")}</small>
       ${complaint} ${error && html`<${Notice} bad>${error}<//>`}
-      ${isBegun && !preview && !error && html`<${Busy}>${t("publish.comparing")}<//>`}
-      ${isBegun && preview && html`
+      ${(isStale || busy) && html`<${Busy}>${t("publish.comparing")}<//>`}
+      ${isBegun && preview && !isStale && !busy && html`
         <p role="status">
           ${altered.length ? dotted(...Object.keys(TONES).map((kind) => preview.counts[kind] && t(`news.${kind}Count`, { count: preview.counts[kind] }))) : t("publish.same")}
         </p>`}
@@ -160,8 +164,8 @@ function Edition({ publication, hasEdition }) {
         </div>
         <${Check} label=${t("common.public")} checked=${terms.public} onChange=${() => setHeading({ ...heading, public: !terms.public })} />
         <div class="actions">
-          <button id="go" class="primary" disabled=${busy || Boolean(error) || listed.length === 0 || listed.some(({ trouble }) => trouble)}>
-            ${listed.length ? t("publish.go", { count: listed.length }) : t("tabs.publish")}
+          <button id="go" class="primary" disabled=${busy || isStale || Boolean(error) || listed.length === 0 || listed.some(({ trouble }) => trouble)}>
+            ${hasEdition ? t("publish.goAgain") : listed.length ? t("publish.go", { count: listed.length }) : t("tabs.publish")}
           </button>
           ${Object.keys({ ...draft, ...heading }).length > 0 && html`<button type="button" onClick=${discard}>${t("publish.discard")}</button>`}
         </div>
@@ -218,16 +222,26 @@ function Describe({ collection: { path, name, about, cover }, rules, onSave, onC
 // Returns the daemon's preview of a path under the rules that are asked for, and the form that changes them.
 function useReview(path, initial) {
   const [asked, setAsked] = useState(initial ?? {});
-  const { result: preview, error } = useAnswer("preview", { path, ...asked }, { every: null });
+  const [typed, setTyped] = useState(null); // the exclusions as they stand in their field, once that has been used
+  const { result: preview, error, isStale } = useAnswer("preview", { path, ...asked }, { every: null });
   if (!preview) return { form: error ? html`<${Notice} bad>${error}<//>` : html`<${Busy}>${t("publish.comparing")}<//>` };
   const rules = { ...preview.rules, ...asked };
   const toggle = (name) => ({ checked: rules[name], onChange: () => setAsked({ ...asked, [name]: !rules[name] }) });
+  const exclusions = typed ?? rules.exclude.join("\n");
+  function exclude(text) {
+    setTyped(text);
+    setAsked({ ...asked, exclude: text.split("\n").filter((line) => line.trim()) });
+  }
+  // Two slashes start the pattern at the collection's top, and wildcards in the file's own name are escaped.
+  const leaveOut = (file) => html`
+    <button type="button" class="quiet" aria-label=${t("review.leaveNamed", { name: file })}
+      onClick=${() => exclude([...rules.exclude, `//${file.replace(/[[*?]/g, "[$&]")}`].join("\n"))}>${t("review.leave")}</button>`;
   function list(name, summary) {
     const { count, names } = preview[name];
     return count > 0 && html`
       <${Fold} key=${name} summary=${summary ?? t(`review.${name}`, { count })} open>
         <ul class="listing" data-part=${name} tabindex="0">
-          ${names.map((one) => html`<li><bdi>${one}</bdi></li>`)}
+          ${names.map((one) => html`<li key=${one} class="actions"><bdi>${one}</bdi>${name === "files" && count > 1 && leaveOut(one)}</li>`)}
           ${count > names.length && html`<li>${t("review.rest", { count: count - names.length })}</li>`}
         </ul>
       <//>`;
@@ -238,9 +252,9 @@ function useReview(path, initial) {
     <p class="error" role="alert">${error ?? preview.trouble}</p>
     ${preview.unacceptable.count > 0 && html`<${Check} label=${t("review.skip")} ...${toggle("skip_bad_names")} />`}
     <${Check} label=${t("review.takeHidden")} ...${toggle("hidden")} />
-    <${Field} key="exclude" label=${t("review.exclude")} placeholder=${t("hint.exclude")} defaultValue=${rules.exclude.join(", ")}
-      onInput=${({ target }) => setAsked({ ...asked, exclude: split(target.value, ",") })} />`;
-  return { form, rules, isBlocked: Boolean(error ?? preview.trouble) || (preview.unacceptable.count > 0 && !rules.skip_bad_names) };
+    <${Field} key="exclude" as="textarea" rows="2" label=${t("review.exclude")} hint=${t("hint.exclude")} value=${exclusions}
+      onInput=${({ target }) => exclude(target.value)} />`;
+  return { form, rules, isBlocked: isStale || Boolean(error ?? preview.trouble) || (preview.unacceptable.count > 0 && !rules.skip_bad_names) };
 }
 
 function ReviewDialog({ collection: { path, name }, rules: initial, onSave, onClose }) {

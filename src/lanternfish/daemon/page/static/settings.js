@@ -44,6 +44,7 @@ export function SettingsPage({ node }) {
         </div>
         ${isFixed("folder") && html`<small>${t("settings.fixed")}</small>`}
         ${option("seed")}
+        <small>${t("settings.seedCaution")}</small>
       </section>
       <section class="panel stack">
         <h2>${t("settings.limits")}</h2>

@@ -63,7 +63,7 @@ export function TransfersPage({ here: { search = "", atRisk = false, shown = PAG
     <li key=${transfer.id} class="stack tight">
       <div class="actions">
         <h2 class="grow">
-          <button class="title" dir="auto" onClick=${() => open({ page: "collection", id: transfer.id })}>${transfer.name ?? t("collection.untitled")}</button>
+          <button class="title" dir="auto" onClick=${() => open({ page: "collection", id: transfer.id })}>${transfer.title ?? t("collection.untitled")}</button>
         </h2>
         ${transfer.at_risk && html`
           <span class="pill" data-tone="bad">${isUnsound(transfer) ? lastCheck(transfer.fixity) : seeders(transfer.seeders)}</span>`}

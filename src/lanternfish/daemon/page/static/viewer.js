@@ -40,22 +40,23 @@ export function Viewer({ file, files, address, waiting, onTurn, onClose, childre
     <section ref=${ref} id="viewer" class="panel stack" tabindex="-1" aria-label=${file.path} onKeyDown=${onKeyDown}>
       <div class="actions">
         <h2 class="grow" dir="auto">${file.path.split("/").pop()}</h2>
-        ${file.media === "image" && html`
-          <button onClick=${() => setZoomed(!zoomed)}>${t(zoomed ? "viewer.fit" : "viewer.zoom")}</button>`}
-        ${["image", "pdf"].includes(file.media) && document.fullscreenEnabled && html`
-          <button onClick=${() => (document.fullscreenElement ? document.exitFullscreen() : ref.current.requestFullscreen())}>${t("viewer.fullScreen")}</button>`}
         <button key="close" onClick=${onClose}>${t("common.close")}</button>
-      </div>
-      <div id="stage" class="stack" data-media=${file.media}>
-        <${Stage} key=${`${attempt} ${file.media === "image" || file.index}`} file=${file} ahead=${alike[at + step]} zoomed=${zoomed}
-          address=${address} failure=${failure} waiting=${waiting} />
       </div>
       <div class="actions">
         ${file.media && at >= 0 && alike.length > 1 && html`
           <button aria-disabled=${at === 0} onClick=${() => turn(-1)}>${t("viewer.previous")}</button>
           <button aria-disabled=${at === alike.length - 1} onClick=${() => turn(1)}>${t("viewer.next")}</button>
           <small role="status">${t("viewer.position", { number: at + 1, count: alike.length })}</small>`}
-        <span class="grow"></span>${children}
+        <span class="grow"></span>
+        ${file.media === "image" && html`
+          <button onClick=${() => setZoomed(!zoomed)}>${t(zoomed ? "viewer.fit" : "viewer.zoom")}</button>`}
+        ${["image", "pdf"].includes(file.media) && document.fullscreenEnabled && html`
+          <button onClick=${() => (document.fullscreenElement ? document.exitFullscreen() : ref.current.requestFullscreen())}>${t("viewer.fullScreen")}</button>`}
+        ${children}
+      </div>
+      <div id="stage" class="stack" data-media=${file.media}>
+        <${Stage} key=${`${attempt} ${file.media === "image" || file.index}`} file=${file} ahead=${alike[at + step]} zoomed=${zoomed}
+          address=${address} failure=${failure} waiting=${waiting} />
       </div>
     </section>`;
 }

@@ -84,7 +84,7 @@ export function Dialog({ title, action, onSubmit, onClose, children }) {
     <dialog ref=${ref} aria-label=${title} onclose=${({ target }) => target.isConnected && onClose()}>
       <form class="stack" onSubmit=${submit} onInput=${forget} onClick=${forget}>
         <h2 dir="auto">${title}</h2>
-        ${children} ${complaint}
+        ${children} ${complaint} ${busy && html`<${Busy}>${t("common.working")}<//>`}
         <div class="actions end">
           <button type="button" onClick=${onClose}>${t(action ? "common.cancel" : "common.close")}</button>
           ${action && html`<button class="primary" disabled=${busy}>${action}</button>`}
