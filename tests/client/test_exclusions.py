@@ -223,3 +223,11 @@ def test_files_that_went_out_by_a_waiver_are_still_recognised_in_the_outer_folde
     Path(voices, "interviews").rename(Path(voices, "1974"))
     with pytest.raises(Refused, match=r"names\.csv"):
         owner.call("share", path=voices)
+
+
+def test_a_wildcard_that_matches_a_whole_listed_folder_is_refused(owner, voices):
+    paths = [voices, str(put(owner.folder / "holdings" / "interviews", {"more": b"private"}))]
+    with pytest.raises(Refused, match="matches all of"):
+        owner.call(
+            "publish", paths=paths, title="Harbour", exclude=[f"{owner.folder}/holdings/**/interviews"]
+        )

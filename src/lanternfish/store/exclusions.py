@@ -61,16 +61,21 @@ def _relative_to(root: Path, pattern: str, cwd: Path | None) -> list[Parts]:
     """Reads a pattern as a path on this machine, and returns what may be left of it after `root`."""
     for path in _spellings(pattern, cwd):
         for top in root, LOCAL.resolve(root):
-            parts, places = path.parts, {0}  # how far the pattern may have got
-            for name in top.parts:
-                for at in range(len(parts)):
-                    if at in places and parts[at] == "**":
-                        places.add(at + 1)
-                fitting = (at for at in places if at < len(parts) and _fits(name, parts[at]))
-                places = {at + (parts[at] != "**") for at in fitting}
-            if places:
-                return [named(parts[at:]) for at in sorted(places) if parts[at:]]
+            if rests := _remainders(path.parts, top.parts):
+                return [named(rest) for rest in rests if rest]
     return []
+
+
+def _remainders(pattern: Parts, names: Parts) -> list[Parts]:
+    """What may be left of a pattern after these names. Nothing is, if it has matched one of them already."""
+    places, end = {0}, len(pattern)
+    for name in names:
+        for at in range(end):
+            if at in places and pattern[at] == "**":
+                places.add(at + 1)
+        fitting = (at for at in places - {end} if _fits(name, pattern[at]))
+        places = {at + (pattern[at] != "**") for at in fitting} | (places & {end})
+    return [pattern[at:] for at in sorted(places)]
 
 
 def _spellings(pattern: str, cwd: Path | None) -> list[Path]:
@@ -93,7 +98,7 @@ def _refuse_whole_root(roots: Sequence[Path], pattern: str, cwd: Path | None) ->
     """Refuses a pattern that names one of several roots, which would be shared in spite of it."""
     for root in roots:
         by_name = Rules(exclude=(pattern,)).excludes(named([root.name]))
-        by_path = any(root.is_relative_to(path) for path in _spellings(pattern, cwd))
+        by_path = any(() in _remainders(path.parts, root.parts) for path in _spellings(pattern, cwd))
         if by_name or by_path:
             raise StoreError(
                 f"The exclusion '{shown(pattern)}' matches all of {shown(root)}, so nothing was changed."
