@@ -4,10 +4,12 @@ import json
 import shutil
 from pathlib import Path
 
+import pytest
+
 from lab.rigs.daemon import SimulatedDaemon
 from tests.client.test_reconciling import VOICES, owner, voices, world  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, reader  # noqa: F401
-from tests.store.rig import edit, put, rot
+from tests.store.rig import edit, link, put, rot
 
 # ruff: noqa: F811
 
@@ -96,3 +98,15 @@ def test_accepting_keeps_an_excluded_file_in_the_checks(owner, voices):
     assert checked(owner, voices, accept=True)["intact"]
     rot(Path(voices, "interviews/names.csv"))
     assert checked(owner, voices)["damaged"] == ["interviews/names.csv"]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_folders_names_share_one_baseline_and_one_result(owner, voices, order):
+    link(owner.folder / "shortcut", owner.folder / "holdings")
+    first, second = [voices, str(owner.folder / "shortcut" / "voices")][::order]
+    owner.do("share", path=first)
+    checked(owner, first)
+    put(Path(voices), {"tape": b""})
+    owner.do("share", path=first)
+    assert checked(owner, second)["damaged"] == ["tape"]
+    assert owner.call("summary", id="voices")["at_risk"]

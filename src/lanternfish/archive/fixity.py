@@ -90,6 +90,10 @@ def expected_at(
     if link != noted or not LOCAL.stat(vetted):
         LOCAL.write(vetted, 0, link, len(link))
         LOCAL.sync(vetted)
+    if (real := _key(LOCAL.resolve(path), baselines)) != record and not LOCAL.stat(
+        real.with_suffix(".alias")
+    ):
+        LOCAL.write(real.with_suffix(".alias"), 0, record.name.encode(), len(record.name))
     holding = Holding(LOCAL.resolve(path), manifest, range(len(manifest.files)))
     # It may be a bare mount point, and a repair would fill the disk underneath.
     if not any(LOCAL.stat(holding.path_of(file)) for file in holding.files):
@@ -182,10 +186,22 @@ def is_known(path: Path, baselines: Path) -> bool:
 
 
 def _baseline(path: Path, baselines: Path) -> Path:
-    """Where a path's baseline is kept. Early versions went by the path as it was typed."""
-    proper, typed = (baselines / hashlib.sha256(bytes(p)).hexdigest()[:32] for p in (spelled(path), path))
-    is_stray = LOCAL.stat(typed) and not LOCAL.stat(proper) and not saved_at(spelled(path))
-    return typed if is_stray else proper
+    """Where a path's baseline is kept. Early versions went by the path as it was typed.
+
+    It goes by the path's name, so that it outlasts a move behind a symbolic link. An alias under the real
+    path leads other names of the same folder to it.
+    """
+    proper, typed = _key(spelled(path), baselines), _key(path, baselines)
+    if LOCAL.stat(proper) or saved_at(spelled(path)):
+        return proper
+    real = _key(LOCAL.resolve(spelled(path)), baselines)
+    alias = read_or_nothing(LOCAL, real.with_suffix(".alias"), 0, HASH)
+    others = typed, real, *([baselines / alias.decode()] if alias.isalnum() else [])
+    return next(filter(LOCAL.stat, others), proper)
+
+
+def _key(path: Path, baselines: Path) -> Path:
+    return baselines / hashlib.sha256(bytes(path)).hexdigest()[:32]
 
 
 def check(holding: Holding) -> Findings:

@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from lanternfish.archive.mirror_policy import ENOUGH_SEEDERS
 from lanternfish.client.client import Client
 from lanternfish.client.task import TransferTask
-from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.errands import work_for
 from lanternfish.client.tasks.verify import open_log
 from lanternfish.daemon import folders
@@ -323,8 +322,7 @@ class Api:
 
     def _care(self, task: TransferTask) -> dict[str, Any]:
         """A catalogue is as safe as the least safe of its collections."""
-        download = task.staging.name if isinstance(task, DownloadTask) else None
-        fixity, known = self._checks.describe(task.places, download), self._catalogues.seeders
+        fixity, known = self._checks.describe(task), self._catalogues.seeders
         seeders = min((known[link] for link in task.seeded if link in known), default=None)
         unsound = fixity is not None and fixity["state"] in ("damaged", "failed")
         scarce = seeders is not None and seeders < ENOUGH_SEEDERS

@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from lanternfish.archive.fixity import Log
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Fixity
-from lanternfish.client.task import Errand
+from lanternfish.client.task import Errand, TransferTask
+from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.verify import LOG, QUEUE, Entry, due_at, inspect
 from lanternfish.library.choices import Schedule
 from lanternfish.library.requests import Verify, VerifyOptions
@@ -57,11 +58,16 @@ class Checks:
         self._paths[errand] = path
         return errand
 
-    def describe(self, paths: Sequence[str], download: str | None = None) -> dict[str, Any] | None:
-        """The worst of their last results, and of those the oldest. `download` is a staging folder's name."""
-        if not paths:
+    def describe(self, task: TransferTask) -> dict[str, Any] | None:
+        """The worst of its collections' last results, and of those the oldest."""
+        if not (paths := task.places):
             return None
-        results = [dict(self._results.get(path) or _result(path, "unchecked")) for path in paths]
+        download = task.staging.name if isinstance(task, DownloadTask) else None
+        results = []
+        for path in paths:
+            known = (self._results.get(one) for one in (task.transfer.roots.get(path, path), path))
+            latest = max(filter(None, known), key=lambda one: one["time"], default=None)
+            results.append(dict(latest or _result(path, "unchecked")))
         for result in results:
             if (subject := result.pop("download", None)) and download and subject != download:
                 result.update(_result(result["path"], "unchecked"))
@@ -152,6 +158,7 @@ def _note(results: dict[str, dict[str, Any]], entry: Entry) -> None:
             "part": entry.get("part"),
             "download": entry.get("download"),
         }
+        results[entry.get("root") or path] = results[path]  # for the folder's other names
 
 
 def _result(path: str, state: str) -> dict[str, Any]:

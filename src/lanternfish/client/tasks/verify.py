@@ -22,7 +22,7 @@ from lanternfish.library.validation import with_absolute_log
 from lanternfish.manifest import Manifest
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
-from lanternfish.store import Holding, Rules, StoreError, part_of, staging_name
+from lanternfish.store import LOCAL, Holding, Rules, StoreError, part_of, staging_name
 from lanternfish.store.selection import some
 from lanternfish.swarm.download import store_queue
 
@@ -99,7 +99,7 @@ class Inspection:
         self._rules: Rules | None = None
         self._left_alone: list[int] = []
         self._unlinked: list[int] = []  # unsound, and not part of that link
-        self._subject: dict[str, str] = {}
+        self._subject = {} if (root := LOCAL.resolve(path)) == path else {"root": str(root)}
 
     def check(self) -> Entry:
         path, options, baselines = self._path, self.options, self._library.home.folder("fixity")
@@ -116,7 +116,7 @@ class Inspection:
             rules=rules,
         )
         if self.holding.downloaded:  # the result must not be shown for another edition at the same path
-            self._subject = {"download": staging_name(self.holding.manifest.uri)}
+            self._subject["download"] = staging_name(self.holding.manifest.uri)
         findings = check(self.holding)
         if options.accept:
             self._left_alone = findings.unsound
