@@ -98,6 +98,7 @@ def test_accepting_keeps_an_excluded_file_in_the_checks(owner, voices):
     assert checked(owner, voices, accept=True)["intact"]
     rot(Path(voices, "interviews/names.csv"))
     assert checked(owner, voices)["damaged"] == ["interviews/names.csv"]
+    assert "names.csv changed" in checked(owner, voices, accept=True)["message"]
 
 
 @pytest.mark.parametrize("order", [1, -1])

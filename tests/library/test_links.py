@@ -168,3 +168,11 @@ def test_a_flag_of_the_wrong_type_does_not_damage_the_library(folder, home):
     with pytest.raises(msgspec.ValidationError):
         sharing.offer(folder, home, 1)
     assert sharing.offer(folder, home).shared_path and not list(home.glob("*damaged*"))
+
+
+def test_rot_in_a_file_that_was_excluded_for_a_while_is_noticed(folder, home):
+    before = links(sharing.offer(folder, home))
+    sharing.offer(folder, home, rules=Rules(exclude=("reel",)))
+    rot(folder / "reel/tape")
+    offering = sharing.offer(folder, home, rules=Rules(exclude=("",)))
+    assert links(offering)[:1] == before and "cannot finish: reel/tape" in offering.notice

@@ -71,7 +71,7 @@ def expected_at(
     # Early versions made baselines of downloads that they failed to recognise, so those are vetted too.
     if not (accept or (baseline and (LOCAL.stat(vetted) or saved_at(path)))):
         refuse_near_downloads(spelled(LOCAL.resolve(path)))
-    old = _expected_before_accepting(path, record, cache) if accept else None
+    old = _expected_before_accepting(path, record, cache, rules) if accept else None
     # The note names the latest link that the baseline takes account of.
     noted = read_or_nothing(LOCAL, vetted, 0, HASH)
     link = staging_name(shared.uri).encode() if shared else b""
@@ -144,7 +144,7 @@ def _left_out_as_they_are(old: Holding, rules: Rules) -> Iterator[File]:
             yield File(file.path, entry.size, _root(path, entry.size) or file.root)
 
 
-def _expected_before_accepting(path: Path, record: Path, cache: Path) -> Holding | None:
+def _expected_before_accepting(path: Path, record: Path, cache: Path, rules: Rules | None) -> Holding | None:
     """Refuses if a file has rotted that the cache of hashes would not keep out of a new baseline."""
     baseline, old, suspects = LOCAL.stat(record), None, []
     with contextlib.suppress(StoreError):  # accepting is the way out of a damaged record
@@ -154,7 +154,12 @@ def _expected_before_accepting(path: Path, record: Path, cache: Path) -> Holding
             suspects = [file for file, entry in entries if entry and not dates.looks_edited(file, entry)]
         elif baseline:
             old = Holding(LOCAL.resolve(path), _load_baseline(record), ())
-            suspects = list(_unchanged_but_unknown(old, recall(LOCAL, cache, old.path), baseline.modified))
+            known = recall(LOCAL, cache, old.path)
+            if rules:  # what they leave out does not pass through the cache
+                known = {
+                    key: one for key, one in known.items() if not rules.leaves_out(tuple(key.split("/")))
+                }
+            suspects = list(_unchanged_but_unknown(old, known, baseline.modified))
     if suspects and old and (rotten := check(replace(old, files=suspects)).damaged):
         names = some([shown("/".join(old.manifest.files[file].path)) for file in rotten], 3)
         raise StoreError(

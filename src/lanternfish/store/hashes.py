@@ -58,8 +58,14 @@ def hash_files(
         if old and looks_alike and new.tops not in familiar and not _is_another_file(old, identity):
             hashes[key] = old
             rotten.append(parts)
-    if cache and hashes != known:
-        save(disk, record_of(cache, root, ".files"), hashes)
+    # A file that is left out may be shared again, and only its old hashes can show that it has rotted.
+    left_out = {
+        key: known[key]
+        for key in known
+        if key and key not in hashes and disk.stat(below(root, *key.split("/")))
+    }
+    if cache and hashes | left_out != known:
+        save(disk, record_of(cache, root, ".files"), hashes | left_out)
     return hashes, rotten
 
 
