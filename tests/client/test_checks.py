@@ -111,3 +111,11 @@ def test_a_folders_names_share_one_baseline_and_one_result(owner, voices, order)
     owner.do("share", path=first)
     assert checked(owner, second)["damaged"] == ["tape"]
     assert owner.call("summary", id="voices")["at_risk"]
+
+
+def test_a_partial_copy_stays_partial_when_an_edit_is_accepted(reader, get, folder):
+    reader.do("get", only=["tape"], **get)
+    edit(folder / "tape")
+    assert (
+        checked(reader, folder, accept=True)["part"]["files"] == checked(reader, folder)["part"]["files"] == 1
+    )

@@ -22,7 +22,7 @@ from lanternfish.library.validation import with_absolute_log
 from lanternfish.manifest import Manifest
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
-from lanternfish.store import LOCAL, Holding, Rules, StoreError, part_of, staging_name
+from lanternfish.store import LOCAL, Holding, Part, Rules, StoreError, part_of, saved_at, staging_name
 from lanternfish.store.selection import some
 from lanternfish.swarm.download import store_queue
 
@@ -136,7 +136,7 @@ class Inspection:
             missing=self._names(findings.missing),
             added=own,
             left_out=len(findings.added) - len(own),
-            part=part_of(manifest, files),
+            part=self._part(),
         )
 
     def _plan_repair(self, unsound: list[int], shared: Manifest | None) -> None:
@@ -172,7 +172,7 @@ class Inspection:
             "repaired",
             files=self._names(self.to_repair),
             kept_in=str(kept) if kept and kept.exists() else None,
-            part=part_of(self.holding.manifest, self.holding.files),
+            part=self._part(),
         )
 
     def conclude(self) -> Entry | None:
@@ -199,6 +199,11 @@ class Inspection:
 
     def fail(self, error: Exception) -> Entry:
         return self._record("failed", message=message_of(error))
+
+    def _part(self) -> Part | None:
+        """A download whose edits have been accepted has a baseline, but is no more complete than it was."""
+        holding = self.holding if self.holding.downloaded else saved_at(self.holding.path) or self.holding
+        return part_of(holding.manifest, holding.files)
 
     def _names(self, files: list[int]) -> list[str]:
         return ["/".join(self.holding.manifest.files[file].path) for file in files]
