@@ -361,3 +361,9 @@ def test_a_description_outlasts_a_gap_and_does_not_go_to_a_namesake(owner):
     assert listed(owner)["maps"]["about"] == {}
     publish(owner, paths=[owner.maps], keep=False)
     assert listed(owner)["maps"]["about"] == {"rights": "No reuse"}
+
+
+def test_a_preview_shows_what_nested_folders_would_lift_together(owner):
+    publish(owner, paths=[str(owner.holdings), owner.maps], exclude=["*.tif"])
+    rows = owner.call("preview_edition", keep=True, exclude=[""])["collections"]
+    assert [row["added"] for row in rows] == [1, 1]

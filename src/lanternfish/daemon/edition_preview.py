@@ -34,7 +34,8 @@ def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
         there = [path for path in request.paths if os.access(path, os.R_OK)]
         own = {path: rules for path, rules in request.choices.items() if absolute(path) in there}
         asked = library.rules_asked_by(replace(request, paths=there, choices=own))
-        rows = [_row(library, describer, path, asked.get(path), kept_out) for path in request.paths]
+        stated = {str(LOCAL.resolve(Path(path))): rules for path, rules in asked.items() if rules.exclude}
+        rows = [_row(library, describer, path, asked.get(path), kept_out, stated) for path in request.paths]
     listed = {*request.paths}
     for listing in choices.edition.listings if choices.edition else ():
         if listing.path not in listed:
@@ -63,13 +64,14 @@ def _row(
     path: str,
     asked: Rules | None,
     kept_out: list[withheld.Fingerprint],
+    others: dict[str, Rules],
 ) -> dict[str, Any]:
     listing, item = describer.last_of(path)
     row = _blank(path, "changed" if listing else "new")
     try:
         if asked is None:
             raise Refused(f"{shown(path)} is missing or unreadable. Connect its disk, or leave it out.")
-        rules, selection, trouble = survey(library, Path(path), asked, kept_out)
+        rules, selection, trouble = survey(library, Path(path), asked, kept_out, others)
         now = {"/".join(parts): (entry.size, entry.modified) for parts, entry in selection.files.items()}
         before = _listed_files(library, listing)
         row |= {
@@ -86,7 +88,7 @@ def _row(
                 lambda name, most: LOCAL.read(below(Path(path), name), 0, most) if name in now else b"",
             )
             row |= {"about": entry.about.stated(), "cover": entry.cover, "trouble": trouble}
-            if not (trouble or listing):  # a listed path goes on as it was, in spite of a bad name
+            if not trouble:
                 selection.require_usable(Path(path), rules)
     except Refused as refusal:
         return row | {"trouble": str(refusal)}

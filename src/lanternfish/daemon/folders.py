@@ -54,12 +54,16 @@ def browse(folder: Path) -> dict[str, Any]:
 
 
 def survey(
-    library: Library, path: Path, asked: Rules, kept_out: list[withheld.Fingerprint]
+    library: Library,
+    path: Path,
+    asked: Rules,
+    kept_out: list[withheld.Fingerprint],
+    others: dict[str, Rules] | None = None,
 ) -> tuple[Rules, Selection, str | None]:
     """The rules by which a path would be shared, the files that they select, and what would prevent it."""
     with refusing():
         library.home.refuse_to_share(path)
-        rules = library.rules_if_asked(str(root := LOCAL.resolve(path)), asked)
+        rules = library.rules_if_asked(str(root := LOCAL.resolve(path)), asked, others=others)
         selection = select(LOCAL, root, rules)
         if (
             moved := withheld.given_out(library.database, root, selection, kept_out)

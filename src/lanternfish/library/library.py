@@ -7,7 +7,7 @@ to a draft of the choices, inside one transaction. So a refusal at either step h
 import contextlib
 import dataclasses
 import os
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -232,10 +232,15 @@ class Library:
             )
         return asked.over(known or AS_BEFORE)
 
-    def rules_if_asked(self, root: str, asked: Rules, transfer: str | None = None) -> RulesInForce:
-        """The rules by which a request would have a path read."""
+    def rules_if_asked(
+        self, root: str, asked: Rules, transfer: str | None = None, others: Mapping[str, Rules] | None = None
+    ) -> RulesInForce:
+        """The rules by which a request would have a path read. `others` is what it asks for other roots."""
         self._locate_inner_paths(root)
-        choices = self.database.read()
+        choices = self.database.read().copy()
+        for other, stated in others.items() if others else ():
+            path = choices.paths.get(key_of(other), OwnPath()).located_at(other)
+            choices.paths[key_of(other)] = replace(path, rules=path.rules and stated.over(path.rules))
         rules = choices.in_force(root, self.rules_for(choices, root, asked), transfer)
         return dataclasses.replace(rules, barred_by=()) if asked.lifts_exclusions else rules
 
