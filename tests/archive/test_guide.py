@@ -109,7 +109,7 @@ def test_the_archivists_guide(desks, tmp_path):
     (tmp_path / "usb-stick").mkdir()
     assert fingerprint in output(desks.next("archivist"))
     (maps / "1920.tif").write_bytes(b"a new accession")
-    assert "changed  street-maps (1 added, described anew)" in output(desks.next("archivist"))
+    assert "changed  street-maps (1 added, new description)" in output(desks.next("archivist"))
     publishing = desks.next("archivist")
     until(publishing, desks.links["CATALOGUE"])
     interrupt(publishing)
@@ -118,7 +118,7 @@ def test_the_archivists_guide(desks, tmp_path):
     publishing = desks.next("archivist")
     until(publishing, desks.links["CATALOGUE"])
 
-    assert f"Signed by {fingerprint}, who gives the name The Harbour" in output(desks.next("reader"))
+    assert re.search(f"Published by The Harbour.*\n  Fingerprint {fingerprint}", output(desks.next("reader")))
     assert "Dockers remember the strike" in output(desks.next("reader"))
     found = output(desks.next("reader"))
     assert "street-maps (2 files" in found and "Creator: Survey Office" in found

@@ -51,6 +51,7 @@ def test_open_starts_without_a_network_and_leaves_the_question_to_the_page(newco
         assert url == f"{first.stdout.strip()}&{invited['link']}"
     assert newcomer.ask("list")["network"] is None and newcomer.ask("status")["command"] == "daemon"
     assert "No network" in newcomer.refusal("share", put(newcomer.folder / "notes", {"a": b"a"}))
+    newcomer.ask("verify", "notes")  # which needs none
     assert newcomer.ask("join", invited["link"], "--yes")["title"] == "Harbour"
     assert newcomer.ask("list")["network"] == {"name": "Driftwood", "testing": True}
     assert newcomer.run("join", HOSTILE, "--yes", "--leave-network").returncode == 1

@@ -97,7 +97,9 @@ def publish(
 
     def narrate(event: Event, now: float) -> None:
         if event["event"] == "published":
-            remark(f"Published the edition of {_date(event['edition'])}, signed by {event['signer']}.")
+            remark(
+                f"Published the edition of {_date(event['edition'])}, with the fingerprint {event['signer']}."
+            )
             remark("This link stays the same from one edition to the next.")
             if (key := describe_key(library)) and key["needs_backup"]:
                 remark("Give out that fingerprint with the link, so that readers can tell that it is yours.")
@@ -157,7 +159,7 @@ def _show_changes(preview: dict[str, Any]) -> None:
         details = [f"{one[what]:,} {what}" for what in ("added", "edited", "deleted") if one[what]]
         if one["status"] == "new":
             details = [describe_size(one["files"], one["bytes"])]
-        details += ["described anew"] * one["described"]
+        details += ["new description"] * one["described"]
         result(f"{one['status']:9}{one['name']}" + f" ({', '.join(details)})" * bool(details))
         if one["trouble"]:
             result(f"{'':9}{one['trouble']}")
@@ -386,8 +388,9 @@ def _show_heading(common: Common, subscription: "Subscription") -> None:
         )
         return
     result(document.title if document else "(not fetched yet)")
-    claim = f", who gives the name {document.publisher}" if document and document.publisher else ""
-    result(f"  Signed by {link.fingerprint}{claim}")
+    if document and document.publisher:
+        result(f"  Published by {document.publisher} (anybody can write any name, so check the fingerprint)")
+    result(f"  Fingerprint {link.fingerprint}")
     if document and subscription.version is not None:
         count = len(document.collections)
         listed = f"{count:,} {'collection' if count == 1 else 'collections'}"
@@ -421,7 +424,8 @@ def _show(common: Common, subscription: "Subscription", places: Sequence[int]) -
         )
         for name, value in item.dublin_core().stated().items():
             text = "; ".join(value) if name == "subject" else " ".join(value.split())
-            result(f"    {text}" if name == "description" else f"    {name.capitalize()}: {text}")
+            label = "Licence" if name == "rights" else name.capitalize()
+            result(f"    {text}" if name == "description" else f"    {label}: {text}")
         result(f"    {item.link}")
     if not common.json:
         result("")

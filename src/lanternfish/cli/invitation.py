@@ -59,11 +59,9 @@ def join(
 
 def _present(invitation: "Invitation") -> None:
     remark(f"This invitation says that it is from: {invitation.name}")
-    remark(
-        f"Its fingerprint is {invitation.fingerprint}. Compare that with the one that they have made known."
-    )
+    remark(f"Its fingerprint is {invitation.fingerprint}. If in doubt, ask them for theirs, and compare.")
     for uri, title in invitation.catalogues.items():
-        remark(f"  Catalogue: {title or '(no title given)'}, signed by {uri.fingerprint}")
+        remark(f"  Catalogue: {title or '(no title given)'}, fingerprint {uri.fingerprint}")
     remark("Whoever runs a network can learn what you read and share on it. Join only if you trust them.")
     if invitation.network.testing:
         remark(TESTING_WARNING)

@@ -96,7 +96,7 @@ class _Checker:
     """Has the daemon make each check if there is one, and shows how it goes."""
 
     def __init__(self, common: Common, options: "VerifyOptions", limits: "Limits") -> None:
-        self.daemon = daemon_of(common)
+        self.daemon = daemon_of(common, needs_network=False)
         self._common = common
         self._options = options
         self._limits = limits
@@ -113,7 +113,7 @@ class _Checker:
                 remark(f"The next check is of {path}, in {show_duration(due[path] - time.time())}.")
             while (left := due[path] - time.time()) > 0:
                 time.sleep(min(left, MAX_SLEEP))
-            self.daemon = daemon_of(self._common)
+            self.daemon = daemon_of(self._common, needs_network=False)
             self.inspect(path)
             due[path] = time.time() + every
 

@@ -31,12 +31,13 @@ Show = Callable[[Report, float], object]
 UNMETERED = ("get", "share", "files", "ping")
 
 
-def daemon_of(common: Common) -> Remote | None:
+def daemon_of(common: Common, *, needs_network: bool = True) -> Remote | None:
     """If one runs here, this refuses whatever the user asked for that it would not honour."""
     daemon = Remote(common.home)
     if (network := daemon.network()) is None:
         return None
-    agree_on_network(common, daemon, network)
+    if needs_network or common.known_network:
+        agree_on_network(common, daemon, network)
     for name in "upload_limit", "download_limit", "monthly_limit":
         if click.get_current_context().get_parameter_source(name) is ParameterSource.COMMANDLINE:
             raise Refused(f"A daemon is running here. Give --{name.replace('_', '-')} to the daemon instead.")
@@ -70,7 +71,7 @@ def perform(
     added = daemon.send(ShareAll(shares)) if shares[1:] else map(daemon.send, requests)
     ids = [summary["id"] for summary in added]
     for id in [] if common.json else ids:
-        remark(f"The daemon has this, as {id}. It carries on until you say `lanternfish remove`.")
+        remark(f"Lanternfish does this in the background. To end it, run: lanternfish remove {id}")
     if not _show_all(itertools.chain.from_iterable(map(daemon.follow, ids)), show):
         raise Refused("Stopped waiting, while the daemon carries on. Run the same command again to resume.")
 
