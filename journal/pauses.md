@@ -8,3 +8,32 @@ pause that hit all probes in the same second. Nothing recorded whether the relay
 `runtime/pauses.py` times each turn of the loop, from when the loop asked to be woken until it is ready to wait again. For a turn of 10 ms or more it
 compares the wall clock with the processor time of the loop's thread, of the other threads and of the garbage collector, and names the largest part.
 It also names the longest step of the turn, such as a timer's callback.
+Operators see the ten longest in `lanternfish status`, and counts by cause in the metrics.
+
+    python -m benchmarks.pauses --seed 1
+
+runs the judge's crowd unchanged, with an idle process on each core that only sleeps and notes when it wakes late. A pause that an idle process saw
+too belongs to the machine.
+
+## What was ours
+
+| cause | seen | the change |
+|---|---|---|
+| Full garbage collections | 69 ms in the crowd, and 187 ms under siege | Closed links were a relay's only reference cycles, and are now broken on closing. Full collections run only above 128 MiB, as a safeguard. |
+| Young collections | 30-36 ms | The collector's trigger counts net allocations, so in a steady relay it fired seldom, and then examined every queued cell. A relay now collects four times a second. |
+| The shaper's bursts, waiting in the modem at each of six hops | Most of the usual delay, though no pause | The shaper's timer missed every other turn of the loop, and caught up on 5 ms or more after a late turn. A relay now sends a batch in every turn, and catches up on two milliseconds. |
+
+## The bulk connection that got nothing for 12.5 s
+
+No connection was silent for that long. A healthy new connection fell short of the rate that the downloader had guessed for it, and was replaced as
+degraded. The test then dated its replacement's first gap from the start of the phase. A connection can now be degraded only against a rate that was
+measured, and the test counts replacements.
+
+The expected failure among the crowd tests had a real cause. While a crowd arrived, round trips reached four or five seconds, and each connection was
+asked for 2.2 times that. A user then held up to 25 nearly whole pieces for a minute. Queues no longer multiply a connection's requests.
+
+## A seeder's memory
+
+At the peak, the largest client took 200 MiB. Most of a busy seeder's connections in memory were closed ones, held by a reference cycle with their
+unacknowledged chunks. Each live one also kept 256 rate samples, of which a slow one uses a dozen. Both are freed now, and the cache of parcels is
+12 MB and not 24. Telling the C library to use one arena, or to map every parcel separately, changed nothing that we could measure.

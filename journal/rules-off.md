@@ -78,7 +78,7 @@ are steadier. So with three or four seeds, only differences of 5% in ratio or 2%
 |---|---|---|---|---|
 | `try-out`: a few chunks for a connection that has no work | `short` (11) and `crush` (3), ratio | 0.925, 6.6 | 0.926, 6.2 | deleted, and brought back |
 | `stragglers`: early reports of a piece's last losses | `small-peak`, ratio (3); `crush`, seconds to the first piece (3) | 1.77, 70 | 1.76, 71 | deleted, and brought back |
-| `held-up` invitations wait longer | `overload`, ratio and bytes (3) | 3.10, 8.31 | 2.97, 8.05 | still there |
+| `held-up` invitations wait longer | `overload`, ratio and bytes (3) | 3.10, 8.31 | 2.97, 8.05 | since deleted |
 | | 400 downloads of 150 KB (3) | 10.7, 16.6 | 10.1, 15.8 | |
 | `sparing-creates` | `overload`, ratio and bytes (3) | 3.10, 8.31 | 3.03, 8.35 | still there |
 
@@ -86,8 +86,8 @@ are steadier. So with three or four seeds, only differences of 5% in ratio or 2%
 collection (`tests/attackers/test_rendezvous_floods.py`). Without `stragglers`, bystanders in the judge's `crowd` kept 0.99-1.08 in five runs,
 against a median of 1.09 with it, and relays sent 3% more. Neither was among the runs by which we had judged them.
 
-The last two should go next. They belong to [the retry budget](retry-budget.md), so the run of 400 whole downloads and the recovery at 3,000
-relays must be repeated without them.
+`held-up` turned out to be harmful, and [is gone](ordering.md#waste-that-we-removed-on-the-way). `sparing-creates` should go next. It belongs to
+[the retry budget](retry-budget.md), so the run of 400 whole downloads and the recovery at 3,000 relays must be repeated without it.
 
 ## What surprised us
 
@@ -104,7 +104,7 @@ relays must be repeated without them.
 - **Sixteen peers of 0.6 Mbit/s were used nine at a time**, after a minute. A thin line takes long to find that it is full, and further
   connections went to peers that already were. Now each full peer makes room for 1.3 connections, and promises only its part (`full-share`).
   Thirteen are in use within 100 s. At 0.3 Mbit/s, which is near the least rate that an uplink's estimate may have, we saw only five before that
-  change, and did not measure again.
+  change, and did not measure again. Each full peer has since come to make room for two, and 15 or 16 are in use within 60 s.
 - **A seek waited behind the backlog,** and then for its last lost chunk. On 7 seeds of 30, 22 or more of a recording's 31 pieces had come before the
   four that the player wanted. Now a seek takes back what is not yet in flight (`make-way`), and an awaited piece's last 16 chunks are asked of
   three connections (`rush-tail`). The worst of 34 seeds is 19 pieces, and waste in that test rose from 1.5% to 5%.
