@@ -43,7 +43,7 @@ def test_lookups_leave_once_they_have_found_a_seeder(why, monkeypatch):
     )
 
 
-def test_an_undelivered_invitation_is_withdrawn_while_relays_refuse_and_its_seeder_is_not_blamed(monkeypatch):
+def test_while_relays_refuse_surplus_invitations_are_withdrawn_and_the_seeder_is_not_forgotten(monkeypatch):
     world = seeded()
     monkeypatch.setattr(Introducer, "send", lambda *_: None)
     pool = world.downloader(FILM).download.fetch.pool
@@ -52,6 +52,11 @@ def test_an_undelivered_invitation_is_withdrawn_while_relays_refuse_and_its_seed
     strain(monkeypatch)
     world.sim.run(1)
     assert (len(pool._invited), seeder.invitations, seeder.failures) == (1, 1, 0)
+    monkeypatch.setattr(pool._finder, "forget", forget := Mock())
+    world.sim.run(150)
+    forget.assert_not_called()
+    monkeypatch.undo()
+    world.sim.run_until(lambda: pool.connections, 15)
 
 
 def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):

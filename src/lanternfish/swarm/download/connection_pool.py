@@ -379,7 +379,9 @@ class ConnectionPool:
     def _on_unanswered(self, rendezvous: RendezvousCircuit, now: float) -> None:
         if peer := self._invited.pop(rendezvous, None):
             peer.unanswered(now)
-            if peer.failures >= FAILURES_WHEN_OUTDATED:
+            # If busy relays refused the introduction, waiting longer helps, but another lookup would not.
+            was_refused = self._circuits.budget.strained(now) and not rendezvous.is_delivered
+            if peer.failures >= FAILURES_WHEN_OUTDATED and not was_refused:
                 self._finder.forget(peer.descriptor.key)
 
     def _on_open(self, rendezvous: RendezvousCircuit, established: Connection, now: float) -> None:
