@@ -77,18 +77,14 @@ def test_an_earlier_releases_exclusion_holds_above_and_below(tmp_path, shared, r
         assert "names.csv" not in {file.path[-1] for file in manifest.files}
 
 
-@pytest.mark.parametrize(
-    "change", ["collection renamed", "inner folder renamed", "moved, with a link behind"]
-)
+@pytest.mark.parametrize("change", ["collection renamed", "inner folder renamed"])
 def test_a_file_that_was_kept_out_is_recognised_in_its_new_place(owner, voices, change):
     owner.do("share", path=voices, exclude=[f"{voices}/interviews/names.csv"])
     path = old = owner.folder / "holdings" / "voices"
     if change == "collection renamed":
         path = old.rename(old.with_name("harbour"))
-    elif change == "inner folder renamed":
-        (old / "interviews").rename(old / "1974")
     else:
-        link(old, old.rename(owner.folder / "larger disk"))
+        (old / "interviews").rename(old / "1974")
     with pytest.raises(Refused, match=r"names\.csv"):
         owner.call("publish", paths=[str(path)], title="Harbour")
     assert "names.csv" in owner.call("preview", path=str(path))["trouble"]
@@ -231,3 +227,14 @@ def test_a_wildcard_that_matches_a_whole_listed_folder_is_refused(owner, voices)
         owner.call(
             "publish", paths=paths, title="Harbour", exclude=[f"{owner.folder}/holdings/**/interviews"]
         )
+
+
+def test_an_exclusion_follows_a_folder_behind_a_symbolic_link_until_it_is_lifted(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
+    put(Path(voices), {"interviews/names.csv": b"edited since"})
+    link(Path(voices), Path(voices).rename(owner.folder / "larger disk"))
+    owner.do("publish", keep=True)
+    assert served(owner) == PUBLIC
+    for exclude in [""], None:
+        owner.do("publish", keep=True, exclude=exclude)
+    assert "names.csv" in served(owner)

@@ -11,7 +11,7 @@ from lanternfish.runtime import Home, Refused
 from lanternfish.store import STAGING, Rules
 from tests.client.test_reconciling import VOICES, owner, served, settle, voices, world  # noqa: F401
 from tests.library.rig import share
-from tests.store.rig import contents, edit, put, rot
+from tests.store.rig import contents, edit, link, put, rot
 
 # ruff: noqa: F811
 
@@ -162,3 +162,11 @@ def test_an_edition_is_not_called_saved_once_an_update_has_replaced_it(
     world.sim.run_until((folder / "more").exists, step=0.01)
     world.sim.run(0.02)
     assert earlier.id in reader.client.transfers and reader.api._describe(earlier)["state"] != "saved"
+
+
+def test_a_seeding_download_obeys_an_exclusion_after_a_move_behind_a_symbolic_link(reader, get, folder):
+    reader.do("get", seed=True, **get)
+    link(folder.parent, folder.parent.rename(reader.folder / "larger disk"))
+    reader.sim.run(20)
+    reader.call("share", path=str(folder), exclude=["*.csv"])
+    assert "names.csv" not in served(reader)

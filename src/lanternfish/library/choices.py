@@ -95,6 +95,7 @@ class OwnPath(Record, frozen=True):
     proposal: Proposal | None = None
     links: tuple[IssuedLink, ...] = ()  # the latest first
     has_early_link: bool = False  # see `links.early_link`
+    moved_to: str | None = None  # where a symbolic link now leads, once its exclusions have been copied there
     typed: Description | None = None  # as it was last listed, in case it has missed an edition since
 
     def located_at(self, root: str) -> "OwnPath":

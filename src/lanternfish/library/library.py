@@ -244,6 +244,18 @@ class Library:
         rules = choices.in_force(root, self.rules_for(choices, root, asked), transfer)
         return dataclasses.replace(rules, barred_by=()) if asked.lifts_exclusions else rules
 
+    def _follow_moves(self) -> None:
+        """Where a known path has come to lead elsewhere, this copies its exclusions there, once."""
+        for key, path in self.database.read().paths.items():
+            if not (path.root and path.rules and path.rules.exclude):
+                continue
+            if (place := str(LOCAL.resolve(Path(path.root)))) not in (path.root, path.moved_to):
+                with self.database.transaction() as draft:
+                    new = draft.paths.get(key_of(place), OwnPath()).located_at(place)
+                    rules = new.rules and stricter(new.rules, path.rules)
+                    draft.paths[key_of(place)] = replace(new, rules=rules, proposal=None)
+                    draft.paths[key] = replace(draft.paths[key], moved_to=place)
+
     def _locate_inner_paths(self, root: str) -> None:
         """Earlier releases recorded only a hash of each path. This finds those that lie inside a folder."""
         known = self.database.read().paths
@@ -346,6 +358,8 @@ class Library:
             for one in transfers
             for root in one.roots.values()
         }
+        if asked:
+            self._follow_moves()
         selections, faults = {}, []
         for root in asked:
             from lanternfish.archive.bags import require_whole  # not above, for every download's sake

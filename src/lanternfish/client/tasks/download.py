@@ -70,7 +70,7 @@ class DownloadTask(TransferTask):
         self._manifest: Manifest | None = None
         self._held: Collection[int] = ()  # while there is no download to ask
         self._looked = False
-        self._place: str | None = None  # the collection's path, with symbolic links followed
+        self._places: list[str] = []  # the collection's real path, and any to which it has moved since
         self._excluded: tuple[int, str | None] = 0, None  # a hash of the exclusions, and their verdict
         self._is_away = False  # what it had saved, when that was last looked for
         self._survey_at = 0.0
@@ -96,7 +96,8 @@ class DownloadTask(TransferTask):
                 manifest = await self.news.until(lambda: download.manifest)
                 assert manifest
                 self._manifest = manifest
-                self._place = str(below(destination.directory, manifest.name))
+                self._places = [str(below(destination.directory, manifest.name))]
+                self._excluded = 0, None
                 self.note(name=manifest.name)
                 if files == []:
                     download.choose(await self._chosen_files(manifest), host.now)
@@ -242,7 +243,7 @@ class DownloadTask(TransferTask):
             self.host.run(self._queue, find, found, ignore)
 
     def survey(self, now: float) -> None:
-        """Looks whether a finished download is still in its place, if that is due."""
+        """Looks whether a finished download is still in its place, or where a seeded one lies now."""
 
         def look() -> bool:
             return not (LOCAL.stat(self.staging / "saved") and LOCAL.stat(Path(saved)))
@@ -251,7 +252,19 @@ class DownloadTask(TransferTask):
             self._is_away = is_away and self.finished
             self._survey_at = now + SURVEY_INTERVAL + SURVEY_TIME_PER_TRANSFER * len(self.client.transfers)
 
-        if self.finished and now >= self._survey_at:
+        def located(place: Path, now: float) -> None:
+            found(False, now)
+            if str(place) not in self._places:
+                self._places, self._excluded = [self._places[0], str(place)], (0, None)
+                self.client.changed()
+
+        if self.request.seed and self._places and now >= self._survey_at:
+            self._survey_at = math.inf
+            resolve = partial(LOCAL.resolve, Path(self._places[0]))
+            self.host.run(
+                f"survey {self.resume_data.mount}", resolve, located, lambda _, now: found(False, now)
+            )
+        elif self.finished and now >= self._survey_at:
             saved = self.resume_data.saved or ""
             self._survey_at = math.inf
             self.host.run(f"survey {self.resume_data.mount}", look, found, lambda _, now: found(True, now))
@@ -349,10 +362,11 @@ class DownloadTask(TransferTask):
     def excluded_file(self) -> str | None:
         """A file that seeding would give out, although its owner has excluded it from a share."""
         choices = self.client.choices
-        if not (self.request.seed and self._manifest and self._place and choices.exclusions):
+        if not (self.request.seed and self._manifest and choices.exclusions):
             return None
         if self._excluded[0] != hash(choices.exclusions):
-            self._excluded = hash(choices.exclusions), choices.excluded_from_copy(self._place, self._manifest)
+            names = (choices.excluded_from_copy(place, self._manifest) for place in self._places)
+            self._excluded = hash(choices.exclusions), next(filter(None, names), None)
         return self._excluded[1]
 
     def writes(self, link: str) -> bool:
