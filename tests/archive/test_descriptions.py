@@ -18,7 +18,6 @@ from lanternfish.archive.catalogue import Catalogue, Item
 from lanternfish.archive.covers import MAX_COVER, MAX_COVERS, is_harmless, make_cover
 from lanternfish.archive.dublin_core import MAX_SUBJECTS, MAX_VALUE, About
 from lanternfish.archive.search import MAX_FACET_VALUES, MAX_FACETS, Index, count_facets
-from lanternfish.library.descriptions import refuse_expanded_wildcard
 from lanternfish.library.keys import replace_key
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish
@@ -340,9 +339,6 @@ def test_a_new_computer_takes_the_key_from_its_backup_and_the_descriptions_from_
 def test_a_path_that_is_left_out_cannot_go_out_by_another_way(owner):
     with pytest.raises(Refused, match="still go out inside"):
         publish(owner, subfolders=[str(owner.holdings), owner.voices], without=[f"{owner.voices}/photos"])
-    typed = Publish([owner.voices], subfolders=[str(owner.holdings)], without=[owner.maps])
-    with pytest.raises(Refused, match="meant for --without"):
-        refuse_expanded_wildcard(typed, owner.client.choices)
 
 
 def test_a_first_request_is_neither_kept_nor_replaced_in_silence(owner):

@@ -85,3 +85,9 @@ def test_a_share_that_is_stopped_before_it_has_a_link_fails(archivist):
     sharing = archivist.start("share", archivist.folder / "scan")
     sharing.wait_for("reading")
     assert sharing.terminate() == 1
+
+
+def test_a_wildcard_after_without_publishes_nothing(archivist):
+    matches = [put(archivist.folder / "holdings" / name, FILES) for name in ("donors-1", "donors-2")]
+    done = archivist.run("catalogue", "publish", "--subfolders", matches[0].parent, "--without", *matches)
+    assert done.returncode and "donors-2 would be published" in done.stderr

@@ -1,6 +1,7 @@
 """`catalogue`: publishing one, following one, and reading those that are followed."""
 
 import os
+import sys
 from collections.abc import Sequence
 from dataclasses import asdict
 from datetime import UTC, datetime
@@ -86,11 +87,15 @@ def publish(
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
     from msgspec.structs import replace
 
-    from lanternfish.library.descriptions import expanded, refuse_expanded_wildcard
+    from lanternfish.library.descriptions import expanded
     from lanternfish.library.keys import describe_key
     from lanternfish.library.library import Library
     from lanternfish.library.requests import Publish, WithRules
 
+    # A shell gives the option a wildcard's first match, and would make paths to publish of the others.
+    for option, following in zip(sys.argv, sys.argv[2:], strict=False):
+        if option == "--without" and Path(following) in paths:
+            raise click.UsageError(f"{following} would be published. Give it a --without, or name it first.")
     if not (paths or subfolders or keep):
         raise click.UsageError("Say what to list: give a PATH, --subfolders FOLDER or --keep.")
     narrator, library = Narrator(), Library(common.home)
@@ -119,7 +124,6 @@ def publish(
         without=[*map(os.path.abspath, without)],
         csv=csv.read().decode(errors="replace") if csv else None,
     )
-    refuse_expanded_wildcard(typed, library.database.read())
     wanted = expanded(typed, library.database.read())
     if keep:  # only a daemon knows whether it is preparing another edition
         listings = edition.listings if (edition := library.database.choices.edition) else ()

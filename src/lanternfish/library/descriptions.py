@@ -78,18 +78,6 @@ def expanded(request: Publish, choices: Choices) -> Publish:
     )
 
 
-def refuse_expanded_wildcard(request: Publish, choices: Choices) -> None:
-    """Without quotes, a shell gives `--without` a wildcard's first match, and the rest as paths."""
-    if request.without:
-        anyway = expanded(Publish(keep=request.keep, subfolders=request.subfolders), choices).paths
-        counts, folders = Counter([*anyway, *request.paths]), {*map(os.path.dirname, request.without)}
-        for path in (one for one in request.paths if counts[one] > 1 and os.path.dirname(one) in folders):
-            raise Refused(
-                f"{shown(path)} is listed twice, and may have been meant for --without. Give each path to"
-                " leave out its own --without, and name no other path twice."
-            )
-
-
 def _subfolders(folder: str) -> list[str]:
     """Hidden folders are left out, and so are symbolic links, which could lead to something private."""
     names = (name for name in LOCAL.names(Path(folder)) if name != STAGING and not is_hidden((name,)))
