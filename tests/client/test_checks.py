@@ -119,3 +119,12 @@ def test_a_partial_copy_stays_partial_when_an_edit_is_accepted(reader, get, fold
     assert (
         checked(reader, folder, accept=True)["part"]["files"] == checked(reader, folder)["part"]["files"] == 1
     )
+
+
+def test_a_loss_that_returns_a_folder_to_its_first_link_is_missed_too(owner, voices):
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    owner.do("share", path=str(put(Path(voices), {"more": b"public"})))
+    Path(voices, "more").unlink()
+    owner.do("share", path=voices)
+    assert checked(owner, voices)["missing"] == ["more"]

@@ -33,6 +33,8 @@ from lanternfish.store.hashes import Hashes, looks_untouched, recall
 from lanternfish.store.selection import some
 from lanternfish.store.source import DAMAGE, hash_pieces, read_or_nothing
 
+MAX_NOTE = 4096  # bytes, which hold the names of all of a path's links
+
 
 @dataclass(frozen=True, slots=True)
 class Findings:
@@ -72,9 +74,10 @@ def expected_at(
     if not (accept or (baseline and (LOCAL.stat(vetted) or saved_at(path)))):
         refuse_near_downloads(spelled(LOCAL.resolve(path)))
     old = _expected_before_accepting(path, record, cache, rules) if accept else None
-    # The note names the latest link that the baseline takes account of.
-    noted = read_or_nothing(LOCAL, vetted, 0, HASH)
-    link = staging_name(shared.uri).encode() if shared else b""
+    # The note names the links that the baseline takes account of. Earlier releases left it empty.
+    noted = read_or_nothing(LOCAL, vetted, 0, MAX_NOTE)
+    links = {staging_name(one.uri).encode(): one for one in [shared, *earlier] if one}
+    note = b" ".join([b"links", *links])
     if accept or not baseline:
         manifest = shared if shared and not accept else SharedPath.open(path, cache, rules=rules).manifest
         if old and rules:
@@ -82,13 +85,13 @@ def expected_at(
         _save_baseline(record, manifest)
     else:
         manifest = _load_baseline(record)
-        if shared and link != noted:
-            files = [file for one in [*_since(noted, earlier), shared] for file in one.files]
-            if (larger := _extended(manifest, files)) is not manifest:
-                _save_baseline(record, manifest := larger)
-        link = link or noted
-    if link != noted or not LOCAL.stat(vetted):
-        LOCAL.write(vetted, 0, link, len(link))
+        unseen = [one for name, one in links.items() if name not in noted and (noted or one is shared)]
+        if (
+            larger := _extended(manifest, (f for one in reversed(unseen) for f in one.files))
+        ) is not manifest:
+            _save_baseline(record, manifest := larger)
+    if note != noted:
+        LOCAL.write(vetted, 0, note, len(note))
         LOCAL.sync(vetted)
     if (real := _key(LOCAL.resolve(path), baselines)) != record and not LOCAL.stat(
         real.with_suffix(".alias")
@@ -114,16 +117,6 @@ def _load_baseline(record: Path) -> Manifest:
     if hashlib.sha256(stored[HASH:]).digest() != stored[:HASH]:
         raise StoreError("its record is itself damaged; make a new one with --accept")
     return Manifest(stored[HASH:])
-
-
-def _since(noted: bytes, earlier: Iterable[Manifest]) -> list[Manifest]:
-    """The links that were issued after the noted one, oldest first. None, if that one has been forgotten."""
-    found: list[Manifest] = []
-    for manifest in earlier:
-        if staging_name(manifest.uri).encode() == noted:
-            return found
-        found.insert(0, manifest)
-    return [] if noted else found
 
 
 def _extended(baseline: Manifest, more: Iterable[File]) -> Manifest:
