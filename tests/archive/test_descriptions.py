@@ -363,3 +363,12 @@ def test_a_preview_shows_what_nested_folders_would_lift_together(owner):
     publish(owner, paths=[str(owner.holdings), owner.maps], exclude=["*.tif"])
     rows = owner.call("preview_edition", keep=True, exclude=[""])["collections"]
     assert [row["added"] for row in rows] == [1, 1]
+
+
+def test_descriptions_outlast_a_second_request_before_the_signature(owner):
+    owner.machine.job_seconds = 1
+    owner.call("publish", paths=[owner.voices, owner.maps], title="Harbour", csv=CSV)
+    owner.run(owner.client.add(Publish([owner.voices, owner.maps], "Harbour", exclude=("*.tif",))))
+    owner.machine.job_seconds = 0.001
+    owner.follow("Harbour")
+    assert listed(owner)["maps"]["about"]["rights"] == "Public domain"

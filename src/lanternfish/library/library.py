@@ -29,6 +29,7 @@ from lanternfish.library.choices import (
 from lanternfish.library.database import EXCLUSIONS_LOST, Database
 from lanternfish.library.requests import (
     Choose,
+    Description,
     Get,
     Mirror,
     Pause,
@@ -411,6 +412,19 @@ class Library:
 
     def _asked_again(self, id: str, old: Transfer, new: Transfer, staged: bool) -> Transfer:
         match old.request, new.request:
+            case Publish() as before, Publish() as again if old.unanswered:
+                # The earlier request is the only record of what was typed in it.
+                typed = {path: one for path, one in before.descriptions.items() if path in again.paths}
+                for path, one in again.descriptions.items():
+                    earlier = typed.get(path)
+                    if isinstance(one, Description) and isinstance(earlier, Description):
+                        one = one.over(earlier)
+                    typed[path] = one
+                publisher = before.publisher if again.publisher is None else again.publisher
+                request = replace(
+                    again, descriptions=typed, title=again.title or before.title, publisher=publisher
+                )
+                return replace(new, request=request, round=old.round + 1, answered=old.answered)
             case (Share(), Share()) | (Publish(), Publish()):
                 return replace(new, round=old.round + 1, answered=old.answered)
             case Mirror() as before, Mirror() as again if before.to == again.to:
