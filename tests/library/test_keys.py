@@ -57,3 +57,12 @@ def test_a_copy_of_the_working_key_is_not_shared(tmp_path):
     rekey(home, tmp_path / "safe")
     with pytest.raises(Refused, match="your secret key"):
         offer(put(tmp_path / "backups", {"old": (home.path / WORKING).read_bytes()}), home.path)
+
+
+def test_a_new_computer_keeps_the_key_apart_from_what_it_shares(tmp_path):
+    home, key = Home(tmp_path / "home"), b"ab" * 32 + b"\n"
+    with pytest.raises(Refused, match="your secret key"):
+        offer(put(tmp_path / "maps", {"lanternfish-abcd-efgh.key": key}), home.path)
+    offer(put(tmp_path / "voices", {"harbour.key": key}), home.path)
+    with pytest.raises(Refused, match="may be fetched"):
+        rekey(home, tmp_path / "voices" / "harbour.key")

@@ -11,6 +11,7 @@ from lanternfish import system
 from lanternfish.archive.pointer import CatalogueUri, generation_of
 from lanternfish.archive.signer import ENCODED_SIZE, Signer
 from lanternfish.library.choices import LATEST
+from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import BackUpKey
 from lanternfish.library.subscriptions import Subscriptions
@@ -46,6 +47,9 @@ def refuse_to_give_out(home: Home, root: Path, selection: Selection) -> None:
     likely = [
         below(root, *parts) for parts, entry in selection.files.items() if entry.size in _KEY_FILE_SIZES
     ]
+    for path in likely:  # a new computer has no key yet to compare its backup with
+        if path.match("lanternfish-*.key"):
+            raise Refused(f"{shown(path)} is your secret key. Move it out of {shown(root)} first.")
     if not (likely and has_key(home)):
         return
     uri = signer_of(home).uri
@@ -103,6 +107,9 @@ def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time:
     """`path` holds the lasting key, or is to. If this is interrupted, it can be run again."""
     if path.resolve().is_relative_to(home.path.resolve()):
         raise Refused("The lasting key must be kept outside the home. Name a file on another disk.")
+    for root in (one.root for one in Database(home).read().paths.values() if one.links):
+        if root and path.resolve().is_relative_to(root):
+            raise Refused(f"You have shared {shown(root)}, so a key in it may be fetched. Keep it elsewhere.")
     at_home = home.path / f"{ROLE}.key"
     current = _working(home) or (Signer.lasting(home.secret(ROLE)) if at_home.exists() else None)
     if not path.exists():
