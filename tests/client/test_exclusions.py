@@ -1,6 +1,8 @@
 """An exclusion ends only when its owner says so in as many words, which is with an empty pattern."""
 
+import contextlib
 import re
+import sqlite3
 from pathlib import Path
 
 import pytest
@@ -238,3 +240,12 @@ def test_an_exclusion_follows_a_folder_behind_a_symbolic_link_until_it_is_lifted
     for exclude in [""], None:
         owner.do("publish", keep=True, exclude=exclude)
     assert "names.csv" in served(owner)
+
+
+def test_damage_to_the_record_of_withheld_files_is_reported(owner, voices):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
+        database.execute("UPDATE documents SET content = x'00'")
+    with pytest.raises(Refused, match="has been damaged"):
+        owner.call("share", path=voices)
+    owner.do("share", path=voices)

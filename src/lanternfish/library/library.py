@@ -361,6 +361,7 @@ class Library:
         }
         if asked:
             self._follow_moves()
+            withheld.refuse_once_if_damaged(self.database)
         selections, faults = {}, []
         for root in asked:
             from lanternfish.archive.bags import require_whole  # not above, for every download's sake

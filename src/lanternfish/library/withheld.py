@@ -17,6 +17,7 @@ import msgspec
 from lanternfish.library.choices import LATEST, Choices, Withheld, key_of
 from lanternfish.library.database import Database
 from lanternfish.manifest import shown
+from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL, Kind, below, named, walk
 from lanternfish.store.disk import Stat
 from lanternfish.store.selection import Selection, some
@@ -125,6 +126,16 @@ def recall(database: Database, choices: Choices) -> list[Fingerprint]:
     record = choices.withheld.get(LATEST)
     content = record and database.document(record.document)
     return msgspec.msgpack.decode(content, type=list[Fingerprint]) if content else []
+
+
+def refuse_once_if_damaged(database: Database) -> None:
+    if (record := database.read().withheld.get(LATEST)) and database.document(record.document) is None:
+        with database.transaction() as draft:
+            draft.withheld.pop(LATEST, None)
+        raise Refused(
+            "The record by which excluded files are recognised after a move has been damaged. If you have"
+            " moved or renamed any, add an --exclude for them. Then ask again"
+        )
 
 
 def remember(
