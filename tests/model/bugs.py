@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from lanternfish.archive.copies import Copies
 from lanternfish.archive.fixity import is_known
 from lanternfish.client.tasks import verify
-from lanternfish.library import library
+from lanternfish.library import library, withheld
 from lanternfish.library.choices import key_of
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
@@ -228,7 +228,10 @@ def exclusion_lost_in_crash():
 )
 def exclusion_forgotten_silently():
     """A damaged record of exclusions is treated as no record."""
-    return [patch.object(Database, "exclusions_lost", False)]
+    return [
+        patch.object(Database, "exclusions_lost", False),
+        patch.object(withheld, "refuse_once_if_damaged", lambda _: None),
+    ]
 
 
 # Published links die.
