@@ -11,6 +11,10 @@ misreports data. After the fixes, a new attacker began again. This entry records
 | 1 | before 0fc3e6c | 14 | 0 | 8 | 6 | 0 |
 | 2 | 5b009dc | 35 | 2 | 12 | 18 | 3 |
 | 2, after the fixes | e6f62ca | 5 | 0 | 5 | 0 | 0 |
+| 3 | 2c8f69c | 29 | 0 | 13 | 13 | 3 |
+| 3, after the fixes | fedc5b2 | 5 | 0 | 3 | 2 | 0 |
+
+**No round has come back clean.** The third found no way to lose a file, but as many leaks as the second.
 
 No finding was a lost or torn write, a request that acted before its commit, or a late callback. Those were the causes that the
 rebuild addressed. What remains is of another kind: a rule that guesses what a person meant, or a fact that was true when it was recorded.
@@ -61,8 +65,35 @@ kept from being shared, and `publish --keep` undid a `--without` that was still 
 Two storms on real processes found nothing. One made 24 exclusions on nested shares through 13 kills of the daemon, though few of its probes
 were answered in time. The other made 14 updates through 40 to 48 kills, and lost none of 161 contents.
 
+## Round 3
+
+A third attacker had half an hour. Many of the findings were in what had just been added for publishers: `--subfolders`, `--keep`, `--without`,
+descriptions and the key's backup.
+
+| cause | what happened | the rule now |
+|---|---|---|
+| A wildcard meant more than was read | `**` stood for one folder in a whole path, or matched a whole collection unnoticed. A shell's wildcard after `--without` published its other matches. | One function matches patterns against a root. A path directly after `--without` is refused. |
+| One folder had two names | After a move behind a symbolic link, old links and a seeding download missed new exclusions, and the new place lacked the old ones. A check by another name began afresh. | A moved folder is not served until it is shared again, and its exclusions follow it. Checks go by the real path too. |
+| A second request overtook the first | The first reported success, and its descriptions and its `--without` were lost. | The first ends with an error, its descriptions are kept, and `--keep` is refused meanwhile. |
+| Something was forgotten | A waiver released excluded files for good, and so did damage to their record. An excluded file lost its hash, and a collection that missed an edition its description. A baseline missed files that came and went between checks. | Each is kept, and damage is reported. |
+| A guard knew one form only | The working key, and a backup on a new computer, could be shared. A folder left out went out inside another. A paused share's link was served by the catalogue. `--accept` took in a corrupt copy, dropped excluded files and hid that a copy was partial. | Each guard covers the other form. |
+
+These remain, and the guides state the first five:
+
+- The last edition goes on naming a file that is excluded later, until the next one is signed. The owner is told.
+- A file that was put into an excluded folder after the last request is not recognised after a rename.
+- A new subfolder has none of its neighbours' exclusions.
+- A first `publish` that has failed is tried again every two minutes, with the folder as it is by then.
+- An edited file with a second hard link is set aside and restored.
+- A file that is replaced by a corrupt copy of the same size and date, and is then shared, gets a new link as if it had been edited.
+- On a new computer, what the last edition said is taken for typed, even if it came from a `bag-info.txt` that has been redacted since.
+
 ## What went wrong
 
+- **Many first fixes were incomplete**, and each attacker showed that within minutes. A fix to this layer should be attacked before it is believed.
+- **Exclusions by path are the lasting weakness.** Most leaks in all three rounds came from a file that reached a request under a name which no pattern
+  covered. Recognising files and following moves narrows that, and does not end it. Confirming each new file before it first goes out would, at the price of a step
+  in every publication. That has not been tried.
 - **A test's idea of rot had shaped the product.** Several tests made rot by writing to a file, which changes its date. To pass them,
   downloads compared only sizes, and so reverted a correction of one digit. Those tests now restore the date, as a failing disk would.
 - **[The model](model-based-test.md) found none of these.** It had no renames and no nested shares. A scene with both has been added, and at once found two more
