@@ -12,7 +12,8 @@ from tests.promises.everyday.daemons import fetch
 from tests.promises.everyday.rig import Command, Files, Rig, make, read, rot, unsound
 
 SCANS = {"1.tif": 300_000, "2.tif": 300_000, "100%.txt": 500, "notes/index.txt": 2000}
-DAMAGES = "rot", "truncate", "delete", "swap"
+DAMAGES = "rot", "truncate", "delete", "swap", "rename"
+EDITS = "truncate", "delete", "rename"  # These may be a person's doing, so undoing them needs consent.
 
 
 def damage(folder: Path, how: str, random: Random) -> None:
@@ -24,8 +25,12 @@ def damage(folder: Path, how: str, random: Random) -> None:
     elif how == "delete":
         victim.unlink()
     else:
+        # Two files of one size change places. In a swap each name keeps its date, as it does after rot.
+        before = {name: (folder / name).stat() for name in ("1.tif", "2.tif")}
         for old, new in ("1.tif", "x"), ("2.tif", "1.tif"), ("x", "2.tif"):
             (folder / old).rename(folder / new)
+        for name, stat in before.items() if how == "swap" else ():
+            os.utime(folder / name, ns=(stat.st_atime_ns, stat.st_mtime_ns))
 
 
 def verify(rig: Rig, home: str, path: Path, folder: Path, original: Files, after: str) -> None:
@@ -55,7 +60,7 @@ def curator_repairs(rig: Rig, home: str, random: Random, uri: str, scans: Files)
         replaced = {path: content for path, content in read(folder).items() if content != scans[path]}
         verify(rig, home, folder, folder, scans, how)
         bag(rig, home, folder, scans, how)
-        consent = ["--repair"] if how in ("truncate", "delete") else []  # these may be a person's doing
+        consent = ["--repair"] if how in EDITS else []
         repair = Command(rig, home, "verify", folder, *consent, lasting=False)
         time.sleep(random.uniform(0.5, 4))
         with repair.killed():
