@@ -167,6 +167,6 @@ def test_an_edition_is_not_called_saved_once_an_update_has_replaced_it(
 def test_a_seeding_download_obeys_an_exclusion_after_a_move_behind_a_symbolic_link(reader, get, folder):
     reader.do("get", seed=True, **get)
     link(folder.parent, folder.parent.rename(reader.folder / "larger disk"))
-    reader.sim.run(20)
     reader.call("share", path=str(folder), exclude=["*.csv"])
+    reader.sim.run(0.1)
     assert "names.csv" not in served(reader)

@@ -365,6 +365,9 @@ class DownloadTask(TransferTask):
         if not (self.request.seed and self._manifest and choices.exclusions):
             return None
         if self._excluded[0] != hash(choices.exclusions):
+            if self._survey_at < math.inf:  # it may have been moved a moment ago
+                self._survey_at = 0
+                self.survey(self.host.now)
             names = (choices.excluded_from_copy(place, self._manifest) for place in self._places)
             self._excluded = hash(choices.exclusions), next(filter(None, names), None)
         return self._excluded[1]
