@@ -7,9 +7,9 @@ of, so a cell dropped at the third relay has wasted two others, and an acknowled
 **What ships** (`transport/backlog.py`). Relays are fair to circuits, so a channel with cells waiting at one
 gets exactly its share, and sees it in the arrival times. The sender predicts its backlog: the queue that the
 last acknowledged cell met, plus what it has sent since, draining at the measured rate. Below 200 ms it sends
-at twice the rate, and above at half. If the backlog proves to be gone, the refill is a short spurt whose
+at twice the rate, and above at half. If the backlog proves to be gone, the refill is a short burst whose
 arrival speed is the new rate, so capacity is claimed by doubling each round trip while a wrong guess costs
-only 200 ms of queue. Start-up is the same rule with a longer spurt, capped by the relays' hint. A rate is
+only 200 ms of queue. Start-up is the same rule with a longer burst, capped by the relays' hint. A rate is
 lowered only by a standing queue or by clearly excessive loss, so it survives a dry supply and a slow uplink.
 The prediction is a Smith predictor, much as in Keshav's packet-pair flow control for fair-queueing networks.
 
@@ -44,7 +44,7 @@ The mesh is the case that matters: 16 saturated relays of 3-60 Mbit/s, and 36 ch
 that live 20-60 s. Of our missing 4.4 points, 1.6 are acknowledgements. The controllers that regain a share in
 0.2 s do so because they never gave it up, and dropped the difference.
 
-The result hardly depends on the constants. While tuning, targets of 120-300 ms, spurts of 1.5-2 times and
+The result hardly depends on the constants. While tuning, targets of 120-300 ms, bursts of 1.5-2 times and
 measuring spans of a quarter to a whole round trip all gave 93.3-93.9% in the mesh. Two things did matter.
 Relays that drop cells at 0.5 s instead of 1.5 s raised drops from 0.9% to 5.7%, since feedback takes longer
 than that. And each point of acknowledgements is about a point of goodput, so they went from 3.1% to 1.6%.
@@ -75,7 +75,7 @@ A data cell costs the sender 3.5 us and the receiver 3.5 us (`python -m benchmar
 
 - **A queue of 40 ms counted as a backlog.** Jitter that keeps the order adds about that much over six links, so
   worst6 took 14 s to reach 80% and held 88%. The threshold is now half the target.
-- **Spurts measured over 8-24 cells** were fooled by the eight cells that a relay lets a quiet circuit jump the
+- **Bursts measured over 8-24 cells** were fooled by the eight cells that a relay lets a quiet circuit jump the
   queue with. Spans of 16-48 cut drops from 2.9 to 0.8 per 100 in the slow crowd, and slow the start a little.
 - **A bitmap of 1,536 cells** was outrun by long runs of lost acknowledgements, which then looked like
   congestion loss. It now has 4,096, and gives way only to messages.

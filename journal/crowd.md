@@ -57,7 +57,7 @@ channels on 0.2 Mbit/s is ten times the line. The excess had already used three 
 mostly noise. A saturated uplink now also reads its share from the pace of its virtual time.
 
 Tried in the simulator and left alone, for no clear gain: fewer probes, a shorter death for silent channels, bolder
-or longer spurts, longer pauses between builds, and chasing the last 14 or 30 chunks instead of 6.
+or longer bursts, longer pauses between builds, and chasing the last 14 or 30 chunks instead of 6.
 
 ## Bulk circuits, and small fetches
 

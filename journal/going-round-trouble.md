@@ -111,7 +111,7 @@ So these few real runs neither confirm nor refute the simulator's gain on `few-s
 | Ten channels, not six, once the manifest is known | dash 1.22 to 1.15, but thin 0.95 to 0.97, and a player's jump behind a slow seeder got slower |
 | Channels start at 200 cells/s | dash 1.22 to 1.18. Not taken, for the sake of slow lines ([congestion.md](congestion.md)) |
 | Double the channels at each step, and sooner | dash 1.22 to 1.20, for 3% more relayed bytes |
-| First spurts of eight times the rate | dash 1.22 to 1.21 |
+| First bursts of eight times the rate | dash 1.22 to 1.21 |
 | At the end: three copies, an earlier last gasp, less moving of work | short and short-worst: 0.3 s at most, for up to 3% more bytes |
 
 Four times as many acknowledgements in the last flight saved 0.1 s on `short.json` and 0.5 s on `short-worst.json`, and stayed.

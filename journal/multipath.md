@@ -123,7 +123,7 @@ The aim is 0.8 of full speed 2.5 s later. No new connection can deliver that soo
 | the controller, with six connections to a full seeder | 34% |
 | eight, and middles spread | 28% |
 | the seeder counts missed acknowledgements from a connection's start | 3% |
-| (FULL comes later, and the first spurt is measured sooner) | 6-12% |
+| (FULL comes later, and the first burst is measured sooner) | 6-12% |
 | acknowledgements every 16 cells where relays have room; survivors are asked for more at once; spares are waited for to spread guards | **2%** |
 
 In those that remain, the dead relay was on nearly every path, in one half or the other. Then two survivors must treble their pace, which

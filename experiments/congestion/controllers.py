@@ -6,13 +6,13 @@ All get the same acknowledgements, loss recovery, pacing and starting rate. None
 import math
 from collections import deque
 
-from lanternfish.transport.backlog import FASTEST_START, SLOWEST, BacklogController
+from lanternfish.transport.backlog import MAX_INITIAL_RATE, MIN_RATE, BacklogController
 from lanternfish.transport.signals import Baseline
 
 
 class Paced:
     def __init__(self, fair_rate, rtt):
-        self.rate = min(FASTEST_START, max(1.0, fair_rate / 2))
+        self.rate = min(MAX_INITIAL_RATE, max(1.0, fair_rate / 2))
         self.window = 2 * self.rate * rtt + 16
         self.pace = self.rate
         self.count = 0
@@ -20,7 +20,7 @@ class Paced:
 
     def sent(self, now):
         self.count += 1
-        return 1 / max(SLOWEST, min(self.pace, self.max_rate))
+        return 1 / max(MIN_RATE, min(self.pace, self.max_rate))
 
     def paused(self):
         pass
@@ -95,7 +95,7 @@ class Bbr(Paced):
             delivered = last.received - first.received
             seconds = max(last.arrived - first.arrived, last.sent - first.sent)
             self.best[-1] = max(self.best[-1], delivered / seconds)
-        self.rate = max(SLOWEST, *self.best)
+        self.rate = max(MIN_RATE, *self.best)
         if last.ordinal > self.round_ends:
             self.round_ends = self.count
             self.best.append(0.0)
@@ -164,7 +164,7 @@ class Hybrid(Paced):
             self.queued_at = now
         search = min(0.25, 0.02 * ((now - self.queued_at) / loop) ** 2)
         wanted = progress * (3 if self.starting else max(0.5, 1 + 0.7 * (target - queue) / loop + search))
-        self.rate = max(self.rate, wanted) if self.starting or queue < 0.7 * target else max(SLOWEST, wanted)
+        self.rate = max(self.rate, wanted) if self.starting or queue < 0.7 * target else max(MIN_RATE, wanted)
         self.pace = self.rate
         self.window = 1.5 * self.rate * self.min_rtt + 8
 

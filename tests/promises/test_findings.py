@@ -119,7 +119,7 @@ def test_a_seeder_that_claims_a_long_round_trip_holds_nothing_hostage(seed):
     liar = world.seeder(FILM, public=True)
     world.seeder(FILM, up=4 * MBIT)
     world.settle()
-    with around(UploadConnection, "_supply", withhold), around(Receiver, "_obey", exaggerate):
+    with around(UploadConnection, "_supply", withhold), around(Receiver, "_apply_header", exaggerate):
         reader = world.downloader(FILM)
         world.sim.run_until(lambda: reader.saved_at, 23, step=0.5)  # the honest seeder alone needs 15 s
 

@@ -1,7 +1,8 @@
 """Reliability and congestion control between the two ends of one connection.
 
-Downstream, from seeder to downloader, messages are paced, unordered and delivered at least once. Upstream,
-small ordered messages ride in the acknowledgements. Nothing here knows of circuits, relays or pieces.
+Downstream messages, from the seeder to the downloader, are paced, unordered and delivered at least once.
+Upstream messages are small and ordered, and travel inside the acknowledgements. This package does not depend
+on circuits, relays or pieces.
 """
 
 from lanternfish.transport.congestion import Controller, Sample

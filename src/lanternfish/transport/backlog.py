@@ -1,13 +1,14 @@
 """The congestion controller, which keeps a short queue at the bottleneck and measures the rate from it.
 
-Relays serve circuits fairly, so while a connection has cells waiting at one, they arrive at exactly its fair
-rate. Feedback is a second or two old, which is why the controller steers by a prediction: the queue that the
-last acknowledged cell met, plus all that was sent since, draining at that rate. It sends fast while the
-predicted backlog is below a target, and slowly while it is above.
+Relays use fair queueing, so while a connection has cells queued at a relay, those cells arrive at exactly the
+connection's fair rate. Acknowledgements are a second or two old, so the controller predicts the present
+backlog: the queue that the last acknowledged cell met, plus every cell sent since, draining at the estimated
+rate. The controller paces above that rate while the predicted backlog is below a target, and below that rate
+otherwise.
 
-The same rule probes for more bandwidth. If the backlog turns out to be gone, it is refilled by a short burst,
-called a spurt, and the speed at which the spurt arrives is the new rate. A wrong guess costs the target's
-worth of queue, not a round trip's. The numbers come from journal/congestion.md.
+The same rule probes for more bandwidth. If the backlog has drained, a short burst refills it, and the arrival
+rate of the burst becomes the new estimate. A probe that finds no spare bandwidth adds only the target backlog
+to the queue, instead of a whole round trip of data. The constants come from journal/congestion.md.
 """
 
 import math
@@ -15,76 +16,94 @@ from collections import deque
 from collections.abc import Sequence
 
 from lanternfish.transport.congestion import Sample
-from lanternfish.transport.signals import Baseline, LossWatch
+from lanternfish.transport.signals import Baseline, LossMonitor
 
-# The backlog to keep at a relay, where it delays nobody else: this many seconds, plus this many cells.
-TARGET = 0.2
+# The target backlog at the bottleneck is this many seconds of data plus this many cells. Fair queueing at
+# relays keeps that backlog from delaying other circuits.
+TARGET_DELAY = 0.2
 TARGET_CELLS = 2
 
-# Jitter that does not reorder cells looks like a queue, so a delay below this is not taken for one.
-QUEUED = TARGET / 2
-OVERFULL = TARGET * 2
+# Thresholds of queueing delay, in seconds. Jitter that does not reorder cells looks like a queue, so only a
+# delay above QUEUED_DELAY counts as one. Above OVERFULL_DELAY, the queue is assumed to be overflowing.
+QUEUED_DELAY = TARGET_DELAY / 2
+OVERFULL_DELAY = TARGET_DELAY * 2
 
-# The pace below and above the target, as multiples of the rate.
-FAST = 2.0
-SLOW = 0.5
+# The pacing gains: the multiples of the estimated rate at which to send while the predicted backlog is below
+# the target and above the target.
+FILL_GAIN = 2.0
+DRAIN_GAIN = 0.5
 
-# After this many spurts that build no queue, they grow longer and faster. That lets a connection recover
-# quickly once a crowd has gone.
-BOLD_AFTER = 2
-BOLD = 3.0
-MAX_DOUBLINGS = 3  # of TARGET_CELLS
+# After this many consecutive bursts that build no queue, the bursts become longer and use a higher pacing
+# gain. A connection therefore regains its rate quickly when competing traffic stops.
+HIGH_GAIN_AFTER_BURSTS = 2
+HIGH_GAIN = 3.0
+MAX_DOUBLINGS = 3  # Each burst that builds no queue doubles TARGET_CELLS, at most this many times.
 
-# Eight connections that start together at this rate just fill a downlink of 9 Mbit/s.
-FASTEST_START = 100.0
-FAST_AT_START = 4.0  # but no faster than the downloader's hint
-SLOWEST = 0.05
+# The highest initial rate, in cells per second. Eight connections that start together at this rate just fill
+# a downlink of 9 Mbit/s.
+MAX_INITIAL_RATE = 100.0
+# The highest pacing gain during startup. The gain is raised only as far as the downloader's rate hint.
+STARTUP_GAIN = 4.0
+MIN_RATE = 0.05  # The rate estimate never falls below this many cells per second.
 
-# The least that a rate is measured over. A relay lets a quiet circuit's first 8-16 cells jump the queue,
-# so a spurt must be several times that. A standing queue's rate must hold for a whole round trip.
-SPURT_SPAN = 0.05
-SPURT_SPAN_CELLS = (16, 48)
+# The shortest intervals over which a rate is measured, in seconds, cells and round trips. A relay gives
+# priority to the first 8-16 cells of a quiet circuit, so a burst is measured over more cells than that. A
+# rate taken from a standing queue is used for a whole round trip, so it is measured over longer.
+BURST_SPAN = 0.05
+BURST_SPAN_CELLS = (16, 48)
 QUEUE_SPAN = 0.2
 QUEUE_SPAN_CELLS = 16
 QUEUE_SPAN_RTTS = 0.5
-TELLING = 1.5  # a span of few cells is still believed if its cells times its seconds reach this
+# A rate sample with few cells is still accepted if its cell count multiplied by its duration in seconds
+# reaches this value.
+MIN_SAMPLE_CELL_SECONDS = 1.5
 
-# Relays drop what has waited longer, so a longer predicted backlog does not exist.
+# Relays drop cells that have been queued for too long, so the predicted backlog is capped at this many
+# seconds of data plus this many cells.
 MAX_BACKLOG = 1.5
 SPARE_CELLS = 16
 
-MAX_RTT = 4.0  # a receiver that answers later than this gets no wider a window for it
+MAX_RTT = 4.0  # A round-trip time above this many seconds does not enlarge the congestion window any further.
 
-DRAIN_MARGIN = 0.08  # seconds added to a drain, for the error in the rate
+# A drain of the backlog is lengthened by this many seconds, to allow for error in the rate estimate.
+DRAIN_MARGIN = 0.08
 
-HISTORY = 256  # samples, and pauses, that are kept; the oldest are forgotten
-# No rate is measured over more than this, so older samples are forgotten too. A seeder has hundreds of slow
-# connections, and a full history weighs 50 KB.
+HISTORY = 256  # At most this many samples, and as many application-limited pauses, are remembered.
+# Samples that are older than both this many seconds and this many cells are discarded, because no rate is
+# measured over so long an interval. A seeder has hundreds of slow connections, and a full history takes 50
+# KB.
 HISTORY_SPAN = MAX_RTT
 HISTORY_CELLS = 64
-SAMPLE_INTERVAL = 0.005  # closer samples are skipped, so that the history spans a second at any rate
+# Samples sent less than this many seconds apart are skipped, so that a full history covers at least a second
+# at any rate.
+SAMPLE_INTERVAL = 0.005
 
 
 class BacklogController:
+    """The default `Controller`, which paces one connection to keep a target backlog at its bottleneck."""
+
     def __init__(self, fair_rate: float, rtt: float) -> None:
-        self.rate = self._first_rate = min(FASTEST_START, max(1.0, fair_rate / 2))
-        self._hint = fair_rate  # the downloader's guess at the rate; zero once we have measured it
+        self.rate = self._first_rate = min(MAX_INITIAL_RATE, max(1.0, fair_rate / 2))
+        # The downloader's estimate of the rate. It is reset to zero once the rate has been measured from a
+        # standing queue.
+        self._hint = fair_rate
         self._rtt = rtt
         self._max_rate = math.inf
         self._baseline = Baseline()
-        self._losses = LossWatch()
+        self._losses = LossMonitor()
 
         self._sent = 0
-        self._clear_at = 0.0  # a cell sent then would find the bottleneck's queue empty
-        self._last_empty = (0, 0.0)  # the cells sent, and the time, when that was last true
+        self._clear_at = 0.0  # The predicted time at which the bottleneck's queue becomes empty.
+        # The count of cells sent, and the time, when a cell last left with no backlog predicted.
+        self._last_empty = (0, 0.0)
         self._pauses: deque[int] = deque(maxlen=HISTORY)
 
         self._history: deque[Sample] = deque(maxlen=HISTORY)
-        self._queued_run = 0  # how many of the latest samples met a queue
-        self._clean_spurts = 0
-        self._spurt_ends = 0
+        self._queued_run = 0  # The number of consecutive recent samples that met a queue.
+        self._clean_bursts = 0
+        self._burst_ends = 0
         self._drain_until = -math.inf
-        self._plan()
+        self._update_pacing()
 
     def sent(self, now: float) -> float:
         backlog = self._clear_at - now
@@ -100,9 +119,11 @@ class BacklogController:
 
     def allow(self, rate: float) -> None:
         if rate == math.inf and self.rate >= 0.9 * self._max_rate:
-            self.rate = max(self.rate, self._first_rate)  # no longer limited, so start as a new connection
-        self._max_rate = max(SLOWEST, rate)
-        self._plan()
+            # The receiver has lifted a limit that held the rate down, so resume from at least the initial
+            # rate.
+            self.rate = max(self.rate, self._first_rate)
+        self._max_rate = max(MIN_RATE, rate)
+        self._update_pacing()
 
     def acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
         self._rtt = rtt
@@ -112,21 +133,25 @@ class BacklogController:
                 self._observe(sample, queue)
         if self._queued_run:
             self._follow_queue(queue)
-        if queue > OVERFULL:
-            self._losses.excuse(self._sent)  # the delay has already slowed us for this loss
+        if queue > OVERFULL_DELAY:
+            # The queueing delay has already reduced the rate, so losses from the same congestion must not
+            # reduce it again.
+            self._losses.ignore_losses(self._sent)
         self._losses.observe(sample, self.rate, rtt, self._sent)
-        self.rate = max(SLOWEST, min(self.rate, self._max_rate, self._losses.ceiling))
+        self.rate = max(MIN_RATE, min(self.rate, self._max_rate, self._losses.ceiling))
         self._predict(sample, queue, now)
 
         if self._queued_run:
-            self._clean_spurts, self._spurt_ends = 0, self._sent
-        elif sample.ordinal > self._spurt_ends:
-            self._clean_spurts, self._spurt_ends = self._clean_spurts + 1, self._sent
+            self._clean_bursts, self._burst_ends = 0, self._sent
+        elif sample.ordinal > self._burst_ends:
+            self._clean_bursts, self._burst_ends = self._clean_bursts + 1, self._sent
         if self._baseline.wants_drain:
             self._baseline.wants_drain = False
-            self._drain_until = now + (min(queue, OVERFULL) + DRAIN_MARGIN + 4 / self.rate) / (1 - SLOW)
+            self._drain_until = now + (min(queue, OVERFULL_DELAY) + DRAIN_MARGIN + 4 / self.rate) / (
+                1 - DRAIN_GAIN
+            )
         self._forget_old_samples()
-        self._plan()
+        self._update_pacing()
 
     def _forget_old_samples(self) -> None:
         history = self._history
@@ -137,21 +162,21 @@ class BacklogController:
 
     def _observe(self, sample: Sample, queue: float) -> None:
         if self._history and sample.sent - self._history[-1].sent > 2 * self._rtt + SPARE_CELLS / self.rate:
-            self._queued_run = 0  # an outage, or a long pause, tells nothing of the rate
-            self._losses.excuse(sample.ordinal)
+            self._queued_run = 0  # An outage or a long pause says nothing about the path's rate.
+            self._losses.ignore_losses(sample.ordinal)
         self._history.append(sample)
         while self._pauses and self._pauses[0] < sample.ordinal:
             self._pauses.popleft()
             if queue < 2 * self._target:
-                self._queued_run = 0  # a pause for lack of data must not count as a slow path
-        if queue > QUEUED:
+                self._queued_run = 0  # An application-limited pause must not be mistaken for a slow path.
+        if queue > QUEUED_DELAY:
             self._queued_run += 1
             return
         self._queued_run = 0
-        cells = min(SPURT_SPAN_CELLS[1], SPURT_SPAN_CELLS[0] + self.rate / 8)
-        start = self._span(SPURT_SPAN, cells, len(self._history))
+        cells = min(BURST_SPAN_CELLS[1], BURST_SPAN_CELLS[0] + self.rate / 8)
+        start = self._span(BURST_SPAN, cells, len(self._history))
         if start is not None:
-            # Arrivals bunch up after a stall, so only a rate that we also sent at is believed.
+            # Cells arrive bunched together after a stall, so the measured rate is capped at the sending rate.
             seconds = max(sample.arrived - start.arrived, sample.sent - start.sent)
             self.rate = max(self.rate, self._losses.carried(start, sample, False) / seconds)
 
@@ -160,16 +185,23 @@ class BacklogController:
         span = max(QUEUE_SPAN, QUEUE_SPAN_RTTS * (self._rtt - queue))
         start = self._span(span, QUEUE_SPAN_CELLS, run) or self._history[-run]
         end = self._history[-1]
-        # The receiver's clock may lie, so it can claim only a few times the rate that we sent at.
-        seconds = max(end.arrived - start.arrived, (end.sent - start.sent) / BOLD)
+        # The receiver may report false arrival times, so the measured rate is capped at a small multiple of
+        # the sending rate.
+        seconds = max(end.arrived - start.arrived, (end.sent - start.sent) / HIGH_GAIN)
         cells = end.ordinal - start.ordinal
-        # A few cells are enough if they took long. Waiting for more would overrun a crowded path.
-        if seconds >= QUEUE_SPAN / 2 and cells >= min(QUEUE_SPAN_CELLS / 2, max(2, TELLING / seconds)):
-            self.rate = self._losses.carried(start, end, queue > OVERFULL) / seconds
+        # A few cells make a valid sample if they took long to arrive. Waiting for more cells would keep a
+        # congested path overloaded in the meantime.
+        if seconds >= QUEUE_SPAN / 2 and cells >= min(
+            QUEUE_SPAN_CELLS / 2, max(2, MIN_SAMPLE_CELL_SECONDS / seconds)
+        ):
+            self.rate = self._losses.carried(start, end, queue > OVERFULL_DELAY) / seconds
             self._hint = 0.0
 
     def _span(self, seconds: float, cells: float, within: int) -> Sample | None:
-        """The latest of the last `within` samples that lies at least that far behind the newest."""
+        """Returns the latest sample that precedes the newest by at least `seconds` and `cells`.
+
+        Only the last `within` samples are searched.
+        """
         history = self._history
         ordinal, arrived = history[-1].ordinal - cells, history[-1].arrived - seconds
         for back in range(2, within + 1):
@@ -185,14 +217,18 @@ class BacklogController:
             clear_at = max(clear_at, empty_at + (self._sent - sent) / self.rate)
         self._clear_at = min(clear_at, now + MAX_BACKLOG + SPARE_CELLS / self.rate)
 
-    def _plan(self) -> None:
+    def _update_pacing(self) -> None:
         ceiling = min(self._max_rate, self._losses.ceiling)
-        self.rate = rate = max(SLOWEST, min(self.rate, ceiling))
-        gain = max(BOLD if self._clean_spurts >= BOLD_AFTER else FAST, min(FAST_AT_START, self._hint / rate))
-        cells = TARGET_CELLS << min(self._clean_spurts, MAX_DOUBLINGS)
-        # A faster spurt is over sooner, and must still be long enough to measure.
-        self._target = (TARGET if gain == FAST else 2 * TARGET) + cells / rate
+        self.rate = rate = max(MIN_RATE, min(self.rate, ceiling))
+        gain = max(
+            HIGH_GAIN if self._clean_bursts >= HIGH_GAIN_AFTER_BURSTS else FILL_GAIN,
+            min(STARTUP_GAIN, self._hint / rate),
+        )
+        cells = TARGET_CELLS << min(self._clean_bursts, MAX_DOUBLINGS)
+        # A burst with a higher gain reaches the target backlog sooner, so the target is raised to keep the
+        # burst long enough to measure.
+        self._target = (TARGET_DELAY if gain == FILL_GAIN else 2 * TARGET_DELAY) + cells / rate
         self._service = 1 / rate
         self._fast = 1 / max(rate, min(gain * rate, ceiling))
-        self._slow = self._service / SLOW
-        self.window = 2 * rate * (min(self._rtt, MAX_RTT) + TARGET) + SPARE_CELLS
+        self._slow = self._service / DRAIN_GAIN
+        self.window = 2 * rate * (min(self._rtt, MAX_RTT) + TARGET_DELAY) + SPARE_CELLS

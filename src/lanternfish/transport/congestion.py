@@ -1,32 +1,40 @@
-"""All that a congestion controller sees and decides. The alternatives in experiments/ fit it too."""
+"""The interface between a sender and its congestion controller.
+
+The alternative controllers that the congestion experiments compare implement the same interface.
+"""
 
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 
 class Sample(NamedTuple):
-    """When one data cell was sent, and when it arrived."""
+    """The send time and arrival time of one acknowledged data cell."""
 
-    ordinal: int  # how many had been sent, this one included
-    received: int  # how many of those arrived
-    sent: float  # on the sender's clock
-    arrived: float  # on the receiver's, which has another origin and may lie
+    ordinal: int  # The number of data cells sent so far, including this one.
+    received: int  # The number of data cells known to have arrived so far.
+    sent: float  # The send time, on the sender's clock.
+    # The arrival time, on the receiver's clock. That clock has a different origin, and the receiver may
+    # falsify it.
+    arrived: float
 
 
 class Controller(Protocol):
-    """A congestion controller. It is made from two hints: a rate in cells a second, and a round trip."""
+    """A congestion controller, which decides one connection's pacing rate and congestion window.
 
-    rate: float  # cells a second that the path is thought to carry, lost ones included
-    window: float  # how many cells may be sent beyond the last one acknowledged
+    Its constructor takes two initial estimates: a rate in cells per second, and a round-trip time in seconds.
+    """
+
+    rate: float  # The estimated capacity of the path in cells per second, including cells lost at random.
+    window: float  # The congestion window: how many cells may be sent beyond the last acknowledged cell.
 
     def sent(self, now: float) -> float:
-        """Notes that a cell is leaving. Returns the seconds until the next one may."""
+        """Records that a cell is being sent, and returns the seconds to wait before the next cell."""
 
     def paused(self) -> None:
-        """Notes that the sender is application-limited, so the next gap says nothing about the path."""
+        """Records that the sender is application-limited, so the next gap says nothing about the path."""
 
     def allow(self, rate: float) -> None:
-        """Sets the receiver's limit in cells a second, which may be infinite."""
+        """Sets the receiver's rate limit in cells per second, which may be infinite."""
 
     def acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
-        """Takes new samples, in the order sent. The round trip is that of the last one."""
+        """Processes new samples, given in the order sent. `rtt` is the last sample's round-trip time."""

@@ -1,9 +1,10 @@
-"""Keeps the queue in a user's own downlink short, for the sake of everyone else in the household.
+"""Keeps the queue in a user's own downlink short, so that downloads do not delay the household's traffic.
 
-That queue is first come, first served, so no connection can tell its own part in it, and each newcomer would
-add a backlog of its own. Only the user sees the whole. It learns what the line carries while a queue stands,
-and divides a little less than that among its connections. When the line is not the bottleneck, no connection
-is limited.
+The downlink's queue is first in, first out. No connection can measure its own contribution to such a queue,
+and each new connection would add a backlog of its own. Only the downloader sees all the connections together.
+The downloader therefore measures the downlink's capacity while there is a standing queue, and divides a
+slightly lower rate, called the budget, among its connections. When the downlink is not the bottleneck, no
+connection is limited.
 """
 
 import math
@@ -14,49 +15,55 @@ from typing import Protocol
 
 from lanternfish.host import Host
 
-TICK = 0.1
+TICK = 0.1  # The seconds between updates of the budget.
 
-# A standing queue is one of at least this many seconds, for this many ticks. One late turn of our own loop is
-# not a queue.
+# A standing queue is a queueing delay above this many seconds for this many consecutive ticks. A single late
+# iteration of the local event loop therefore does not count as a queue.
 STANDING = 0.04
 STANDING_TICKS = 4
-RATE_TICKS = 8
+RATE_TICKS = 8  # The recent arrival rate is averaged over this many ticks.
 
-# Times below are in loops. A loop is how long a change in the allowance takes to show in the arrivals.
+# Durations named LOOPS are multiples of the feedback delay: the time that a change in the budget takes to
+# show in the arrival rate. That delay is taken to be LOOP_RTTS round trips, and at least MIN_LOOP seconds.
 LOOP_RTTS = 1.3
 MIN_LOOP = 0.5
 DRAIN_LOOPS = 2.5
 
-# A queue that outlasts our draining belongs to someone else's download. We then cut the budget by this much
-# more in each loop.
-GIVE_WAY = 0.15
-DEEPEST_CUT = 0.5
+# A queue that persists after it should have drained is caused by another program's download. The budget is
+# then cut by a further BACKOFF_PER_LOOP of the measured rate in each feedback delay, down to
+# MIN_BUDGET_FRACTION of that rate.
+BACKOFF_PER_LOOP = 0.15
+MIN_BUDGET_FRACTION = 0.5
 
-# When a queue that lasted this many loops ends, that other download has finished, so we recover COMEBACK
-# times as fast. We also do so when the line gave less than half its usual rate, which seldom lasts.
-FOREIGN_LOOPS = 5
-COMEBACK = 3
-USUAL_RATE_LIFE = 20.0  # a past rate fades by a factor of e in this time
+# When a queue ends after more than this many feedback delays, the competing download has finished, so the
+# budget recovers FAST_RECOVERY times as fast. Recovery is also fast if the downlink delivered less than half
+# its usual rate, because such a dip seldom lasts.
+CROSS_TRAFFIC_LOOPS = 5
+FAST_RECOVERY = 3
+USUAL_RATE_LIFE = 20.0  # The remembered peak arrival rate decays by a factor of e in this many seconds.
 
-# Once the queue is gone, the budget starts just under the line's rate, creeps past it, and then grows ever
-# faster until it is lifted.
+# Once the queue has drained, the budget starts just below the downlink's measured rate, rises slowly past
+# that rate, and then grows ever faster until the limit is removed.
 MARGIN = 0.98
-CREEP = 0.02
+GROWTH_PER_LOOP = 0.02
 DOUBLING_LOOPS = 7
 FORGET_LOOPS = 6
 
-NEARLY_FULL = 0.6  # above this fraction of the budget, the line counts as full
+# The downlink counts as full when the total arrival rate exceeds this fraction of the budget.
+NEARLY_FULL = 0.6
 
-# This fraction of the budget is divided equally, so that new connections grow. The rest is divided by their
-# rates.
+# This fraction of the budget is divided equally among the connections, so that new connections can grow. The
+# rest is divided in proportion to the connections' current rates.
 EQUAL_PART = 0.25
 MIN_GRANTED_RATE = 4.0
-MIN_BUDGET = 16.0  # all the minimum rates together, or many connections would overfill a slow line
-ACTIVE_FOR = 3.0
+# The guaranteed minimum rates of all connections add up to at most this many cells per second. Otherwise many
+# connections would overload a slow downlink.
+MIN_BUDGET = 16.0
+ACTIVE_FOR = 3.0  # A connection counts as active for this many seconds after it last received a cell.
 
 
 class Member(Protocol):
-    """What a downlink needs to know of a connection."""
+    """The measurements that `Downlink` reads from each connection that shares the downlink."""
 
     rtt: float
     heard_at: float
@@ -66,17 +73,21 @@ class Member(Protocol):
 
 
 class Downlink:
-    """One user's downlink. `delay` gives the seconds that an arriving cell has just queued in it."""
+    """Divides the capacity of one user's downlink among that user's connections.
+
+    The `delay` callback returns the queueing delay, in seconds, that arriving cells currently meet in the
+    downlink.
+    """
 
     def __init__(self, host: Host, delay: Callable[[float], float]) -> None:
-        self.arrived = 0  # cells, counted by the receivers
-        self.budget = math.inf  # cells a second
+        self.arrived = 0  # The total of data cells received. Each `Receiver` increments this count.
+        self.budget = math.inf  # The limit for all connections together, in cells per second.
         self._delay = delay
         self._members: dict[Member, None] = {}
         self._delays: deque[float] = deque(maxlen=STANDING_TICKS)
         self._counts: deque[tuple[float, int]] = deque(maxlen=RATE_TICKS + 1)
         self._line_rate = self._usual_rate = 0.0
-        self._haste = 1
+        self._recovery_speed = 1
         self._standing_since = math.inf
         self._stood_at = -math.inf
         self._active = 1
@@ -85,7 +96,7 @@ class Downlink:
 
     @property
     def is_full(self) -> bool:
-        """Whether the line is what limits our connections."""
+        """Whether the downlink is the bottleneck of this user's connections."""
         return self._active_rate > NEARLY_FULL * self.budget
 
     def join(self, member: Member) -> None:
@@ -95,7 +106,7 @@ class Downlink:
         self._members.pop(member, None)
 
     def max_rate(self, member: Member, now: float) -> float:
-        """The cells a second that may arrive on that connection."""
+        """Returns one connection's share of the budget, in cells per second."""
         self._timer.set_by(now + TICK)
         earned = min(1.0, member.rate / self._active_rate) if self._active_rate else 1 / self._active
         least = min(MIN_GRANTED_RATE, MIN_BUDGET / self._active)
@@ -116,7 +127,7 @@ class Downlink:
         lately = (self.arrived - count) / max(now - since, RATE_TICKS * TICK)
         self._usual_rate = max(lately, self._usual_rate * (1 - TICK / USUAL_RATE_LIFE))
         standing = len(self._delays) == STANDING_TICKS and min(self._delays) > STANDING
-        # If none of our cells is coming out of the queue, we cannot measure the line's rate.
+        # The downlink's rate can be measured only while some of this node's cells are arriving.
         standing = standing and self.arrived > self._counts[-STANDING_TICKS][1]
         if not standing and self.budget == math.inf:
             return
@@ -132,17 +143,19 @@ class Downlink:
         self._standing_since = min(self._standing_since, now)
         self._stood_at = now
         stood = now - self._standing_since
-        # Only the time in which the queue stood shows the line's rate.
+        # The arrival rate equals the downlink's capacity only while there is a standing queue.
         since, count = self._counts[-min(len(self._counts), STANDING_TICKS + int(stood / TICK))]
         self._line_rate = (self.arrived - count) / (now - since)
-        passing = stood > FOREIGN_LOOPS * loop or self._line_rate < self._usual_rate / 2
-        self._haste = COMEBACK if passing else 1
-        cut = self._delays[-1] / (DRAIN_LOOPS * loop) + GIVE_WAY * max(0.0, stood / loop - DRAIN_LOOPS)
-        self.budget = self._line_rate * max(DEEPEST_CUT, MARGIN - cut)
+        transient = stood > CROSS_TRAFFIC_LOOPS * loop or self._line_rate < self._usual_rate / 2
+        self._recovery_speed = FAST_RECOVERY if transient else 1
+        cut = self._delays[-1] / (DRAIN_LOOPS * loop) + BACKOFF_PER_LOOP * max(
+            0.0, stood / loop - DRAIN_LOOPS
+        )
+        self.budget = self._line_rate * max(MIN_BUDGET_FRACTION, MARGIN - cut)
 
     def _relax(self, now: float, loop: float) -> None:
-        loops = self._haste * (now - self._stood_at) / loop
+        loops = self._recovery_speed * (now - self._stood_at) / loop
         if loops > FORGET_LOOPS:
             self.budget, self._stood_at = math.inf, -math.inf
         else:
-            self.budget = self._line_rate * (MARGIN + CREEP * loops + (loops / DOUBLING_LOOPS) ** 4)
+            self.budget = self._line_rate * (MARGIN + GROWTH_PER_LOOP * loops + (loops / DOUBLING_LOOPS) ** 4)

@@ -12,36 +12,41 @@ from lanternfish.wire.sizes import LAYER, MESSAGE, PAYLOAD
 PLAINTEXT = PAYLOAD - LAYER
 HEADER = PLAINTEXT - MESSAGE
 
-# Downstream kinds. Plain integers, because they are compared for every cell.
+# The kinds of downstream frame. They are plain integers, not an enum, because they are compared for every
+# cell.
 DATA: Final = 0
-ANSWER: Final = 1  # just the header, when there is no data to carry it
+ANSWER: Final = 1  # A frame with only a header, sent when the seeder must answer and has no data to send.
 PONG: Final = 2
 
-# Upstream kinds.
+# The kinds of upstream frame.
 ACK: Final = 0
-KEEPALIVE: Final = 1  # an acknowledgement that wants an answer
+KEEPALIVE: Final = 1  # An acknowledgement that the seeder must answer.
 PING: Final = 2
 
-# Each acknowledgement repeats what the last several said, so that losing a few costs nothing. The bitmap is
-# shortened to make room for messages, down to the second length.
+# Each acknowledgement repeats the contents of the last several, so that losing a few acknowledgements loses
+# no information. The bitmap of received cells is shortened to make room for upstream messages, but never
+# below _MIN_BITMAP bytes.
 BITMAP_BITS = 4096
 _MIN_BITMAP = 192  # bytes
-MARKS = 16
+MARKS = 16  # An acknowledgement carries the arrival times of at most this many cells.
 
-MAX_UPSTREAM = 760
+MAX_UPSTREAM = 760  # The size of the largest upstream message, in bytes.
 
 _ACK = struct.Struct(">BQIeBIB")
 _MARK = struct.Struct(">II")
 MESSAGE_ROOM = PLAINTEXT - _ACK.size - MARKS * _MARK.size - 2 - _MIN_BITMAP
 
 _MAX_AGE = 2**32 - 1
-_MAX_ENCODED_RATE = 65504  # the largest half-precision float; a rate may be well under a cell a second
+# The largest half-precision float. Rates are encoded as floats because they can be far below one cell per
+# second.
+_MAX_ENCODED_RATE = 65504
 
-# A duration in one byte: from a millisecond to a minute, in steps of 4%.
+# The durations, in seconds, that one byte can encode: from a millisecond to a minute, in steps of 4%.
 DURATIONS = tuple(0.001 * 2 ** (code / 16) for code in range(256))
 
 
-# The numbers of cells that one acknowledgement may be asked to cover. The index takes half a byte.
+# The acknowledgement frequencies that a sender may request, in cells per acknowledgement. The header carries
+# a four-bit index into this table.
 SPACINGS = (1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 32, 40, 48, 56, 64, 80)
 
 
@@ -50,7 +55,11 @@ def _duration_code(seconds: float) -> int:
 
 
 def header(kind: int, spacing: int, hold: float, rtt: float, confirmed: int) -> bytes:
-    """Asks for an acknowledgement within `spacing` cells or `hold` seconds, whichever comes first."""
+    """Encodes the header of a downstream frame.
+
+    The header requests an acknowledgement within `spacing` cells or `hold` seconds, whichever comes first. It
+    also carries the round-trip time, and the low byte of the count of upstream messages delivered.
+    """
     return bytes(
         (kind << 4 | SPACINGS.index(spacing), _duration_code(hold), _duration_code(rtt), confirmed & 255)
     )
@@ -58,17 +67,17 @@ def header(kind: int, spacing: int, hold: float, rtt: float, confirmed: int) -> 
 
 @dataclass(frozen=True, slots=True)
 class Ack:
-    """An acknowledgement.
+    """An acknowledgement frame, which also carries the receiver's rate limit and upstream messages.
 
-    Times are seconds on the connection's own clock, which started with the receiver.
+    Times are in seconds on the connection's own clock, which starts when the receiver is created.
     """
 
     wants_answer: bool
     time: float
-    end: int  # one above the highest data cell that has arrived
-    bitmap: bytes  # bit i, from the right: data cell `end - 1 - i` has arrived
-    marks: tuple[tuple[int, float], ...]  # (number, arrival) of some recent cells, oldest first
-    max_rate: float  # the most cells a second that the receiver wants sent; may be infinite
+    end: int  # One more than the highest number of any data cell that has arrived.
+    bitmap: bytes  # Bit i, counted from the right, is set if data cell `end - 1 - i` has arrived.
+    marks: tuple[tuple[int, float], ...]  # The number and arrival time of some recent cells, oldest first.
+    max_rate: float  # The receiver's limit on the sending rate, in cells per second. It may be infinite.
     first_message: int
     messages: tuple[bytes, ...]
 

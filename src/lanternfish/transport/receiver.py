@@ -1,6 +1,7 @@
-"""The downloader's end of a connection: it hands messages up, and reports what arrived and when.
+"""The downloader's end of a connection, which delivers messages and reports which cells arrived and when.
 
-It decides nothing about the rate. The sender says in every cell how soon it wants to hear.
+Congestion control runs at the sender, and the header of every cell tells the receiver how soon to
+acknowledge. The receiver only passes on the rate limit that `Downlink` sets.
 """
 
 import math
@@ -28,24 +29,33 @@ from lanternfish.transport.upstream import Outbox, Run
 from lanternfish.wire.sizes import PAYLOAD
 
 KEEPALIVE = 10.0
-WANT_ANSWER_AFTER = 9.0  # after this much silence, the next keepalive asks for an answer
+# After this many seconds without a cell from the seeder, acknowledgements request an answer.
+WANT_ANSWER_AFTER = 9.0
 
-# Messages written within this time of each other share a cell.
-GATHER = 0.005
+# An upstream message waits at least this many seconds, unless it is urgent, so that messages written together
+# share a cell.
+COALESCE_DELAY = 0.005
 
-# Unanswered cells are repeated after half a round trip, then ever more slowly, down to this.
+# An unanswered acknowledgement is retransmitted after half a round trip, and then with exponential backoff.
+# The interval stays between FASTEST_RETRY and SLOWEST_RETRY seconds.
 SLOWEST_RETRY = 4.0
 FASTEST_RETRY = 0.02
 BACKOFF = 1.5
 
-# A clock's error in speed is a fingerprint of its machine, so each connection adds a larger one of its own.
-CLOCK_DISGUISE = 100e-6
+# A clock's skew can fingerprint its machine, so each connection masks the real skew by adding a random skew
+# of up to this fraction to the times that it reports.
+MAX_CLOCK_SKEW = 100e-6
 
-MAX_PINGS_WAITING = 8  # the oldest is dropped
+MAX_PINGS_WAITING = 8  # When more pings than this are waiting to be sent, the oldest is dropped.
 _BITMAP_MASK = (1 << BITMAP_BITS) - 1
 
 
 class Receiver:
+    """The downloader's end of one connection: receives data cells, acknowledges them, and sends messages.
+
+    The receiver calls `wake` when it has a cell to send, and the owner then fetches the cell with `poll`.
+    """
+
     def __init__(
         self,
         host: Host,
@@ -70,8 +80,8 @@ class Receiver:
         self._closed = False
 
         self._started = now
-        self._clock_speed = 1 + host.random.uniform(-CLOCK_DISGUISE, CLOCK_DISGUISE)
-        self._newest = -1  # the highest number among cells of any kind
+        self._clock_speed = 1 + host.random.uniform(-MAX_CLOCK_SKEW, MAX_CLOCK_SKEW)
+        self._newest = -1  # The highest cell number received, counting control cells as well as data.
         self._header = b""
         self._every = 1
         self._mark_every = 1
@@ -85,7 +95,8 @@ class Receiver:
         self._meter = _Meter(now)
 
         self._outbox = Outbox()
-        self._runs: deque[Run] = deque()  # one for each acknowledgement about to leave
+        # One batch of upstream messages for each acknowledgement that is about to be sent.
+        self._runs: deque[Run] = deque()
         self._pings: deque[int] = deque(maxlen=MAX_PINGS_WAITING)
         self._due = False
         self._copies = 1
@@ -94,12 +105,12 @@ class Receiver:
 
     @property
     def backlog(self) -> int:
-        """Bytes of messages that the seeder has not confirmed."""
+        """The bytes of upstream messages that the seeder has not yet confirmed."""
         return self._outbox.backlog
 
     @property
     def rate(self) -> float:
-        """Cells a second, lately. On a silent connection it decays with each keepalive."""
+        """The recent arrival rate in cells per second. On a silent connection, each keepalive lowers it."""
         return self._meter.rate
 
     @property
@@ -112,11 +123,11 @@ class Receiver:
         if urgent:
             self._copies = 2
         if not self._closed:
-            # While data flows, an acknowledgement is about to leave anyway.
-            self._timer.set_by(now if urgent else max(now + GATHER, self._end_at + self._hold))
+            # While data is arriving, the message can wait for the next regular acknowledgement.
+            self._timer.set_by(now if urgent else max(now + COALESCE_DELAY, self._end_at + self._hold))
 
     def report_losses(self, now: float) -> None:
-        """Acknowledges early, unless the repairs for the last acknowledgement may still be on their way."""
+        """Acknowledges early, unless retransmissions for the last acknowledgement may be in flight."""
         if self._unreported and self._end_at > self._meter.added_at + self.rtt + 1 / max(self.rate, 1):
             self._timer.set_by(now)
 
@@ -143,7 +154,7 @@ class Receiver:
         if number > self._newest:
             self._newest = number
             if plaintext[:HEADER] != self._header or kind == ANSWER:
-                self._obey(plaintext[:HEADER], now)
+                self._apply_header(plaintext[:HEADER], now)
         if kind == DATA:
             self._record(number, now)
             self._on_message(plaintext[HEADER:], now)
@@ -152,7 +163,7 @@ class Receiver:
         elif kind != ANSWER:
             self._drops["channel cell malformed"] += 1
 
-    def _obey(self, header: bytes, now: float) -> None:
+    def _apply_header(self, header: bytes, now: float) -> None:
         self._header = header
         self._every = SPACINGS[header[0] & 15]
         self._mark_every = min(8, 1 + self._every // 8)
@@ -191,7 +202,10 @@ class Receiver:
             self._wake(now)
 
     def poll(self, now: float) -> bytes | None:
-        """The next payload, if any. An acknowledgement is written as it leaves, so it is not stale."""
+        """Returns the next payload to send, if there is one.
+
+        An acknowledgement is built at the moment it is sent, so that its contents are up to date.
+        """
         if self._closed:
             return None
         if self._pings:
@@ -224,7 +238,8 @@ class Receiver:
         wait = KEEPALIVE
         if self._outbox.backlog or self._unanswered(now):
             retry = min(SLOWEST_RETRY, max(FASTEST_RETRY, self.rtt / 2) * BACKOFF ** min(self._retries, 16))
-            # A long hold saves acknowledgements on a slow connection, so retries are no more frequent.
+            # The sender allows a long acknowledgement delay on a slow connection to save cells. While data is
+            # arriving, retransmissions must not cancel that saving.
             wait = max(retry, 2 * self._hold if self._unreported else 0)
             self._retries += not self._unreported
         self._timer.set(now + min(wait, KEEPALIVE))
@@ -234,7 +249,7 @@ class Receiver:
 
 
 class _Meter:
-    """The arrival rate and the loss, averaged over the last few seconds."""
+    """Moving averages of a connection's arrival rate and loss rate over the last few seconds."""
 
     __slots__ = ("_arrived", "_end", "_seconds", "_sent", "added_at", "loss", "rate")
 

@@ -1,6 +1,6 @@
-"""Loss recovery: which cells arrived, which must be sent again, and whether the receiver lies.
+"""Loss recovery: tracks which cells arrived, chooses retransmissions, and detects false acknowledgements.
 
-Every transmission takes a new number, so no acknowledgement is ambiguous.
+As in QUIC, every transmission takes a new cell number, so an acknowledgement is never ambiguous.
 """
 
 from bisect import bisect
@@ -11,31 +11,36 @@ from lanternfish.transport.congestion import Sample
 from lanternfish.transport.frames import Ack
 from lanternfish.wire import Malformed
 
-# A cell is lost once it is this much later than one sent after it, or a quarter of a round trip if less.
+# The tolerance of reordering, in seconds. A missing cell is declared lost once it is overdue by this long,
+# judging by the arrival of a later cell. A quarter of the round-trip time is used if that is shorter.
 REORDERING = 0.03
 
 
 class Message:
+    """One downstream message, shared by all the cells that transmit or retransmit it."""
+
     __slots__ = ("body", "copies")
 
     def __init__(self, body: bytes) -> None:
-        self.body: bytes | None = body  # None once it has arrived, or is no longer wanted
-        self.copies = 0  # in flight, or waiting to be sent again
+        # The body is set to None once the message has been acknowledged or withdrawn.
+        self.body: bytes | None = body
+        self.copies = 0  # The number of copies that are in flight or queued for retransmission.
 
 
 class Flight:
-    """The cells in flight.
+    """Tracks one connection's cells in flight, and its lost messages that await retransmission.
 
-    The sender bounds them, by taking no new message while too many are outstanding.
+    The sender bounds this state by accepting no new message while too many are unacknowledged.
     """
 
     def __init__(self) -> None:
-        self.sent = 0  # data cells, ever
-        self.reported = 0  # how many had been sent when the highest acknowledged one left
+        self.sent = 0  # The total of data cells sent, including retransmissions.
+        self.reported = 0  # The value that `sent` had just after the highest acknowledged cell was sent.
         self.arrived = 0
-        self.unacknowledged = 0  # messages
+        self.unacknowledged = 0  # The number of messages that are neither acknowledged nor withdrawn.
         self.lost: deque[Message] = deque()
-        self._cells: deque[tuple[int, int, float, Message]] = deque()  # number, ordinal, when sent, content
+        # Each entry holds a cell's number, its ordinal among data cells, its send time and its message.
+        self._cells: deque[tuple[int, int, float, Message]] = deque()
         self._skipped: deque[int] = deque()
 
     def admit(self, body: bytes) -> Message:
@@ -48,7 +53,7 @@ class Flight:
         self._cells.append((number, self.sent, now, message))
 
     def skip(self, number: int) -> None:
-        """Notes a number that is never sent. A receiver that acknowledges it is lying."""
+        """Records a cell number that is deliberately never sent, to detect optimistic acknowledgements."""
         self._skipped.append(number)
 
     def next_lost(self) -> Message | None:
@@ -60,7 +65,11 @@ class Flight:
         return None
 
     def next_probe(self) -> Message | None:
-        """The message that gains most from one more copy."""
+        """Chooses the message to send as a tail-loss probe.
+
+        A lost message comes first, then the newest message with only one copy in flight, then the newest
+        unacknowledged message.
+        """
         if (lost := self.next_lost()) is not None:
             return lost
         waiting = (cell[3] for cell in reversed(self._cells) if cell[3].body is not None)
@@ -72,7 +81,7 @@ class Flight:
         return best
 
     def sent_before(self, time: float) -> int:
-        """How many unacknowledged cells were sent before that time."""
+        """Returns how many of the cells in flight were sent no later than `time`."""
         return bisect(self._cells, time, key=lambda cell: cell[2])
 
     def withdraw(self, unwanted: Callable[[bytes], bool]) -> None:
@@ -82,10 +91,11 @@ class Flight:
                 self.unacknowledged -= 1
 
     def settle(self, ack: Ack, rtt: float) -> list[Sample]:
-        """Applies an acknowledgement, and returns what it newly tells about the path."""
+        """Applies an acknowledgement, and returns the new samples for the congestion controller."""
         top = ack.end - 1
         depth = 8 * len(ack.bitmap)
-        # Indexing a string is much cheaper than shifting.
+        # The bitmap is converted to a string, because indexing a string is much faster than shifting a large
+        # integer.
         bits = f"{int.from_bytes(ack.bitmap):0{depth}b}"[::-1]
         self._check_skipped(top, bits)
         cells, marks = self._cells, dict(ack.marks)
@@ -104,10 +114,10 @@ class Flight:
                 if number in marks:
                     samples.append(Sample(ordinal, self.arrived, sent, marks[number]))
         if missing:
-            # Without a new sample, the missing cells were already missing at the last acknowledgement, so all
-            # are lost.
+            # An acknowledgement with no new sample means that the missing cells were already missing at the
+            # previous acknowledgement, so all of them are declared lost.
             overdue = samples[-1].sent + ack.time - samples[-1].arrived if samples else float("inf")
-            self._judge(missing, overdue - min(REORDERING, rtt / 4))
+            self._declare_lost(missing, overdue - min(REORDERING, rtt / 4))
         return samples
 
     def _check_skipped(self, top: int, bits: str) -> None:
@@ -116,7 +126,7 @@ class Flight:
             if age < len(bits) and bits[age] == "1":
                 raise Malformed("acknowledged a cell that was never sent")
 
-    def _judge(self, missing: list[tuple[int, int, float, Message]], overdue: float) -> None:
+    def _declare_lost(self, missing: list[tuple[int, int, float, Message]], overdue: float) -> None:
         while missing and missing[-1][2] > overdue:
             self._cells.appendleft(missing.pop())
         for _, _, _, message in missing:

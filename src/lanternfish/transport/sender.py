@@ -1,7 +1,8 @@
-"""The seeder's end of a connection: what to send next, when, and how often to hear back.
+"""The seeder's end of a connection, which decides what to send, when, and how often to be acknowledged.
 
-The uplink pulls cells with `poll`. The congestion controller says how fast they may go, and `Flight` tracks
-which have arrived. This module joins the two. It also probes a silent path, and in the end gives it up.
+The uplink pulls cells with `poll`. The congestion controller sets the pacing rate, and `Flight` tracks which
+cells have arrived. This module combines the two. It also sends tail-loss probes when acknowledgements stop,
+and closes a connection that stays silent.
 """
 
 import math
@@ -19,56 +20,76 @@ from lanternfish.transport.upstream import Inbox
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import MESSAGE, PAYLOAD
 
-# No new message is taken beyond this many in flight: 20 MB, or 90 Mbit/s over a round trip of two seconds.
+# The sender accepts no new message while this many are unacknowledged. The limit equals 20 MB, or 90 Mbit/s
+# over a round trip of two seconds.
 MAX_IN_FLIGHT = 16384
-MAX_PONGS_WAITING = 8  # the oldest is dropped
+MAX_PONGS_WAITING = 8  # When more replies to pings than this are waiting, the oldest is dropped.
 
-DEAD_AFTER = 60.0  # of silence; a live receiver speaks every ten seconds, and repeats itself if unanswered
+# The idle timeout, in seconds. A live receiver sends a keepalive every ten seconds, and retransmits when it
+# gets no answer.
+DEAD_AFTER = 60.0
 
-# Timers are late and coarse. A sender may catch up on this much of its schedule, and is woken no more often.
+# Timers fire late and have coarse resolution. A sender that has fallen behind its pacing schedule may catch
+# up by CATCH_UP seconds, and the pacing timer is set at least TICK seconds ahead.
 CATCH_UP = 0.02
 TICK = 0.004
 
-# When nothing more is coming, the receiver is asked to answer within this time.
-PROMPT_HOLD = 0.025
-MAX_HOLD = 10.0
+# The shortest and longest acknowledgement delays that the sender requests, in seconds. Tail-loss probes
+# request the shortest, because no further data follows them.
+MIN_ACK_DELAY = 0.025
+MAX_ACK_DELAY = 10.0
 
-# Tail-loss probes in each round trip of a stall. Half may go unanswered. After a while they grow rarer.
+# The number of tail-loss probes sent per round trip while the sender is stalled. There are two because half
+# of the probes may go unanswered. After ROUND_TRIPS_BEFORE_BACKOFF round trips without progress, the interval
+# between probes grows with the length of the silence.
 PROBES = 2
 ROUND_TRIPS_BEFORE_BACKOFF = 4
 
-# An acknowledgement costs relays as much as a data cell. So one comes for every 32 cells, or more if that
-# still leaves several a round trip, or fewer if the connection is so slow that 32 would take too long.
+# An acknowledgement costs relays as much as a data cell, so the sender normally requests only one for every
+# 32 cells. The spacing is wider if several acknowledgements still arrive per round trip. The spacing narrows,
+# down to SLOW_SPACING cells, if 32 cells would take more than SLOW_ACK_INTERVAL seconds.
 USUAL_SPACING = 32
-ACKS_A_ROUND_TRIP = 2.5
+ACKS_PER_RTT = 2.5
 SLOW_ACK_INTERVAL = 1.5
 SLOW_SPACING = 20
-# Among thousands of circuits even 20 cells take ten seconds, and repairs and requests would wait as long. So
-# the very slowest connections acknowledge after fewer still.
-CRAWL_ACK_INTERVAL = 5.0
-CRAWL_SPACING = 12
-# Where relays give a circuit this much they have room, and it is worth hearing sooner that a path has died.
-ROOMY_RATE, ROOMY_SPACING = 90.0, 16
+# On a relay shared by thousands of circuits, even 20 cells can take ten seconds, and retransmissions and
+# requests would wait as long. The slowest connections therefore aim for an acknowledgement every this many
+# seconds, but for no more than one per this many cells.
+SLOWEST_ACK_INTERVAL = 5.0
+SLOWEST_SPACING = 12
+# A circuit that gets this many cells per second is on relays with spare capacity. More frequent
+# acknowledgements are affordable there, and reveal a dead path sooner.
+UNCONGESTED_RATE, UNCONGESTED_SPACING = 90.0, 16
 
-# A new connection knows nothing of its path, so it asks for acknowledgements more often.
+# A new connection has no measurements of its path, so it requests acknowledgements more often.
 FIRST_SPACING = 4
 FIRST_ACK_INTERVAL = 0.2
 
-# Each new round trip counts for an eighth of the average, as in TCP. Where acknowledgements are seconds
-# apart, it counts for more, so that the average still forgets a passing queue in about RTT_MEMORY seconds.
-# The downloader asks ahead in proportion to this average.
+# Each new sample has a weight of one eighth in the smoothed round-trip time, as in TCP. When acknowledgements
+# are seconds apart the weight is higher, so that a transient queue still fades from the average in about
+# RTT_MEMORY seconds. The downloader sizes its request pipeline in proportion to this average.
 MIN_RTT_WEIGHT, MAX_RTT_WEIGHT = 1 / 8, 1 / 2
 RTT_MEMORY = 8.0
 
-# `delivery` is averaged over about this many cells, which gives it to within one percentage point.
+# The fraction of cells delivered is averaged over about this many cells, which makes it accurate to about one
+# percentage point.
 DELIVERY_CELLS = 1000
-MIN_DELIVERY_CELLS = 600  # With fewer, it would mostly show the losses of the connection's first burst.
+# The fraction of cells delivered is unknown until this many cells are acknowledged or missing. An earlier
+# value would mostly reflect the losses of the connection's first burst.
+MIN_DELIVERY_CELLS = 600
 
-# One number in about this many is skipped, to catch a receiver that acknowledges what it never got.
+# About one cell number in this many is skipped, to detect a receiver that acknowledges cells it never
+# received (an optimistic acknowledgement attack).
 SKIP_ONE_IN = 256
 
 
 class Sender:
+    """The seeder's end of one connection: paces and retransmits data, and delivers upstream messages.
+
+    The sender takes new messages from `supply`, and calls `wake` when the owner should call `poll` again. It
+    calls `on_dead` if the connection times out, the key is exhausted or the receiver breaks the protocol.
+    """
+
     def __init__(
         self,
         host: Host,
@@ -103,16 +124,17 @@ class Sender:
         self._next_skip = host.random.randrange(1, SKIP_ONE_IN // 4)
 
         self._next_at = now
-        self._dry = True
+        self._app_limited = True
         self._probe_at = math.inf
-        self._progress_at = now  # when a cell was last acknowledged, or the flight began
+        # The time of the latest acknowledged sample, or of the first message sent after an idle period.
+        self._progress_at = now
         self._timer = host.timer(wake)
-        self._death = host.timer(self._die, now + DEAD_AFTER)
+        self._idle_timer = host.timer(self._die, now + DEAD_AFTER)
         self._plan_feedback()
 
     @property
     def rate(self) -> float:
-        """Cells a second that the path is thought to carry."""
+        """The estimated capacity of the path, in cells per second."""
         return self._controller.rate
 
     @property
@@ -121,15 +143,15 @@ class Sender:
 
     @property
     def delivery(self) -> float | None:
-        """The chance that a cell arrives, once known."""
+        """The fraction of recent cells that arrived, or None until enough cells have been sent to tell."""
         return self._arrived / self._settled if self._settled >= MIN_DELIVERY_CELLS else None
 
     def missed_acks(self, now: float) -> float:
-        """How many acknowledgements should have come since the last one that did."""
-        return self._flight.sent_before(now - self.rtt) / max(self._spacing, ROOMY_SPACING)
+        """Estimates how many acknowledgements are overdue, from the cells in flight for over a round trip."""
+        return self._flight.sent_before(now - self.rtt) / max(self._spacing, UNCONGESTED_SPACING)
 
     def nudge(self, now: float) -> None:
-        """Wakes the sender, when there is new data."""
+        """Tells the sender that new data is available, so that it wakes as soon as pacing allows."""
         if not self._closed:
             self._timer.set_by(max(now, self._next_at))
 
@@ -139,20 +161,20 @@ class Sender:
     def close(self) -> None:
         self._closed = True
         self._timer.close()
-        self._death.close()
-        # The callbacks refer to the owner. That reference cycle would keep the whole flight in memory until
-        # the next full garbage collection, which may be hours away.
+        self._idle_timer.close()
+        # The callbacks refer to the sender's owner. That reference cycle would keep every unacknowledged
+        # message in memory until the next full garbage collection, which may be hours away.
         self._supply = self._on_message = self._on_dead = ignore
 
     def poll(self, now: float) -> bytes | None:
-        """The next payload, if one may leave now. Otherwise `wake` will be called when it is worth asking."""
+        """Returns the next payload if one may be sent now. Otherwise `wake` signals when to poll again."""
         if self._closed:
             return None
         if self._pongs:
             return self._control(PONG, self._pongs.popleft())
         if now < self._next_at:
             self._timer.set(max(self._next_at, now + TICK))
-            return self._control(ANSWER) if self._owes_answer and self._dry else None
+            return self._control(ANSWER) if self._owes_answer and self._app_limited else None
         flight = self._flight
         if flight.sent - flight.reported >= self._window and flight.unacknowledged:
             return self._stalled(now)
@@ -161,9 +183,9 @@ class Sender:
             body = self._supply(now) if flight.unacknowledged < MAX_IN_FLIGHT else None
             if self._closed:
                 return None
-            if body is None and not self._dry:
+            if body is None and not self._app_limited:
                 self._controller.paused()
-            self._dry = body is None
+            self._app_limited = body is None
             if body is None:
                 return self._stalled(now)
             if not flight.unacknowledged:
@@ -191,9 +213,12 @@ class Sender:
         return self._sealer.seal((head + content).ljust(PLAINTEXT, b"\0"))
 
     def _stalled(self, now: float) -> bytes | None:
-        """Sends a tail-loss probe if one is due. A loss shows only when a later cell arrives."""
+        """Sends a tail-loss probe if one is due, or else any answer that the receiver has requested.
+
+        Probes are needed because a loss is detected only when a later cell arrives.
+        """
         if self._flight.unacknowledged:
-            pause = max(PROMPT_HOLD, 2 / self.rate)
+            pause = max(MIN_ACK_DELAY, 2 / self.rate)
             if self._probe_at == math.inf:
                 self._probe_at = now + max(pause, self.rtt / PROBES / 2)
             elif now >= self._probe_at and (message := self._flight.next_probe()) is not None:
@@ -201,7 +226,7 @@ class Sender:
                 self._probe_at = now + max(
                     pause, max(self.rtt, silence / ROUND_TRIPS_BEFORE_BACKOFF) / PROBES
                 )
-                head = header(DATA, self._spacing, PROMPT_HOLD, self.rtt, self._inbox.delivered)
+                head = header(DATA, self._spacing, MIN_ACK_DELAY, self.rtt, self._inbox.delivered)
                 return self._transmit(message, head, now)
             self._timer.set(max(self._probe_at, now + TICK))
         return self._control(ANSWER) if self._owes_answer else None
@@ -213,7 +238,7 @@ class Sender:
         if plaintext is None:
             self._host.drops["channel cell forged or repeated"] += 1
             return
-        self._death.set(now + DEAD_AFTER)
+        self._idle_timer.set(now + DEAD_AFTER)
         if plaintext[0] == PING:
             self._pongs.append(plaintext[1:9])
             self._wake(now)
@@ -222,13 +247,15 @@ class Sender:
             ack = Ack.parse(plaintext)
             if self._opener.number > self._newest_ack:
                 self._newest_ack = self._opener.number
-                self._learn(ack, now)
+                self._process_ack(ack, now)
         except Malformed:
-            # The cell was authentic, so this is the receiver's own doing.
+            # The cell passed authentication, so the receiver itself broke the protocol. Close the connection.
             self._host.drops["acknowledgement false or malformed"] += 1
             self._die(now)
             return
-        # Probes and withdrawals let a few cells past the window, which a receiver could exploit without end.
+        # Close the connection if the key is exhausted or the window is far exceeded. Probes and withdrawn
+        # messages let a few cells past the window, which a hostile receiver could otherwise exploit to grow
+        # the sender's memory without limit.
         if self._sealer.exhausted or self._flight.sent - self._flight.reported > 2 * MAX_IN_FLIGHT:
             self._die(now)
             return
@@ -241,7 +268,7 @@ class Sender:
         if not self._closed:
             self._wake(now)
 
-    def _learn(self, ack: Ack, now: float) -> None:
+    def _process_ack(self, ack: Ack, now: float) -> None:
         if ack.end > self._sealer.count:
             raise Malformed("acknowledged a cell that was never sent")
         self._controller.allow(ack.max_rate)
@@ -261,14 +288,15 @@ class Sender:
 
     def _plan_feedback(self) -> None:
         rate = self._controller.rate
-        least = min(SLOW_SPACING, max(CRAWL_SPACING, rate * CRAWL_ACK_INTERVAL))
-        # Where our own uplink is the limit, a round trip holds fewer cells than the path would carry.
+        least = min(SLOW_SPACING, max(SLOWEST_SPACING, rate * SLOWEST_ACK_INTERVAL))
+        # When the seeder's own uplink is the bottleneck, fewer cells are in flight than the path's
+        # bandwidth-delay product.
         in_flight = min(rate * self.rtt, self._flight.sent - self._flight.reported)
         usual = max(min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), least)
-        wanted = max(in_flight / ACKS_A_ROUND_TRIP, ROOMY_SPACING if rate >= ROOMY_RATE else usual)
+        wanted = max(in_flight / ACKS_PER_RTT, UNCONGESTED_SPACING if rate >= UNCONGESTED_RATE else usual)
         wanted = min(wanted, max(FIRST_SPACING, rate * FIRST_ACK_INTERVAL) + self._flight.reported / 2)
         self._spacing = every = SPACINGS[bisect(SPACINGS, wanted) - 1]
-        self._hold = min(MAX_HOLD, max(PROMPT_HOLD, 2 * every / rate))
+        self._hold = min(MAX_ACK_DELAY, max(MIN_ACK_DELAY, 2 * every / rate))
         self._header = header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)
         self._window = min(MAX_IN_FLIGHT, self._controller.window + 4 * every)
 

@@ -1,46 +1,50 @@
-"""Separates the two signs of congestion, delay and loss, from what the path has even when idle."""
+"""Separates the two congestion signals, delay and loss, from the delay and loss of an idle path."""
 
 import math
 from collections import deque
 
 from lanternfish.transport.congestion import Sample
 
-# The baseline is the lowest delay of the last few epochs, so that it follows drifting clocks and new routes.
+# The base delay is the lowest one-way delay in the last EPOCHS periods of EPOCH seconds, so that it follows
+# clock drift and route changes.
 EPOCH = 30.0
 EPOCHS = 3
-NEAR_BASELINE = 0.03
+NEAR_BASELINE = 0.03  # A delay within this many seconds of the base delay shows that the queue was empty.
 
-# Loss is judged over at least this many cells, and a round trip.
+# Loss is measured in rounds. A round lasts at least this many cells, this many seconds and one round trip.
 ROUND_CELLS = 200
 MIN_ROUND = 0.1
-USUAL_LOSS = 0.25  # assumed until measured
-USUAL_LOSS_CELLS = 100.0  # that assumption weighs as much as this many
-WORST_LOSS = 0.4  # more than this is congestion, whatever the path seems to say
+USUAL_LOSS = 0.25  # The random loss rate that is assumed until the path has been measured.
+# The assumed loss rate has the same weight in the average as this many measured cells.
+USUAL_LOSS_CELLS = 100.0
+WORST_LOSS = 0.4  # A loss rate above this value is always attributed to congestion, never to random loss.
 
-CAP_MARGIN = 0.9  # of what got through
-# A cap rises each round, by a fraction that grows until the cap is lifted.
+CAP_MARGIN = 0.9  # Excessive loss caps the rate at this fraction of the rate that the bottleneck delivered.
+# A rate cap is raised after each round without excessive loss, by a fraction that grows until the cap is
+# removed.
 FIRST_GROWTH = 0.01
 GROWTH_FACTOR = 1.7
 
 
 class Baseline:
-    """The one-way delay of an empty path, offset between the two clocks included.
+    """Tracks the base delay: the one-way delay of an empty path, including the offset between the clocks.
 
-    A standing queue would in time pass for the baseline. So if an epoch never came near it, the connection
-    drains its backlog once. Epochs count from the connection's start, so they reveal nothing of the host's
-    clock.
+    A standing queue would eventually be mistaken for part of the base delay. So if no sample in an epoch came
+    near the base delay, the connection drains its backlog once. Epochs are counted from the connection's
+    first sample, so their timing reveals nothing about the host's clock.
     """
 
     __slots__ = ("_epoch_ends", "_lowest", "_lows", "wants_drain")
 
     def __init__(self) -> None:
-        self.wants_drain = False  # for the controller to clear
+        # Requests a drain of the backlog. The congestion controller resets this flag.
+        self.wants_drain = False
         self._lows: deque[float] = deque([math.inf], maxlen=EPOCHS)
         self._lowest = math.inf
         self._epoch_ends = math.inf
 
     def queue(self, sample: Sample, now: float) -> float:
-        """The seconds that the cell spent in queues."""
+        """Updates the base delay, and returns the seconds that the sampled cell spent in queues."""
         delay = sample.arrived - sample.sent
         if self._epoch_ends == math.inf:
             self._epoch_ends = now + EPOCH
@@ -55,11 +59,12 @@ class Baseline:
         return delay - self._lowest
 
 
-class LossWatch:
-    """Learns the path's random loss, and caps the rate when there is clearly more.
+class LossMonitor:
+    """Estimates the path's random loss rate, and caps the sending rate when loss is clearly higher.
 
-    Such loss is the only sign that a short buffer or a policer gives. The cap is an experiment: if the loss
-    stays as it was, we did not cause it, and it becomes the new normal.
+    Excess loss is the only congestion signal that a shallow buffer or a traffic policer gives. The cap is an
+    experiment: if the loss rate does not fall, this connection did not cause the loss, so the cap is removed
+    and that loss rate becomes the new estimate of random loss.
     """
 
     __slots__ = (
@@ -76,26 +81,27 @@ class LossWatch:
     def __init__(self) -> None:
         self.ceiling = math.inf
         self._normal = USUAL_LOSS
-        self._weight = USUAL_LOSS_CELLS  # how many cells `_normal` rests on
+        self._weight = USUAL_LOSS_CELLS  # The number of cells on which the estimate of random loss is based.
         self._start: Sample | None = None
         self._valid_from = 0
-        self._warned = False  # the last round lost too much
-        self._suspect = 0.0  # the loss that caused the cap, until the next round shows if it helped
+        self._warned = False  # Whether the previous round had excessive loss.
+        # The loss rate that triggered the cap, kept until the next round shows whether the cap helped.
+        self._suspect = 0.0
         self._growth = 0.0
 
     def carried(self, start: Sample, end: Sample, overflowing: bool) -> float:
-        """How many cells the bottleneck passed between two samples. Those lost at random count."""
+        """Estimates how many cells crossed the bottleneck between two samples, counting random losses."""
         sent, received = end.ordinal - start.ordinal, end.received - start.received
         margin = self._margin(sent) / (3 if overflowing else 1)
         return received / (1 - self._normal) if 1 - received / sent > self._normal + margin else sent
 
     def _margin(self, cells: int) -> float:
-        # About three standard deviations if losses come in runs of three, allowing for the error in
-        # `_normal`.
+        # The margin is about three standard deviations of the measured loss rate, assuming that losses come
+        # in bursts of three. It includes the uncertainty in the estimate of random loss.
         return 0.03 + 5 * math.sqrt(max(self._normal, 0.02) * (1 / cells + 0.5 / self._weight))
 
-    def excuse(self, cells: int) -> None:
-        """Ignores any loss among the connection's first `cells`, because it has another explanation."""
+    def ignore_losses(self, cells: int) -> None:
+        """Ignores losses among the connection's first `cells` cells, because their cause is already known."""
         self._valid_from = max(self._valid_from, cells)
 
     def observe(self, sample: Sample, rate: float, rtt: float, sent: int) -> None:
@@ -116,10 +122,13 @@ class LossWatch:
         if suspect and (suspect + self._normal) / 2 < loss <= WORST_LOSS:
             self._normal, self._weight, self.ceiling = loss, cells, math.inf
         elif excessive and not warned and self.ceiling == math.inf:
-            pass  # one long run of losses is bad luck, and a needless cap takes many rounds to outgrow
+            # A single round of excessive loss may be chance, and recovery from a needless cap takes many
+            # rounds. Wait for a second such round.
+            pass
         elif excessive:
             self._suspect, self._valid_from, self._growth = loss, sent, FIRST_GROWTH
-            # The round may have included a pause for lack of data, so one cut takes at most two thirds.
+            # The round may have included an application-limited pause, so one cut removes at most two thirds
+            # of the rate.
             self.ceiling = max(rate / 3, CAP_MARGIN * received / (1 - self._normal) / seconds)
             self._weight = min(self._weight, ROUND_CELLS)
         else:

@@ -1,7 +1,8 @@
-"""Small messages from downloader to seeder: reliable, ordered and delivered once.
+"""Small messages from the downloader to the seeder, delivered reliably, in order and exactly once.
 
-An acknowledgement is a whole cell and mostly empty, so each one simply repeats every message that is not yet
-confirmed. A lost message then costs the wait for the next acknowledgement, not a round trip.
+An acknowledgement occupies a whole cell and is mostly empty, so the acknowledgements repeat the unconfirmed
+messages until the seeder confirms them. A lost message is then delayed only until the next acknowledgement,
+instead of by a round trip.
 """
 
 from collections import deque
@@ -10,23 +11,28 @@ from itertools import islice
 
 from lanternfish.transport.frames import MAX_UPSTREAM, MESSAGE_ROOM
 
-# How far the downloader may run ahead of what is confirmed. The first limit follows from a confirmation being
-# one byte. The second bounds what a seeder holds out of order. Messages beyond either wait, and are ignored
-# if sent.
+# The window of unconfirmed upstream messages. The limit in messages follows from the one-byte confirmation
+# counter. The limit in cells bounds what a seeder buffers out of order. The downloader holds back messages
+# beyond either limit, and the seeder ignores such messages.
 WINDOW_MESSAGES = 255
 WINDOW_CELLS = 8
 
-Run = tuple[int, tuple[bytes, ...]]  # the first one's number, and the messages that share a cell
+# The sequence number of a cell's first message, and all the messages in that cell.
+Run = tuple[int, tuple[bytes, ...]]
 
 
 class Outbox:
+    """The downloader's queue of upstream messages that the seeder has not yet confirmed."""
+
     __slots__ = ("_confirmed", "_messages", "_offered", "backlog")
 
     def __init__(self) -> None:
         self._messages: deque[bytes] = deque()
         self._confirmed = 0
-        self._offered = 0  # how many of `_messages` have left at least once
-        self.backlog = 0  # bytes, lengths included. Only the owner adds to it, and must bound it
+        self._offered = 0  # The number of queued messages that have been sent at least once.
+        # The queued bytes, including length prefixes. The outbox sets no limit, so the code that adds
+        # messages must bound this size.
+        self.backlog = 0
 
     @property
     def has_unsent(self) -> bool:
@@ -39,9 +45,9 @@ class Outbox:
         self.backlog += 2 + len(message)
 
     def runs(self) -> list[Run]:
-        """Packs the messages that may be in flight into cells.
+        """Packs the unconfirmed messages that fit in the window into batches, one batch per cell.
 
-        There is always one cell, even if it is empty.
+        The result always has at least one batch, which may be empty.
         """
         cells: list[list[bytes]] = [[]]
         room = MESSAGE_ROOM
@@ -62,7 +68,10 @@ class Outbox:
         return runs
 
     def confirm(self, low_byte: int) -> bool:
-        """Takes the seeder's latest count of messages delivered, and says whether that confirmed any more."""
+        """Applies the low byte of the seeder's count of delivered messages.
+
+        Returns whether any message was newly confirmed.
+        """
         count = low_byte - self._confirmed & 255
         if not 0 < count <= self._offered:
             return False
@@ -74,6 +83,8 @@ class Outbox:
 
 
 class Inbox:
+    """The seeder's reorder buffer, which delivers each upstream message once and in sequence."""
+
     __slots__ = ("_early", "delivered")
 
     def __init__(self) -> None:
@@ -81,7 +92,7 @@ class Inbox:
         self.delivered = 0
 
     def accept(self, first: int, messages: Sequence[bytes]) -> list[bytes]:
-        """Takes a cell's messages, and returns those that can now be delivered in order."""
+        """Stores one cell's messages, and returns the messages that can now be delivered in order."""
         early = self._early
         if first <= self.delivered or sum(map(len, early.values())) < WINDOW_CELLS * MESSAGE_ROOM:
             for number, message in enumerate(messages, first):
