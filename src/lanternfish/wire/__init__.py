@@ -1,4 +1,4 @@
-"""What every layer agrees on: the sizes in a cell, addresses, and how bytes from strangers are read."""
+"""Definitions that every layer shares: cell sizes, addresses, and the parsing of untrusted bytes."""
 
 from lanternfish.wire.extensions import NO_EXTENSIONS, Extensions
 from lanternfish.wire.reader import Malformed, Reader

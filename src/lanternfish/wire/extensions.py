@@ -1,18 +1,21 @@
 """Numbered fields that later versions may add to a signed structure, like QUIC's transport parameters.
 
-A reader keeps those that it does not know, so it can check a signature over them and pass them on. There is
-only one way to write a set of them, so what is read and written again has the same bytes.
+A parser keeps extensions that it does not understand, so that it can still verify a signature over them and
+forward them. The encoding is canonical, so parsing and re-encoding a set of extensions gives the same bytes.
 """
 
 from collections.abc import Iterator, Mapping
 
 from lanternfish.wire.reader import Malformed, Reader
 
-OVERHEAD = 2  # bytes that each extension adds: its type and its length
+OVERHEAD = 2  # Each extension adds this many bytes to its value: one for its type and one for its length.
 
 
 class Extensions(Mapping[int, bytes]):
-    """Values of up to 255 bytes by type, from 1 to 255. It is immutable: `|` makes one with more."""
+    """An immutable mapping from extension types (1 to 255) to values of up to 255 bytes.
+
+    The `|` operator returns a new mapping with further extensions.
+    """
 
     __slots__ = ("_encoded",)
 
@@ -32,7 +35,7 @@ class Extensions(Mapping[int, bytes]):
         return cls(values) if values else NO_EXTENSIONS
 
     def encode(self) -> bytes:
-        """Returns the extensions and a closing zero. Padding therefore reads as no extensions."""
+        """Returns the encoded extensions and a terminating zero, so zero padding parses as no extensions."""
         return self._encoded + b"\0"
 
     @property
@@ -58,7 +61,11 @@ class Extensions(Mapping[int, bytes]):
         return hash(self._encoded)
 
     def _values(self) -> dict[int, bytes]:
-        """Parses the extensions on each use: a list has thousands, and bytes are smaller than dicts."""
+        """Parses the encoded extensions again on every use.
+
+        The result is not cached because a relay list holds thousands of these objects, and bytes take less
+        memory than dictionaries.
+        """
         values, reader = {}, Reader(self._encoded)
         while reader.remaining:
             kind = reader.uint(1)

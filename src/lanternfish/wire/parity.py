@@ -1,7 +1,8 @@
-"""The erasure code: a parcel of k chunks has 256 parity chunks, and any k chunks of either kind restore it.
+"""The erasure code, which restores a parcel of k chunks from any k of its data and parity chunks.
 
-It is the Leopard Reed-Solomon code, from a library that has wheels for only some versions of Python. A node
-without the library neither offers parity nor asks for it, like a release from before the code.
+A parcel is a piece together with the hashes that verify it, and has 256 parity chunks. The code is Leopard
+Reed-Solomon, from a library that has wheels for only some versions of Python. A node without the library
+neither offers nor requests parity chunks, exactly like a release that predates erasure coding.
 """
 
 from lanternfish.wire.sizes import CHUNK
@@ -23,7 +24,10 @@ def encode(parcel: bytes) -> list[bytes]:
 
 
 def restore(chunks: list[bytes], parity: dict[int, bytes]) -> list[bytes]:
-    """Fills in the empty ones of a parcel's chunks. They are wrong if any chunk that was given is."""
+    """Returns a parcel's data chunks, with the missing (empty) chunks reconstructed from parity.
+
+    The code detects no errors: if any input chunk is corrupt, the reconstructed chunks may be corrupt too.
+    """
     known = {index: chunk.ljust(CHUNK, b"\0") for index, chunk in enumerate(chunks) if chunk}
     known |= reed_solomon_leopard.decode(len(chunks), PARITY_CHUNKS, known, parity)
     return [known[index] for index in range(len(chunks))]

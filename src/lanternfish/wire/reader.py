@@ -1,11 +1,16 @@
-"""Reads fields from bytes that a stranger sent. Integers are unsigned and big-endian everywhere."""
+"""Parses fields from untrusted bytes. All integers in the protocol are unsigned and big-endian."""
 
 
 class Malformed(ValueError):
-    """The other side broke the protocol. Callers drop and count it; our own bugs raise anything else."""
+    """Raised when input from a peer violates the protocol.
+
+    Callers drop such input and count the drop. Any other exception from a parser indicates a local bug.
+    """
 
 
 class Reader:
+    """Reads consecutive fields from a byte string, and raises `Malformed` if the input is too short."""
+
     __slots__ = ("_at", "_data")
 
     def __init__(self, data: bytes) -> None:
@@ -26,7 +31,7 @@ class Reader:
         return int.from_bytes(self.take(size))
 
     def sized(self) -> bytes:
-        """Reads a field that `sized` wrote."""
+        """Reads a field that is prefixed with its length in two bytes."""
         return self.take(self.uint(2))
 
     def rest(self) -> bytes:
@@ -34,5 +39,5 @@ class Reader:
 
 
 def sized(field: bytes) -> bytes:
-    """Prefixes a field with its length, which the reader needs because cells are padded."""
+    """Prefixes a field with its length, so that a parser can tell the field from a cell's padding."""
     return len(field).to_bytes(2) + field

@@ -1,29 +1,32 @@
-"""Where the bytes of a cell go, from the outside in. These are protocol constants, not tuning."""
+"""The size in bytes of each layer of a cell, from the outside in. The protocol fixes these values."""
 
-TAG = 16
-COUNTER = 4
+TAG = 16  # The AES-GCM authentication tag.
+COUNTER = 4  # The low bytes of a cell's number, from which the receiver reconstructs the nonce.
 
-# Every IPv6 path carries packets of this size, and mobile and tunnelled lines often no more.
+# Every IPv6 path can carry packets of this size, and mobile and tunnelled paths often carry nothing larger.
 MTU = 1280
 
-# The UDP payload of every datagram: what the IPv6 and UDP headers leave.
+# A cell is the UDP payload of one datagram: the MTU less the IPv6 and UDP headers.
 CELL = MTU - 40 - 8
 
-# Outside a link's encryption: the receiver's index and a counter.
-# Inside: the kind (1), the circuit (3) and the delay report (4).
+# The body is what remains of a cell after the link layer's overhead. The link layer adds the receiver's index
+# (4 bytes), a counter and an authentication tag, and encrypts a header that holds the cell's kind (1), the
+# circuit ID (3) and the delay report (4).
 BODY = CELL - (4 + COUNTER + TAG) - 8
 
 HOPS = 3
-LAYER = COUNTER + TAG
+LAYER = COUNTER + TAG  # The overhead of one layer of onion encryption.
 
-# What a user and the last hop of its circuit say to each other, after a command byte.
+# The payload that a user and the last hop of its circuit exchange, after the onion layers and a command byte.
 PAYLOAD = BODY - HOPS * LAYER - 1
 
-# What the transport carries from seeder to downloader, after its own encryption and 4 bytes of framing.
+# The message that the transport carries from seeder to downloader, after end-to-end encryption and a 4-byte
+# frame header.
 MESSAGE = PAYLOAD - (COUNTER + TAG) - 4
 
-# The content in one message, after its type (1) and position (4).
+# A chunk is the data in one message, after the message's type (1 byte) and the chunk's position (4 bytes).
 CHUNK = MESSAGE - 5
 
-# A chunk's position has one byte for its place in the parcel.
+# A parcel (a piece with its hashes) has at most 256 chunks, because a chunk's index within the parcel is one
+# byte.
 MAX_PARCEL = 256 * CHUNK

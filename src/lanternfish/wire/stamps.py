@@ -1,7 +1,7 @@
-"""The line by which a folder says which version of the stored formats its files are in.
+"""The version stamp: a one-line file that records the storage format of the files in a folder.
 
-One version covers the whole folder, so a command can refuse it before opening anything in it. Whoever changes
-a format raises the version, and keeps reading the earlier ones.
+One version covers the whole folder, so a command can refuse an unsupported folder before opening any other
+file in it. A change to any stored format must raise the version, and must keep earlier versions readable.
 """
 
 import re
@@ -18,9 +18,10 @@ def write_stamp(version: int) -> bytes:
 
 
 def read_stamp(stored: bytes) -> int:
-    """Returns the stamp's version.
+    """Returns the format version that a stamp records, or `UNSTAMPED` if the stamp is damaged.
 
-    A damaged stamp counts as none, or one flipped bit would lock the owner out.
+    A damaged stamp is treated as absent, because otherwise one flipped bit would lock the owner out of the
+    folder.
     """
     found = re.match(rb"lanternfish format ([0-9]{1,9})", stored)
     return int(found[1]) if found and stored.startswith(write_stamp(int(found[1]))) else UNSTAMPED
