@@ -1,7 +1,8 @@
-"""Two Noise handshakes, one way to seal a cell, and one way to sign.
+"""The project's cryptography: two Noise handshakes, authenticated encryption of cells, and signatures.
 
-Links use the `hybrid` handshake. Hops and connections have no room for its large keys, and use `noise`. No
-primitive is our own.
+Links use the post-quantum handshake in `hybrid`. The handshakes of circuit hops and end-to-end connections
+have no room for ML-KEM's large keys, and use the X25519 handshake in `noise`. All primitives come from
+existing libraries.
 """
 
 from lanternfish.crypto.keys import KEY_SIZE, Keys, PrivateKey, derive

@@ -1,4 +1,4 @@
-"""X25519 keys, the pair of secrets that a handshake leaves, and key derivation."""
+"""X25519 private keys, the pair of session keys that a handshake produces, and key derivation."""
 
 from dataclasses import dataclass, field
 from random import Random
@@ -13,6 +13,8 @@ KEY_SIZE = 32
 
 
 class PrivateKey:
+    """An X25519 private key and its public key, for Diffie-Hellman key exchange."""
+
     __slots__ = ("_key", "public", "secret")
 
     def __init__(self, secret: bytes) -> None:
@@ -27,18 +29,18 @@ class PrivateKey:
     def exchange(self, public: bytes) -> bytes:
         try:
             return self._key.exchange(X25519PublicKey.from_public_bytes(public))
-        except ValueError:  # the wrong size, or a point of small order
+        except ValueError:  # The public key has the wrong size or is a point of small order.
             raise Malformed("unusable public key") from None
 
 
 @dataclass(frozen=True, slots=True)
 class Keys:
-    """One side's keys. Its `send` is the other side's `receive`."""
+    """One side's session keys. This side's `send` key is the peer's `receive` key."""
 
     send: bytes = field(repr=False)
     receive: bytes = field(repr=False)
 
 
 def derive(secret: bytes, label: bytes, size: int = KEY_SIZE) -> bytes:
-    """HKDF-SHA256 with no salt. Different labels give unrelated results."""
+    """Derives a key with unsalted HKDF-SHA256. Different labels give independent keys."""
     return HKDF(SHA256(), size, salt=None, info=label).derive(secret)

@@ -1,15 +1,17 @@
-"""Noise_NK_25519_AESGCM_SHA256, in the names of the Noise specification (revision 34).
+"""Noise_NK_25519_AESGCM_SHA256, with variables named as in the Noise specification (revision 34).
 
     <- s
     ...
     -> e, es
     <- e, ee
 
-The initiator is anonymous, and knows the responder's key beforehand. The first message can be replayed and
-has no forward secrecy, so a responder must treat repeats as harmless. Prologues keep the uses apart.
+The initiator is anonymous, and knows the responder's public key in advance. The first message can be replayed
+and has no forward secrecy, so a responder must ensure that a replay does no harm. Each use of the handshake
+has its own prologue, for domain separation.
 
-With a `psk` it is Noise_NKpsk0_25519_AESGCM_SHA256, whose first message is `psk, e, es`. Both messages and
-the keys then stay secret from whoever lacks the psk, even if X25519 is broken.
+With a pre-shared key (`psk`), the protocol is Noise_NKpsk0_25519_AESGCM_SHA256, whose first message is `psk,
+e, es`. Both payloads and the session keys then stay secret from anyone who lacks the pre-shared key, even if
+X25519 is broken.
 """
 
 from random import Random
@@ -25,7 +27,10 @@ _PSK_NAME = b"Noise_NKpsk0_25519_AESGCM_SHA256"
 
 
 class Initiator:
-    """The side that writes the first message. Raises `Malformed` if the responder's key is unusable."""
+    """The side that starts a handshake. It sends `message`, and passes the reply to `finish`.
+
+    The constructor raises `Malformed` if the responder's public key is invalid.
+    """
 
     __slots__ = ("_e", "_state", "message")
 
@@ -38,16 +43,20 @@ class Initiator:
         self._state, self.message = _write(start, self._e.public, es, payload)
 
     def finish(self, reply: bytes) -> tuple[Keys, bytes]:
-        """The keys and the reply's payload. After `Malformed`, another reply may be tried."""
+        """Verifies the responder's reply, and returns the session keys and the reply's payload.
+
+        An invalid reply raises `Malformed` and leaves the handshake intact, so another reply may be tried.
+        """
         state, payload = _read(self._state, self._e, reply)
         send, receive = state.split()
         return Keys(send, receive), payload
 
 
 class Responder:
-    """The side that replies.
+    """The side that answers a handshake. It decrypts the initiator's `payload` and builds the reply.
 
-    Raises `Malformed` unless the message was made for this key, prologue and psk.
+    The constructor raises `Malformed` unless the first message was created for this key, prologue and
+    pre-shared key.
     """
 
     __slots__ = ("_re", "_state", "payload")
@@ -69,7 +78,7 @@ def _start(prologue: bytes, responder_public: bytes, psk: bytes) -> SymmetricSta
 
 
 def _write(state: SymmetricState, e: bytes, shared: bytes, payload: bytes) -> tuple[SymmetricState, bytes]:
-    """Both messages have one shape: an ephemeral key, one Diffie-Hellman, and a payload."""
+    """Builds either handshake message: an ephemeral public key, followed by the encrypted payload."""
     state, ciphertext = state.mix_ephemeral(e).encrypt(shared, payload)
     return state, e + ciphertext
 

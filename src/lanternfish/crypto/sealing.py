@@ -1,10 +1,10 @@
-"""Authenticated encryption for cells that may be lost, repeated or reordered.
+"""Authenticated encryption for cells that may be lost, duplicated or reordered.
 
-A cell's number is its Noise nonce. Only the low 32 bits travel, shifted by a secret offset so that the
-counters of different layers and links have nothing in common. The opener restores the rest, as in QUIC, so a
-nonce cannot repeat however long a key lives.
+A cell's number is its Noise nonce. Only the low 32 bits are transmitted, with a secret offset added so that
+an observer cannot correlate the counters of different layers and links. The receiver reconstructs the full
+number, as QUIC does for packet numbers, so a nonce never repeats however long a key is used.
 
-A cipher object takes 1.4 KB, so it is made when a cell needs it, and `rest` frees it.
+A cipher object takes 1.4 KB of memory, so it is created only when a cell needs it, and `rest` frees it.
 """
 
 from collections.abc import Callable
@@ -15,13 +15,15 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from lanternfish.crypto.keys import derive
 from lanternfish.wire.sizes import COUNTER
 
-# How late a cell may be, in cells: 40 ms of reordering at 250 Mbit/s, for 128 bytes of state.
+# A cell is accepted if it arrives at most this many cells late. The window tolerates 40 ms of reordering at
+# 250 Mbit/s, and takes 128 bytes of state.
 REPLAY_WINDOW = 1024
 
-# With cells of our size, AES-GCM's distinguishing advantage is about 2**-51 here (RFC 9001, appendix B).
+# A key should be retired after this many cells. At that limit, and at this protocol's cell size, an
+# attacker's advantage in distinguishing AES-GCM from random is about 2**-51 (RFC 9001, appendix B).
 CELLS_PER_KEY = 2**32
 
-_read_integer = int.from_bytes  # looked up once, not for every cell
+_read_integer = int.from_bytes  # This alias avoids an attribute lookup for every cell.
 _WINDOW_MASK = (1 << REPLAY_WINDOW) - 1
 _COUNTER_MASK = (1 << 8 * COUNTER) - 1
 _HALF_RANGE = 1 << 8 * COUNTER - 1
@@ -34,56 +36,64 @@ def _offset(key: bytes) -> int:
 
 
 class Sealer:
+    """Numbers and encrypts the cells that are sent under one key."""
+
     __slots__ = ("_encrypt", "_key", "_offset", "count")
 
     def __init__(self, key: bytes) -> None:
         self._key = key
         self._encrypt: _Cipher | None = None
         self._offset = _offset(key)
-        self.count = 0  # the next cell's number
+        self.count = 0  # The number that the next cell will have.
 
     @property
     def exhausted(self) -> bool:
-        """The key is due for retirement. Sealing still works, and still repeats no nonce."""
+        """Whether the key is due to be retired. Encryption still works afterwards, and repeats no nonce."""
         return self.count >= CELLS_PER_KEY
 
     def seal(self, plaintext: bytes) -> bytes:
         number = self.count
         self.count = number + 1
         counter = (number + self._offset & _COUNTER_MASK).to_bytes(COUNTER)
-        return counter + (self._encrypt or self._wake)(number.to_bytes(12), plaintext, None)
+        return counter + (self._encrypt or self._create_cipher)(number.to_bytes(12), plaintext, None)
 
     def skip(self) -> None:
-        """Leaves a number unused, which to the other side looks like a lost cell."""
+        """Leaves one cell number unused. The peer cannot tell a skipped number from a lost cell."""
         self.count += 1
 
     def rest(self) -> None:
+        """Frees the cipher object to save memory while idle. The next cell creates it again."""
         self._encrypt = None
 
-    def _wake(self, nonce: bytes, plaintext: bytes, associated: None) -> bytes:
+    def _create_cipher(self, nonce: bytes, plaintext: bytes, associated: None) -> bytes:
         self._encrypt = AESGCM(self._key).encrypt
         return self._encrypt(nonce, plaintext, associated)
 
 
 class Opener:
+    """Authenticates and decrypts the cells that are received under one key, and rejects replays."""
+
     __slots__ = ("_counter", "_decrypt", "_key", "_missing", "_missing_from", "_next", "number")
 
     def __init__(self, key: bytes) -> None:
         self._key = key
         self._decrypt: _Cipher | None = None
-        self._next = 0  # one above the highest number opened
-        self._counter = _offset(key)  # the counter that cell `_next` will carry, before wrapping
-        # The replay window. Bit i is set if cell `_missing_from - i` has yet to come. Cells that arrive in
-        # order change neither field.
+        self._next = 0  # One more than the highest cell number that has been accepted.
+        # The transmitted counter that the next cell in sequence will carry, before reduction to 32 bits.
+        self._counter = _offset(key)
+        # The replay window. Bit i of `_missing` is set if cell `_missing_from - i` has not yet arrived. Cells
+        # that arrive in order change neither field.
         self._missing = self._missing_from = 0
-        self.number = -1  # of the cell last opened
+        self.number = -1  # The number of the most recently accepted cell.
 
     def open(self, sealed: bytes) -> bytes | None:
-        """The plaintext, or None if the cell is forged, repeated or older than the window."""
+        """Returns the plaintext, or None if the cell is forged, replayed or older than the replay window."""
         if _read_integer(sealed[:COUNTER]) != self._counter:
             return self._open_out_of_order(sealed)
         try:
-            plaintext = (self._decrypt or self._wake)(self._next.to_bytes(12), sealed[COUNTER:], None)
+            plaintext = (self._decrypt or self._create_cipher)(
+                self._next.to_bytes(12), sealed[COUNTER:], None
+            )
         except InvalidTag:
             return None
         self.number = self._next
@@ -92,12 +102,14 @@ class Opener:
         return plaintext
 
     def rest(self) -> None:
+        """Frees the cipher object to save memory while idle. The next cell creates it again."""
         self._decrypt = None
 
-    def _wake(self, nonce: bytes, ciphertext: bytes, associated: None) -> bytes:
+    def _create_cipher(self, nonce: bytes, ciphertext: bytes, associated: None) -> bytes:
         decrypt = AESGCM(self._key).decrypt
         plaintext = decrypt(nonce, ciphertext, associated)
-        self._decrypt = decrypt  # cached only after success, so that a forgery costs no memory
+        # The cipher is cached only after a cell authenticates, so that forged cells consume no memory.
+        self._decrypt = decrypt
         return plaintext
 
     def _open_out_of_order(self, sealed: bytes) -> bytes | None:
@@ -108,7 +120,7 @@ class Opener:
         if ahead < 0 and not (ahead >= -REPLAY_WINDOW and bit >= 0 and self._missing >> bit & 1):
             return None
         try:
-            plaintext = (self._decrypt or self._wake)(number.to_bytes(12), sealed[COUNTER:], None)
+            plaintext = (self._decrypt or self._create_cipher)(number.to_bytes(12), sealed[COUNTER:], None)
         except InvalidTag:
             return None
         if ahead < 0:

@@ -1,7 +1,7 @@
-"""Ed25519 signatures, for relay lists, families, descriptors and catalogues' pointers.
+"""Ed25519 signatures for relay lists, relay families, descriptors and catalogue pointers.
 
-Callers begin each statement with a label of their own, so that a signature for one use is void in every
-other.
+Each caller begins its statements with a distinct label, so that a signature made for one purpose is invalid
+for every other purpose.
 """
 
 from cryptography.exceptions import InvalidSignature
@@ -11,6 +11,8 @@ SIGNATURE_SIZE = 64
 
 
 class SigningKey:
+    """An Ed25519 private key and its public key, for signing statements."""
+
     __slots__ = ("_key", "public")
 
     def __init__(self, secret: bytes) -> None:

@@ -1,10 +1,11 @@
 """The SymmetricState of the Noise specification (revision 34, section 5.2), with AES-GCM and SHA-256.
 
-Noise libraries give up a handshake at the first bad message, which over UDP lets anyone end it with one
-forged datagram. Here the state is immutable, so a bad reply costs nothing but the attempt.
+Noise libraries abort a handshake at the first invalid message, so over UDP anyone could abort it with one
+forged datagram. This state is immutable, so an invalid reply leaves the handshake able to continue.
 
-In our patterns each handshake key encrypts one thing, straight after the MixKey that made it. So `encrypt`
-and `decrypt` do both steps, and the state holds no key or nonce.
+In the patterns that this project uses, each handshake key encrypts exactly one value, immediately after the
+MixKey step that derived the key. `encrypt` and `decrypt` therefore perform both steps, and the state stores
+no cipher key or nonce.
 """
 
 import hashlib
@@ -22,13 +23,15 @@ _FIRST_NONCE = bytes(12)
 
 @dataclass(frozen=True, slots=True, repr=False)
 class SymmetricState:
+    """The immutable state of a Noise handshake: the chaining key `ck` and the handshake hash `h`."""
+
     ck: bytes
     h: bytes
     has_psk: bool = False
 
     @classmethod
     def start(cls, name: bytes, prologue: bytes, responder_public: bytes) -> "SymmetricState":
-        """For a pattern whose only pre-message is the responder's static key."""
+        """Returns the initial state for a pattern whose only pre-message is the responder's static key."""
         h = name.ljust(_HASH_SIZE, b"\0") if len(name) <= _HASH_SIZE else hashlib.sha256(name).digest()
         return cls(h, _hash(_hash(h, prologue), responder_public))
 
@@ -39,22 +42,28 @@ class SymmetricState:
         return SymmetricState(_hkdf(self.ck, secret)[0], self.h, self.has_psk)
 
     def mix_psk(self, psk: bytes) -> "SymmetricState":
-        """MixKeyAndHash, without its third output, which no payload here is encrypted with."""
+        """Performs MixKeyAndHash, but omits the cipher key, which these patterns replace before use."""
         ck, temp_h = _hkdf(self.ck, psk)
         return SymmetricState(ck, _hash(self.h, temp_h), has_psk=True)
 
     def mix_ephemeral(self, e: bytes) -> "SymmetricState":
-        """The token `e`. With a psk it goes into the key as well as the hash (section 9.2)."""
+        """Processes the token `e` by mixing an ephemeral public key into the handshake hash.
+
+        With a pre-shared key, the ephemeral key is also mixed into the chaining key (Noise, section 9.2).
+        """
         return (self.mix_key(e) if self.has_psk else self).mix_hash(e)
 
     def encrypt(self, secret: bytes, plaintext: bytes) -> tuple["SymmetricState", bytes]:
-        """MixKey(secret), then EncryptAndHash(plaintext)."""
+        """Performs Noise's MixKey(secret), followed by EncryptAndHash(plaintext)."""
         ck, k = _hkdf(self.ck, secret)
         ciphertext = AESGCM(k).encrypt(_FIRST_NONCE, plaintext, self.h)
         return SymmetricState(ck, _hash(self.h, ciphertext), self.has_psk), ciphertext
 
     def decrypt(self, secret: bytes, ciphertext: bytes) -> tuple["SymmetricState", bytes]:
-        """MixKey(secret), then DecryptAndHash(ciphertext). Raises `Malformed`."""
+        """Performs Noise's MixKey(secret), followed by DecryptAndHash(ciphertext).
+
+        Raises `Malformed` if the ciphertext fails authentication.
+        """
         ck, k = _hkdf(self.ck, secret)
         try:
             plaintext = AESGCM(k).decrypt(_FIRST_NONCE, ciphertext, self.h)
@@ -63,7 +72,7 @@ class SymmetricState:
         return SymmetricState(ck, _hash(self.h, ciphertext), self.has_psk), plaintext
 
     def split(self) -> tuple[bytes, bytes]:
-        """The initiator's sending key, and the responder's."""
+        """Returns the initiator's sending key and the responder's sending key, in that order."""
         return _hkdf(self.ck, b"")
 
 
