@@ -1,7 +1,8 @@
-"""The boundary between protocol code and the world.
+"""The boundary between protocol code and the operating system.
 
-Protocol objects never touch a socket, clock or disk. They are told the time, and leave what they want done on
-their `Host`. A driver carries it out: `runtime` on a real machine, `lab` in virtual time.
+Protocol objects never use a socket, clock or disk directly. They receive the time as an argument, and queue
+their requests for I/O on their `Host`. A driver performs those requests: `runtime` on a real machine, or
+`lab` in simulated time.
 """
 
 from lanternfish.host.bounds import TokenBucket, trim

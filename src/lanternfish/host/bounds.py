@@ -1,11 +1,14 @@
-"""The two ways in which a node bounds what strangers can cause: a rate for work, and a size for tables."""
+"""Limits on the resources that untrusted peers can consume: a rate limiter, and a cap on table size."""
 
 import math
 from typing import Any
 
 
 class TokenBucket:
-    """A token bucket, which starts full. The rate is given at each use, as it often follows the uplink's."""
+    """A rate limiter that uses a token bucket, which starts full.
+
+    The caller passes the refill rate on each use, because that rate often depends on the uplink's rate.
+    """
 
     __slots__ = ("_at", "_left", "burst")
 
@@ -20,11 +23,11 @@ class TokenBucket:
         return self._left
 
     def spend(self, amount: float = 1) -> None:
-        """Takes tokens even if there are too few, which leaves the bucket in debt."""
+        """Removes tokens unconditionally, which may leave the bucket with a negative balance."""
         self._left -= amount
 
     def take(self, per_second: float, now: float) -> bool:
-        """Takes one token if there is one, and says whether there was."""
+        """Removes one token if one is available, and returns whether it did."""
         if self.left(per_second, now) < 1:
             return False
         self._left -= 1
@@ -32,6 +35,6 @@ class TokenBucket:
 
 
 def trim(table: dict[Any, Any], limit: int) -> None:
-    """Forgets the oldest entries, until no more than `limit` are left."""
+    """Removes a table's oldest entries until at most `limit` entries remain."""
     while len(table) > limit:
         del table[next(iter(table))]

@@ -1,8 +1,9 @@
-"""A relay's one memory budget. Every table that strangers can fill takes its limit from its share here.
+"""A relay's memory budget, which sets the size limit of every table that untrusted peers can fill.
 
-An entry's weight is its size in bytes in the worst case that a stranger can cause, with the allocator's
-rounding. journal/relay-memory.md has the measurements. In case a weight is wrong, or the allocator keeps more
-than its share, the driver measures the process's size, and `room` shrinks the large tables to suit.
+Each table has an allocation of bytes, and a worst-case size for one entry that includes the allocator's
+rounding. journal/relay-memory.md has the measurements. An entry size may be underestimated, or the allocator
+may retain freed memory. As a safeguard, the driver measures the process's resident size, and `room` lowers
+the limits of the large tables as that size approaches the budget.
 """
 
 from typing import NamedTuple
@@ -13,37 +14,45 @@ BUDGET = 256 * MIB
 
 
 class Share(NamedTuple):
-    size: int
-    weight: int  # bytes for one entry
+    """One table's share of the memory budget, from which its limit on entries is derived."""
+
+    size: int  # The bytes allocated to the whole table.
+    entry_size: int  # The worst-case size of one entry, in bytes.
 
     @property
     def entries(self) -> int:
-        return self.size // self.weight
+        return self.size // self.entry_size
 
 
-PROGRAM = 42 * MIB  # the interpreter, our code and a list of 3,000 relays
+PROGRAM = 42 * MIB  # The memory used by the interpreter, the program's code and a list of 3,000 relays.
 
-# Two sockets have a buffer each way, and Linux lets each hold twice what was asked for.
-SOCKET_BUFFERS = Share(32 * MIB, 2 * 2 * 2)  # here an entry is one byte of the size that we ask for
+# Each of two sockets has a send buffer and a receive buffer, and Linux doubles the requested size of each. An
+# entry here is one byte of the requested size, which therefore costs eight bytes.
+SOCKET_BUFFERS = Share(32 * MIB, 2 * 2 * 2)
 
 TABLES = (
     INCOMING_LINKS := Share(37 * MIB, 8 * KIB),
-    OUTGOING_LINKS := Share(21 * MIB, 7 * KIB),  # smaller, since only incoming links hold pending keys
-    HALF_OPEN_LINKS := Share(5376 * KIB, 2688),  # with its REPLY, and two addresses' token buckets
-    # A hop may also be an introduction circuit, a reader or a rendezvous, and needs two sources in admission.
+    # An outgoing link is smaller than an incoming link, because only incoming links hold pending keys.
+    OUTGOING_LINKS := Share(21 * MIB, 7 * KIB),
+    # A half-open link's size includes its REPLY datagram and the token buckets of two addresses.
+    HALF_OPEN_LINKS := Share(5376 * KIB, 2688),
+    # A hop's size covers its possible role in an introduction, a descriptor lookup or a rendezvous, and two
+    # source records in admission control.
     HOPS := Share(36 * MIB, 6 * KIB),
-    QUEUED_CELLS := Share(22 * MIB, 1408),  # enough for eight cells on each of 2,000 circuits
+    QUEUED_CELLS := Share(22 * MIB, 1408),  # This share holds eight queued cells for each of 2,000 circuits.
     DELAYED_CELLS := Share(2 * MIB, 1472),
     REMEMBERED_HANDSHAKES := Share(1 * MIB, 256),
     HELD_CELLS := Share(2816 * KIB, 1408),
     REPLAY_MARKS := Share(6 * MIB, 96),
-    ANNOUNCEMENTS := Share(19 * MIB, 1216),  # at worst, each has a topic of its own
+    ANNOUNCEMENTS := Share(19 * MIB, 1216),  # In the worst case, each announcement has its own topic.
     INTRODUCTIONS := Share(6 * MIB, 768),
     SPENT_PROOFS := Share(4 * MIB, 256),
-    LIST_BYTES := Share(4 * MIB, 2),  # of cached documents, and as much again for their consensuses
+    # Each byte of cached directory documents costs a second byte for the consensus that is made from them.
+    LIST_BYTES := Share(4 * MIB, 2),
 )
 
-# FULL is the process's size with every table full, and CEILING its limit. The gap is slack for the allocator.
+# FULL is the process's expected size in bytes with every table full, and CEILING is the largest size allowed.
+# The difference is headroom for the allocator.
 FULL = PROGRAM + sum(share.size for share in TABLES)
 CEILING = BUDGET - SOCKET_BUFFERS.size
 
@@ -51,10 +60,11 @@ ROOM_STEPS = 8
 
 
 def room(resident: int) -> float:
-    """The part of their limits that the large tables may use in a process of this size.
+    """Returns the fraction of their limits that the large tables may use, given the resident size in bytes.
 
-    It depends on the size alone. An allocator seldom gives memory back, so a relay that shed load until
-    it was small again would never stop. What is freed is used again, and the process stops growing.
+    The fraction depends only on the current size. The allocator seldom returns memory to the operating
+    system, so a relay that shed load until its size fell would never stop shedding. Instead, the freed memory
+    is reused and the process stops growing.
     """
     steps = ROOM_STEPS * (CEILING - resident) // (CEILING - FULL)
     return min(max(steps, 1), ROOM_STEPS) / ROOM_STEPS

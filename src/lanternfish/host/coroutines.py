@@ -1,15 +1,16 @@
 """Coroutines that run on a host's timers, for work that is a sequence of steps.
 
-They need no asyncio, so the simulator runs them in virtual time, and a seed repeats them exactly. They are
-for the application layer. Cells are too many to be given a coroutine's turn each, and keep their callbacks.
+These coroutines do not use asyncio, so the simulator can run them in virtual time and reproduce a run exactly
+from its seed. They are meant for the application layer. The code that handles cells uses callbacks, because
+resuming a coroutine for each cell would be too slow.
 
-Two rules make them simple to reason about:
+Two rules make the coroutines simple to reason about:
 
-- Cancelling is immediate. The coroutine's `finally` blocks and context managers have run by the time that
-  `cancel` returns, and nothing else of it ever runs, so no late result can reach it. Such a block cannot
-  wait. It hands any blocking work to `Host.run`.
-- A coroutine is resumed only when the node's reports have all been delivered. What it sees of the node is
-  therefore never ahead of what the listeners have been told.
+- Cancellation is immediate. When `cancel` returns, the coroutine's `finally` blocks and context managers have
+  run and the coroutine never runs again, so no late result can reach it. Cleanup code cannot await, and must
+  pass any blocking work to `Host.run`.
+- A coroutine is resumed only after all the node's pending events have been delivered. The state that a
+  coroutine sees is therefore never newer than the state that event listeners have been told about.
 """
 
 import contextlib
@@ -23,20 +24,24 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-OnEnd = Callable[[Any, Exception | None], object]  # is given the result, or else the exception
+# A task's completion callback, which receives the result and the exception. The exception is None on success.
+OnEnd = Callable[[Any, Exception | None], object]
 
 
 @types.coroutine
 def suspend(deadline: float = math.inf) -> Generator[float, None, None]:
-    """Waits until the task is woken, or the deadline has come. The caller must look for itself which."""
+    """Suspends the task until it is woken or the deadline passes. The caller must check which occurred."""
     yield deadline
 
 
 class Task:
-    """One running coroutine. It takes its first step after the call that made it has returned."""
+    """A running coroutine, like `asyncio.Task`. It starts from a timer, never inside its constructor."""
 
     def __init__(self, host: "Host", coroutine: Coroutine[Any, Any, Any], on_end: OnEnd | None) -> None:
-        """Without `on_end`, an exception is a bug and ends the node. A cancelled task does not call it."""
+        """Schedules the coroutine, and calls `on_end` when it finishes unless the task was cancelled.
+
+        Without `on_end`, an exception from the coroutine is treated as a bug and stops the node.
+        """
         self.ended = False
         self._host = host
         self._coroutine = coroutine
@@ -45,19 +50,21 @@ class Task:
         self._timer = host.timer(self._step, 0)
 
     def __del__(self) -> None:
-        self._coroutine.close()  # a node may be killed before a task's first step, which is no mistake
+        # A node may be killed before the task starts. Closing the coroutine avoids Python's warning that it
+        # was never awaited.
+        self._coroutine.close()
 
     def wake(self) -> None:
         if not self.ended:
             self._timer.set(0)
 
     def interrupt(self, error: Exception) -> None:
-        """Has the error raised in the coroutine, at the place where it is waiting."""
+        """Arranges for `error` to be raised inside the coroutine, at the point where it is waiting."""
         self._interruption = self._interruption or error
         self.wake()
 
     def cancel(self, now: float) -> None:
-        """Ends the task at once. A task that cancels itself ends when it next waits."""
+        """Ends the task immediately. A task that cancels itself ends the next time it is suspended."""
         self.ended = True
         self._timer.close()
         if self._host.task is not self:
@@ -96,23 +103,23 @@ class Task:
 
 
 class Signal:
-    """Lets coroutines wait for a condition. Whoever may have changed the condition calls `notify`."""
+    """A condition variable for coroutines. Code that may have changed the condition calls `notify`."""
 
     def __init__(self, host: "Host") -> None:
         self._host = host
         self._waiting: dict[Task, None] = {}
 
     def notify(self, *_: object) -> None:
-        """Ignores its arguments, so that it can serve as any callback."""
+        """Wakes all waiting tasks. Arguments are ignored, so that this method can serve as any callback."""
         for task in self._waiting:
             task.wake()
 
     async def wait(self) -> None:
-        """Returns at the next notification, and perhaps sooner."""
+        """Waits for the next notification. Spurious wake-ups are possible."""
         await self._wait_until(math.inf)
 
     async def until(self, condition: Callable[[], T], timeout: float = math.inf) -> T:
-        """Returns the condition's first true value, or its false one after the timeout."""
+        """Waits until `condition` returns a true value or the timeout passes, and returns its last value."""
         deadline = self._host.now + timeout
         while not (value := condition()) and self._host.now < deadline:
             await self._wait_until(deadline)
@@ -128,7 +135,10 @@ class Signal:
 
 
 class TaskGroup:
-    """Tasks that last as long as a `with` block. An exception in any of them is raised in that block."""
+    """A set of child tasks that are cancelled when the enclosing `with` block exits.
+
+    An exception in any child task is raised inside that block.
+    """
 
     def __init__(self, host: "Host") -> None:
         self._host = host
@@ -145,7 +155,7 @@ class TaskGroup:
         return key in self._tasks
 
     def spawn(self, key: object, coroutine: Coroutine[Any, Any, Any]) -> None:
-        """Starts a task, in the place of any other that has this key."""
+        """Starts a child task, after cancelling any existing child task with the same key."""
 
         def on_end(_: object, error: Exception | None) -> None:
             del self._tasks[key]
@@ -165,7 +175,7 @@ class TaskGroup:
 
 
 class Semaphore:
-    """Admits a limited number of tasks at once, in the order in which they came."""
+    """Limits how many tasks hold a resource at once. Waiting tasks are admitted in order of arrival."""
 
     def __init__(self, host: "Host", places: int) -> None:
         self._host = host
@@ -181,7 +191,7 @@ class Semaphore:
         return bool(self._queue)
 
     async def acquire(self) -> contextlib.AbstractContextManager[None]:
-        """Waits for a place. Use it as `with await semaphore.acquire():`."""
+        """Waits for a free slot. Use this method as `with await semaphore.acquire():`."""
         task = self._host.current_task()
         self._queue[task] = None
         try:

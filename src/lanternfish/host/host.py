@@ -1,4 +1,4 @@
-"""What a node may ask of the world, and what a driver may ask of a node."""
+"""The interfaces between a node and its driver: the services a node uses, and the calls a driver makes."""
 
 from collections import Counter
 from collections.abc import Callable, Coroutine
@@ -16,57 +16,72 @@ SECRET_SIZE = 32
 
 
 def ignore(*_: object) -> None:
-    """A callback that does nothing. Replacing another callback with it also releases that one's owner."""
+    """A callback that does nothing. Assigning it over another callback releases that callback's owner."""
 
 
 class Closable(Protocol):
-    """Any of a node's objects that must be closed, such as a download or a lookup."""
+    """An object that its owner must close, such as a download or a lookup."""
 
     def close(self, now: float) -> None: ...
 
 
 @dataclass(frozen=True, slots=True)
 class Job:
-    """Blocking work, done away from the network loop. Exactly one of the callbacks follows, on the loop."""
+    """Blocking work that runs outside the event loop.
 
-    queue: str  # jobs with the same queue run one at a time, in order
+    When the work ends, exactly one of `done` and `failed` is called on the event loop.
+    """
+
+    queue: str  # Jobs with the same queue name run one at a time, in order.
     work: Callable[[], Any]
     done: Callable[[Any, float], object]
-    failed: Callable[[Exception, float], object] | None  # without one, a failure is a bug and ends the node
+    # If this callback is None, an exception from the work is treated as a bug and stops the node.
+    failed: Callable[[Exception, float], object] | None
 
 
 class Host:
-    """A node's timers, randomness, saved state and pending output.
+    """A node's timers, source of randomness, saved state and pending output.
 
-    The driver empties the outboxes, `jobs`, `events` and `unsaved` after every turn, which bounds them.
+    The driver empties the outboxes, `jobs`, `events` and `unsaved` after every iteration of the event loop,
+    which keeps their size bounded.
     """
 
     def __init__(
         self, random: Random, unix_offset: float = 0, memory: dict[str, bytes] | None = None
     ) -> None:
-        self.random = random  # the operating system's in production, seeded in the simulator
+        # The operating system's random generator in production, and a seeded generator in the simulator.
+        self.random = random
         self.unix_offset = unix_offset
         self.timers = Timers()
         self.outbox: list[tuple[bytes, Address]] = []
-        # These leave from a port that nobody has been sending to. Prompt answers reach the node as usual.
+        # These datagrams are sent from a fresh UDP port, to which no peer has been sending. Replies that
+        # arrive promptly are delivered to the node as usual.
         self.fresh_port_outbox: list[tuple[bytes, Address]] = []
         self.jobs: list[Job] = []
         self.events: list[Event] = []
         self.unsaved: dict[str, bytes] = {}
-        self.drops: Counter[str] = Counter()  # by reason
-        self.load = 0.0  # the fraction of recent time in which the loop was busy; the driver sets it
-        self.turn = 0.0  # seconds between the loop's turns on an idle machine, if it spaces them; likewise
-        self.lag = 0.0  # seconds by which the loop's turns are later than on an idle machine; likewise
-        self.room = 1.0  # the part of their limits that the large tables may use: see `budget.room`
-        self.trace: Callable[[Event], object] | None = None  # set if the owner wants a trace of decisions
-        self.has_ipv4 = True  # if IPv4 has no route or stays silent, a user takes guards that have IPv6
-        self.now = 0.0  # for coroutines only. Callbacks are told the time
-        self.task: Task | None = None  # the one that is taking a step
-        self.is_reachable = False  # strangers are known to be able to call this node
+        self.drops: Counter[str] = Counter()  # The count of dropped input and output, by reason.
+        # The fraction of recent time in which the event loop was busy. The driver sets this value.
+        self.load = 0.0
+        # The seconds between iterations of the event loop on an idle machine, or zero if the driver does not
+        # space them out. The driver sets this value.
+        self.turn = 0.0
+        # The seconds by which iterations of the event loop run later than on an idle machine. The driver sets
+        # this value.
+        self.lag = 0.0
+        self.room = 1.0  # The fraction of their size limits that the large tables may use. See `budget.room`.
+        # An optional callback that receives a trace of the node's decisions.
+        self.trace: Callable[[Event], object] | None = None
+        # False if IPv4 has no route or gets no answers, in which case a user chooses guards with IPv6
+        # addresses.
+        self.has_ipv4 = True
+        self.now = 0.0  # The current time, for coroutines only. Callbacks receive the time as an argument.
+        self.task: Task | None = None  # The task whose coroutine is currently running.
+        self.is_reachable = False  # Whether this node is known to accept inbound links from any address.
         self._memory = dict(memory or {})
 
     def unix_time(self, now: float) -> float:
-        """Converts `now`, which is monotonic and means nothing to other nodes, to Unix time."""
+        """Converts `now` to Unix time. `now` is monotonic time, which is meaningless to other nodes."""
         return now + self.unix_offset
 
     def timer(self, callback: Callable[[float], object], due: float | None = None) -> Timer:
@@ -97,7 +112,7 @@ class Host:
             await suspend(deadline)
 
     async def checkpoint(self) -> None:
-        """Goes no further if the coroutine has just cancelled itself."""
+        """Stops the calling coroutine at this point if it has cancelled its own task."""
         if self.current_task().ended:
             await suspend()
 
@@ -107,7 +122,10 @@ class Host:
             await suspend()
 
     async def called_back(self, start: Callable[[Callable[[T, float], None]], Closable]) -> T:
-        """Waits for an operation that ends by calling back. It is closed if the coroutine is cancelled."""
+        """Starts a callback-based operation, waits for its callback, and returns the result.
+
+        The operation is closed if the coroutine is cancelled or interrupted before the callback.
+        """
         task = self.current_task()
         results: list[T] = []
 
@@ -126,10 +144,11 @@ class Host:
         return results[0]
 
     async def job(self, queue: str, work: Callable[[], T], undo: Callable[[T], object] = ignore) -> T:
-        """Like `run`, for a coroutine: returns or raises what `work` does.
+        """Runs blocking work outside the event loop, and returns its result or raises its exception.
 
-        If the coroutine is cancelled meanwhile, work that has not begun is skipped. Otherwise `undo` is given
-        the result, on the same queue and before any later job, so that it can release what `work` acquired.
+        If the coroutine is cancelled while it waits, work that has not started is skipped. If the work has
+        started and succeeds, `undo` receives the result so that it can release whatever the work acquired.
+        `undo` runs on the same queue, before any job that is submitted after the cancellation.
         """
         task = self.current_task()
         results: list[T] = []
@@ -153,27 +172,28 @@ class Host:
         return results[0]
 
     def report(self, event: str, **fields: object) -> None:
-        """Reports an event to whoever runs the node. The fields must suit JSON."""
+        """Queues an event for the program that runs the node. The fields must be serialisable as JSON."""
         self.events.append({"event": event, **fields})
 
     def recall(self, key: str) -> bytes | None:
         return self._memory.get(key)
 
     def remember(self, key: str, value: bytes) -> None:
-        """Keeps a value across restarts. A crash may lose the newest values, but never tears one."""
+        """Saves a value across restarts. A crash may lose recent values, but never leaves a partial one."""
         self._memory[key] = self.unsaved[key] = value
 
     def secret(self, key: str) -> bytes:
-        """Returns a named secret, which is drawn on first use and then remembered."""
+        """Returns a named secret, which is generated on first use and saved across restarts."""
         if (secret := self.recall(key)) is None:
             self.remember(key, secret := self.random.randbytes(SECRET_SIZE))
         return secret
 
 
 class Node(Protocol):
-    """What a driver runs.
+    """The interface through which a driver runs a relay, a client or any other node.
 
-    In each turn the driver delivers datagrams and finished jobs, expires timers, and empties the host.
+    In each iteration of its event loop, the driver delivers datagrams and the results of finished jobs, fires
+    due timers, and collects the host's pending output.
     """
 
     host: Host

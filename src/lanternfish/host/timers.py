@@ -1,16 +1,20 @@
-"""Deadlines for a whole node in one heap, so that thousands of circuits cost nothing while they wait."""
+"""All of a node's timers in one heap, so that thousands of waiting circuits use no processor time."""
 
 import heapq
 import itertools
 import math
 from collections.abc import Callable
 
-# Cancelled and superseded entries stay in the heap, until they outnumber the live ones by this much.
+# Entries for cancelled and rescheduled timers stay in the heap until a sweep removes them. A sweep runs when
+# the heap exceeds twice its size after the previous sweep, plus this many entries.
 STALE_ENTRIES_ALLOWED = 1024
 
 
 class Timer:
-    """One deadline that can be moved. Moving it later is free, so a hot path may do so for every cell."""
+    """A callback with a deadline that can be changed.
+
+    Postponing the deadline does not touch the heap, so it is cheap enough to do for every cell.
+    """
 
     __slots__ = ("_callback", "_queued", "_timers", "due")
 
@@ -18,7 +22,8 @@ class Timer:
         self._timers = timers
         self._callback = callback
         self.due = math.inf
-        self._queued = math.inf  # when the heap next looks at this timer; never later than `due`
+        # The time of this timer's entry in the heap, which is never later than `due`.
+        self._queued = math.inf
 
     @property
     def armed(self) -> bool:
@@ -38,7 +43,10 @@ class Timer:
         self.due = math.inf
 
     def close(self) -> None:
-        """Cancels for good, and lets go of the owner, which can then be freed without the collector."""
+        """Cancels the timer permanently and drops its callback.
+
+        Dropping the callback breaks the reference cycle, so the owner is freed without garbage collection.
+        """
         self.due = math.inf
         self._callback = _nothing
 
@@ -48,19 +56,24 @@ def _nothing(now: float) -> None:
 
 
 class Timers:
+    """The priority queue of one node's timers. The driver calls `expire` to fire those that are due."""
+
     def __init__(self) -> None:
         self._heap: list[tuple[float, int, Timer]] = []
-        self._order = itertools.count()  # ties fire in the order they were set, so runs repeat exactly
+        # Timers with equal deadlines fire in the order in which they entered the heap, so runs are
+        # reproducible.
+        self._order = itertools.count()
         self._sweep_above = STALE_ENTRIES_ALLOWED
 
     def deadline(self) -> float:
-        """When `expire` should next be called; infinity if never."""
+        """Returns the time at which `expire` should next be called, or infinity if the heap is empty."""
         return self._heap[0][0] if self._heap else math.inf
 
     def expire(self, now: float, after_each: Callable[[object], None] | None = None) -> None:
-        """Fires all that is due, including timers that the callbacks set for `now`.
+        """Fires every timer that is due, including timers that the callbacks set for `now`.
 
-        `after_each` is given each callback once it has returned, so that the driver can time it.
+        `after_each` is called with each callback after that callback returns, so that the driver can measure
+        how long the callback took.
         """
         heap = self._heap
         while heap and heap[0][0] <= now:
@@ -84,7 +97,8 @@ class Timers:
             self._sweep()
 
     def _sweep(self) -> None:
-        # A dead entry keeps its owner alive, which a flood of short-lived circuits could exploit.
+        # A stale heap entry keeps its timer's owner in memory, so without this sweep a flood of short-lived
+        # circuits could exhaust memory.
         for _, _, timer in self._heap:
             if not timer.armed:
                 timer._queued = math.inf
