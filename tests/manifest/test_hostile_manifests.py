@@ -71,7 +71,7 @@ HOSTILE = {
     "composed and decomposed": info({"e\u0301": file(), "é": file()}),
     "dotless i": info({"I": file(), "\u0131": file()}),
     "trailing dot": info({"a": file(), "a.": file()}),
-    "too deep": info(nested(encoding.DEEPEST_PATH + 1)),
+    "too deep": info(nested(encoding.MAX_PATH_DEPTH + 1)),
     "deeper than the stack": b"d9:file tree" + b"d1:a" * 100_000,
     "path too long": info(nested(9, "n" * 255)),
     "negative size": info({"a": file(-1)}),

@@ -115,7 +115,7 @@ def test_the_search_finds_each_way_of_destroying_a_file(source):
 OUT = Path("/out")
 ASIDE = OUT / STAGING / REPLACED / "1/tape"
 TAPE = b"a" * merkle.BLOCK + b"b" * merkle.BLOCK
-ROOT = merkle.top(merkle.leaves(TAPE), len(TAPE))
+ROOT = merkle.piece_hash(merkle.leaves(TAPE), len(TAPE))
 EDITED = TAPE[:-1] + b"c"
 
 

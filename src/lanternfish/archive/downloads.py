@@ -9,7 +9,7 @@ import unicodedata
 from pathlib import Path
 
 from lanternfish.manifest import MAX_MANIFEST, Manifest, shown
-from lanternfish.manifest.encoding import name_in
+from lanternfish.manifest.encoding import recover_name
 from lanternfish.store import LOCAL, STAGING, Holding, Kind, StoreError, below, saved_at, saved_in, walk
 from lanternfish.store.saved import Record, check_format, records_in
 from lanternfish.store.source import read_or_nothing
@@ -52,7 +52,7 @@ def _refuse_unless_elsewhere(damaged: Record) -> None:
     """It may be of a newer edition, unless it still names something that no other record accounts for."""
     check_format(LOCAL, damaged.path)
     folder = damaged.path.parent.parent
-    name = name_in(read_or_nothing(LOCAL, damaged.path / "manifest", 0, MAX_MANIFEST))
+    name = recover_name(read_or_nothing(LOCAL, damaged.path / "manifest", 0, MAX_MANIFEST))
     others = (manifest.name for record in records_in(folder) if (manifest := record.manifest()))
     if not (name and LOCAL.stat(below(folder, name)) and _folded(name) not in map(_folded, others)):
         raise StoreError(

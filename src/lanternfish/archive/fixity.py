@@ -14,7 +14,7 @@ from typing import Any
 from lanternfish import system
 from lanternfish.archive.downloads import download_at, refuse_near_downloads, spelled
 from lanternfish.manifest import HASH, MAX_MANIFEST, BadManifest, File, Manifest, Tree, shown
-from lanternfish.manifest.names import likeness
+from lanternfish.manifest.names import collision_key
 from lanternfish.store import (
     LOCAL,
     STAGING,
@@ -211,7 +211,7 @@ def check(holding: Holding) -> Findings:
         named(parts) or (manifest.name,): entry for parts, entry in entries if entry.kind is not Kind.FOLDER
     }
     spellings = {
-        tuple(map(likeness, parts)): parts for parts in found.keys() - {f.path for f in manifest.files}
+        tuple(map(collision_key, parts)): parts for parts in found.keys() - {f.path for f in manifest.files}
     }
     damaged, missing = [], []
     for index in holding.files:
@@ -219,7 +219,7 @@ def check(holding: Holding) -> Findings:
         listed = file.path
         if listed not in found and LOCAL.stat(holding.path_of(index)):
             # A disk that ignores case or the form of accents may list it under another spelling.
-            listed = spellings.get(tuple(map(likeness, listed)), listed)
+            listed = spellings.get(tuple(map(collision_key, listed)), listed)
         if not (entry := found.pop(listed, None)):
             missing.append(index)
         elif entry[:2] != (Kind.FILE, file.size) or _root(holding.path_of(index), file.size) != file.root:

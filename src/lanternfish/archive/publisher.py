@@ -13,7 +13,7 @@ class EditionFile:
     def __init__(self, document: bytes) -> None:
         size = len(document)
         self._pieces = [document[at : at + PIECE] for at in range(0, size, PIECE)]
-        self._tree = Tree(b"".join(merkle.top(merkle.leaves(piece), size) for piece in self._pieces))
+        self._tree = Tree(b"".join(merkle.piece_hash(merkle.leaves(piece), size) for piece in self._pieces))
         self.manifest = Manifest.build(
             FILE_NAME, [File((FILE_NAME,), size, self._tree.root)], is_folder=False
         )

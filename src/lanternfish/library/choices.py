@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from lanternfish.archive.catalogue import News
 from lanternfish.library.requests import Description, Publish, Share, TransferRequest, VerifyOptions
 from lanternfish.manifest import Manifest
-from lanternfish.manifest.names import likeness
+from lanternfish.manifest.names import collision_key
 from lanternfish.store import AS_BEFORE, Part, Rules, named
 from lanternfish.store.selection import FROM_TOP, Parts
 
@@ -188,7 +188,7 @@ class RulesInForce(Rules):
 
     def excludes(self, parts: Parts) -> bool:
         whole = self.top + parts
-        folded = tuple(map(likeness, whole)) if self.others else ()
+        folded = tuple(map(collision_key, whole)) if self.others else ()
         return Rules.excludes(self, parts) or any(
             folded[: len(top)] == top and rules.excludes(whole[len(top) :]) for top, rules in self.others
         )
@@ -380,7 +380,7 @@ class Choices:
 @lru_cache(maxsize=1 << 16)
 def _folded(root: str) -> Parts:
     """A root's names, in the form in which a disk that ignores case would compare them."""
-    return tuple(map(likeness, named(PurePath(root).parts)))
+    return tuple(map(collision_key, named(PurePath(root).parts)))
 
 
 @lru_cache(maxsize=1 << 16)

@@ -30,7 +30,7 @@ from lanternfish.library.keys import refuse_to_give_out
 from lanternfish.library.library import Library, refuse_if_barred
 from lanternfish.library.requests import Get, Mirror, Share, rules_by_path
 from lanternfish.manifest import Manifest, shown
-from lanternfish.manifest.names import likeness
+from lanternfish.manifest.names import collision_key
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import AS_BEFORE, LOCAL, Changes, Rules, SharedPath, StoreError, named
 from lanternfish.store.disk import Kind, Stat
@@ -289,10 +289,12 @@ def remarks_on(shared_path: SharedPath, choices: Choices) -> str | None:
     """What to tell the owner of a link that is served again without its path having been read again."""
     manifest, remarks, path = shared_path.manifest, [], choices.paths.get(key_of(shared_path.path))
     rules = choices.in_force(str(shared_path.path), (path and path.rules) or AS_BEFORE)
-    ours = {tuple(map(likeness, file.path)) for file in manifest.files}
+    ours = {tuple(map(collision_key, file.path)) for file in manifest.files}
     with contextlib.suppress(OSError, StoreError):
         there = select(LOCAL, shared_path.path, rules).files
-        if added := sorted(parts for parts in there if parts and tuple(map(likeness, parts)) not in ours):
+        if added := sorted(
+            parts for parts in there if parts and tuple(map(collision_key, parts)) not in ours
+        ):
             remarks.append(
                 f"Added, and not part of its link: {_some(added)}. For a new link, share it again."
             )

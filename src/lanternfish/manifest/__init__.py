@@ -1,4 +1,7 @@
-"""What a collection is: its share URI, its list of files, and how each piece proves itself. No I/O."""
+"""Describes a collection: its share URI, its file list and the hashes that verify each piece.
+
+This package performs no I/O.
+"""
 
 from lanternfish.manifest.encoding import BadManifest, File
 from lanternfish.manifest.manifest import Manifest, Span

@@ -1,7 +1,8 @@
-"""A manifest's bytes: a BEP 52 info dictionary, in exactly one form.
+"""Encodes and decodes a manifest, which is a BitTorrent v2 (BEP 52) info dictionary in canonical form.
 
-This is no general bencode decoder. It accepts only what `encode` writes, so a collection has one share URI,
-and whatever BEP 52 allows beyond plain files (symbolic links, attributes, padding) is refused unread.
+The decoder is not a general bencode parser. It accepts only the form that `encode` writes, so a collection
+has exactly one share URI. Everything that BEP 52 allows beyond plain files, such as symbolic links,
+attributes and padding files, is rejected without being parsed.
 """
 
 import re
@@ -9,20 +10,24 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from lanternfish.manifest.merkle import PIECE
-from lanternfish.manifest.names import likeness, objection, shown
+from lanternfish.manifest.names import collision_key, invalid_name_reason, shown
 
-# These bound the memory that a parsed manifest takes, and what it can make a reader's disk do.
-MAX_ENTRIES = 150_000  # files and folders
-MAX_PATH_WEIGHT = 24 << 20  # of all their paths, written out in full
-NAME_WEIGHT = 8  # what each name adds to a path's weight, beside its bytes
-DEEPEST_PATH = 32
-MAX_PATH = 2048  # bytes; leaves half of Linux's limit for the destination
+# These limits bound the memory that a parsed manifest uses, and the disk work that a hostile manifest can
+# cause for a downloader.
+MAX_ENTRIES = 150_000  # The most files and folders that a manifest may list.
+# The limit on the total size of all entries' full paths, in bytes, with NAME_WEIGHT added for each path
+# component.
+MAX_PATH_WEIGHT = 24 << 20
+NAME_WEIGHT = 8  # The overhead, in bytes, that each component adds to the size of a path.
+MAX_PATH_DEPTH = 32  # The most components that a path may have.
+# The longest path, in bytes. Half of Linux's limit is left for the path of the destination folder.
+MAX_PATH = 2048
 
 _HEAD = b"d9:file tree"
 _BEFORE_NAME = b"12:meta versioni2e4:name"
 _TAIL = b"12:piece lengthi%dee" % PIECE
-# BEP 52 cannot tell a lone file from a folder that holds only a file of its own name. This key marks the
-# folder.
+# BEP 52 cannot distinguish a single file from a folder that contains only one file with the folder's own
+# name. This extra key marks the collection as a folder in that case.
 _FOLDER = b"6:folderi1e"
 
 _LENGTH = re.compile(rb"([1-9][0-9]{0,3}):")
@@ -30,19 +35,23 @@ _FILE = re.compile(rb"d0:d6:lengthi(?:0e|([1-9][0-9]{0,18})e11:pieces root32:(.{
 
 
 class BadManifest(ValueError):
-    """A manifest is refused. The message is one line, and safe to print."""
+    """Raised when a manifest is rejected. The message is a single line that is safe to print."""
 
 
 class File(NamedTuple):
-    path: tuple[str, ...]  # below the collection's folder; a lone file's is its name
+    """One file in a manifest: its path, its size in bytes and the root of its Merkle tree."""
+
+    # The path relative to the collection's folder. In a single-file collection, the path is the collection's
+    # name.
+    path: tuple[str, ...]
     size: int
-    root: bytes  # empty for an empty file
+    root: bytes  # The root hash is empty for an empty file.
 
 
 def encode(name: str, files: Iterable[File], is_folder: bool) -> bytes:
     tree = bytearray(b"d")
     inside: tuple[str, ...] = ()
-    # Text sorts by code point, which is the order of its UTF-8 bytes.
+    # Python sorts strings by code point, which matches the order of UTF-8 bytes that bencoding requires.
     ordered = sorted(files)
     for path, size, root in ordered:
         while inside != path[: len(inside)]:
@@ -54,12 +63,12 @@ def encode(name: str, files: Iterable[File], is_folder: bool) -> bytes:
         tree += _string(path[-1]) + b"d0:d6:lengthi%de" % size
         tree += b"11:pieces root32:" + root + b"ee" if size else b"ee"
     tree += b"e" * (len(inside) + 1)
-    mark = _FOLDER if is_folder and _looks_lone(name, ordered) else b""
+    mark = _FOLDER if is_folder and _looks_like_single_file(name, ordered) else b""
     return _HEAD + tree + mark + _BEFORE_NAME + _string(name) + _TAIL
 
 
 def decode(encoded: bytes) -> tuple[str, list[File], bool]:
-    """The name, the files in order, and whether the collection is a folder."""
+    """Returns the collection's name, its files in order, and whether the collection is a folder."""
     parser = _Parser(encoded)
     parser.expect(_HEAD)
     parser.folder((), 0)
@@ -67,17 +76,18 @@ def decode(encoded: bytes) -> tuple[str, list[File], bool]:
     parser.expect(_BEFORE_NAME)
     name = parser.name(())
     parser.expect(_TAIL)
-    looks_lone = _looks_lone(name, parser.files)
-    if parser.at != len(encoded) or (marked and not looks_lone):
+    single_file = _looks_like_single_file(name, parser.files)
+    if parser.at != len(encoded) or (marked and not single_file):
         raise _malformed()
     if name.startswith("."):
-        # Saved in a home folder, it could become the settings of a shell or another program.
+        # A collection with a leading dot in its name, saved in a home folder, could become the configuration
+        # of a shell or another program.
         raise BadManifest(f"the name '{name}' starts with a dot")
-    return name, parser.files, marked or not looks_lone
+    return name, parser.files, marked or not single_file
 
 
-def name_in(remains: bytes) -> str | None:
-    """The name that a damaged manifest still seems to have."""
+def recover_name(remains: bytes) -> str | None:
+    """Recovers the collection's name from a damaged manifest, or returns None if that is not possible."""
     parser = _Parser(remains.rpartition(_BEFORE_NAME)[2])
     try:
         name = parser.name(())
@@ -110,23 +120,24 @@ class _Parser:
             raise _malformed()
         self.at = length.end() + int(length[1])
         name = self._encoded[length.end() : self.at].decode(errors="surrogateescape")
-        if reason := objection(name):
+        if reason := invalid_name_reason(name):
             raise _refused((*inside, name), reason)
         return name
 
     def folder(self, inside: tuple[str, ...], path_length: int) -> None:
         self.expect(b"d")
         previous = ""
-        seen: set[bytes] = set()  # as bytes, since a str can take four bytes for every letter
+        # Names are stored as bytes to save memory, because a str can take four bytes per character.
+        seen: set[bytes] = set()
         while not (previous and self.accept(b"e")):
             name = self.name(inside)
             path = (*inside, name)
             length = path_length + 1 + len(name.encode())
             if name <= previous:
                 raise _malformed()
-            if (alike := likeness(name).encode()) in seen:
+            if (alike := collision_key(name).encode()) in seen:
                 raise _refused(path, "is the same as another on disks that ignore case")
-            if len(path) > DEEPEST_PATH or length > MAX_PATH:
+            if len(path) > MAX_PATH_DEPTH or length > MAX_PATH:
                 raise _refused(path, "is nested too deeply")
             self._entries += 1
             if self._entries > MAX_ENTRIES:
@@ -143,7 +154,7 @@ class _Parser:
                 self.folder(path, length)
 
 
-def _looks_lone(name: str, files: list[File]) -> bool:
+def _looks_like_single_file(name: str, files: list[File]) -> bool:
     return len(files) == 1 and files[0].path == (name,)
 
 

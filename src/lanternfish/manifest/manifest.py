@@ -1,6 +1,7 @@
-"""A collection's files, how they are cut into pieces, and the layout of each piece's parcel.
+"""A collection's files, their division into pieces, and the layout of each piece's parcel.
 
-A parcel is a proof, then leaf hashes, then content. `verify.py` checks one against the manifest.
+A parcel is the form in which a piece is transferred: a Merkle proof, then the leaf hashes, then the content.
+`verify.py` checks a parcel against the manifest.
 """
 
 from array import array
@@ -13,8 +14,10 @@ from lanternfish.manifest.encoding import BadManifest, File, decode, encode
 from lanternfish.manifest.merkle import BLOCK, HASH, PIECE, count
 from lanternfish.manifest.share_uri import MAX_MANIFEST, ShareUri
 
-MAX_PIECES = 1 << 20  # 256 GiB; a downloader keeps a few bytes for every piece, whether or not it exists
-MAX_FILES_IN_PIECE = 256  # bounds the files that one read opens
+# This many pieces hold 256 GiB. The count is limited because a downloader keeps a few bytes of state for
+# every piece that a manifest lists.
+MAX_PIECES = 1 << 20
+MAX_FILES_IN_PIECE = 256  # This limit bounds how many files must be opened to read one piece.
 
 
 class Span(NamedTuple):
@@ -26,9 +29,10 @@ class Span(NamedTuple):
 
 
 class Manifest:
-    """A parsed manifest. It is immutable, so threads may share it.
+    """A parsed manifest, which lists a collection's files and maps them to pieces.
 
-    Making one takes most of a second for 100,000 files.
+    A manifest is immutable, so threads may share it. Constructing one takes most of a second for 100,000
+    files.
     """
 
     def __init__(self, encoded: bytes) -> None:
@@ -40,11 +44,12 @@ class Manifest:
         self.name, self.files, self.is_folder = decode(encoded)
         self.total_bytes = sum(file.size for file in self.files)
         self.piece_count = 0
-        # A run is one large file, or the small files that share a piece. These describe the runs in order.
+        # A run is either one file that spans several pieces, or a group of small files that share one piece.
+        # The following arrays have one element for each run, in order.
         self._first_piece = array("L")
         self._first_file = array("L")
         self._content = array("Q")
-        self._leaves = array("L")  # bytes of leaf hashes in a shared piece
+        self._leaves = array("L")  # The bytes of leaf hashes in a run of small files.
         self._lay_out()
 
     @classmethod
@@ -55,7 +60,7 @@ class Manifest:
 
     @classmethod
     def build(cls, name: str, files: Iterable[File], *, is_folder: bool = True) -> "Manifest":
-        """Makes a manifest, and refuses whatever a downloader would."""
+        """Builds a manifest from a list of files, applying the same checks that a downloader applies."""
         return cls(encode(name, files, is_folder))
 
     def _lay_out(self) -> None:
@@ -123,10 +128,13 @@ class Manifest:
             at += span.size
 
     def head_size(self, piece: int) -> int:
-        """The size of the hashes with which the piece's parcel begins."""
+        """Returns the size in bytes of the proof and leaf hashes at the start of a piece's parcel."""
         return self.parcel_size(piece) - self.piece_bytes(piece)
 
 
 def leaves_size(span_size: int, file_size: int) -> int:
-    """The bytes of leaf hashes for a span. A file of one block has none: its root is its only leaf."""
+    """Returns the size in bytes of the leaf hashes that a parcel carries for one span of a file.
+
+    A file of a single block needs none, because its root hash is its only leaf.
+    """
     return HASH * count(span_size, BLOCK) if file_size > BLOCK else 0

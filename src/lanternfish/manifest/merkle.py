@@ -1,6 +1,6 @@
-"""The hash trees of BEP 52: SHA-256 over 16 KiB blocks, filled up to a power of two with leaves of zeros.
+"""The Merkle trees of BEP 52: SHA-256 over 16 KiB blocks, padded to a power of two with zero leaves.
 
-A row of hashes is always one string of bytes, which takes a third of the memory of a list.
+A row of hashes is always stored as one byte string, which takes a third of the memory of a list.
 """
 
 from hashlib import sha256
@@ -10,7 +10,7 @@ BLOCK = 16384
 PIECE_HEIGHT = 4
 PIECE = BLOCK << PIECE_HEIGHT
 
-# The hash of a subtree that lies wholly past the end of a file, by its height.
+# The root hash of a subtree that lies entirely past the end of a file, indexed by the subtree's height.
 _PADDING = [bytes(HASH)]
 while len(_PADDING) < 64:
     _PADDING.append(sha256(_PADDING[-1] * 2).digest())
@@ -21,7 +21,7 @@ def count(size: int, unit: int) -> int:
 
 
 def height(width: int) -> int:
-    """The height of the lowest tree that has room for that many leaves."""
+    """Returns the height of the smallest binary tree that has at least `width` leaves."""
     return (width - 1).bit_length()
 
 
@@ -30,15 +30,18 @@ def leaves(content: bytes | memoryview) -> bytes:
     return b"".join([sha256(view[at : at + BLOCK]).digest() for at in range(0, len(view), BLOCK)])
 
 
-def top(row: bytes, file_size: int) -> bytes:
-    """The hash over one piece's leaves. For a file of a single piece, that is its root."""
+def piece_hash(row: bytes, file_size: int) -> bytes:
+    """Returns the piece hash: the root of the subtree over one piece's leaf hashes.
+
+    For a file of a single piece, the piece hash is also the file's root hash.
+    """
     for level in range(min(PIECE_HEIGHT, height(count(file_size, BLOCK)))):
         row = _parents(row, level)
     return row
 
 
-def climb(node: bytes, position: int, proof: bytes) -> bytes:
-    """The root that a proof leads to from the top of the piece at that position in its file."""
+def root_from_proof(node: bytes, position: int, proof: bytes) -> bytes:
+    """Computes a file's root hash from a piece hash, the piece's index in the file and a Merkle proof."""
     for at in range(0, len(proof), HASH):
         sibling = proof[at : at + HASH]
         node = sha256(sibling + node if position & 1 else node + sibling).digest()
@@ -47,9 +50,10 @@ def climb(node: bytes, position: int, proof: bytes) -> bytes:
 
 
 def has_proper_padding(proof: bytes, position: int, pieces: int) -> bool:
-    """Whether each sibling in a proof that lies past the end of a file of that many pieces is padding.
+    """Checks that every sibling hash in a proof that lies past the end of the file is the padding hash.
 
-    A tree with other hashes there has a root that can never be computed from the file alone.
+    `pieces` is the number of pieces in the file. A tree with any other hash in such a position has a root
+    that could never be recomputed from the file's content alone.
     """
     return all(
         proof[level * HASH : (level + 1) * HASH] == _PADDING[PIECE_HEIGHT + level]
@@ -59,12 +63,12 @@ def has_proper_padding(proof: bytes, position: int, pieces: int) -> bool:
 
 
 class Tree:
-    """The part of a file's tree from its pieces' tops upwards."""
+    """The upper part of a file's Merkle tree, from the piece hashes to the root, which supplies proofs."""
 
     __slots__ = ("_rows",)
 
-    def __init__(self, tops: bytes) -> None:
-        self._rows = [tops]
+    def __init__(self, piece_hashes: bytes) -> None:
+        self._rows = [piece_hashes]
         while len(self._rows[-1]) > HASH:
             self._rows.append(_parents(self._rows[-1], PIECE_HEIGHT + len(self._rows) - 1))
 
@@ -73,11 +77,11 @@ class Tree:
         return self._rows[-1]
 
     @property
-    def tops(self) -> bytes:
+    def piece_hashes(self) -> bytes:
         return self._rows[0]
 
     def node(self, level: int, position: int) -> bytes:
-        """Empty if there is none. Level 0 is the pieces."""
+        """Returns one hash of the tree, or empty bytes if there is none. Level 0 holds the piece hashes."""
         return self._rows[level][position * HASH : (position + 1) * HASH] if level < len(self._rows) else b""
 
     def proof(self, position: int) -> bytes:

@@ -1,4 +1,7 @@
-"""The share URI, which people pass around. Whoever has it can read the collection, so logs never show it."""
+"""The share URI, which is the link that people exchange to share a collection.
+
+Anyone who has the URI can download the collection, so it must never appear in logs.
+"""
 
 import base64
 import hashlib
@@ -10,16 +13,19 @@ from lanternfish.manifest.merkle import HASH
 SCHEME = "lanternfish:"
 CHECKSUM = 4
 
-# A downloader holds a manifest in memory before it can check it. 100,000 files take about 9 MB.
+# The largest manifest, in bytes. The size is limited because a downloader must hold a whole manifest in
+# memory before verifying it. A manifest of 100,000 files takes about 9 MB.
 MAX_MANIFEST = 16 << 20
 
 
 @dataclass(frozen=True, slots=True)
 class ShareUri:
+    """Identifies a collection by the SHA-256 hash and size of its manifest, like a magnet link."""
+
     SIZE: ClassVar = HASH + 4
 
     info_hash: bytes = field(repr=False)
-    manifest_size: int  # known in advance, so that no peer can lie about it
+    manifest_size: int  # The URI includes the manifest's size, so that a peer cannot misreport that size.
 
     @classmethod
     def of(cls, manifest: bytes) -> "ShareUri":
@@ -48,7 +54,10 @@ def write_uri(scheme: str, body: bytes) -> str:
 
 
 def read_uri(text: str, scheme: str, size: int) -> bytes:
-    """The body of a URI. It has a checksum, or a mistyped one would be searched for without end."""
+    """Validates a URI's scheme, length and checksum, and returns its decoded body.
+
+    Without the checksum, a mistyped URI would start a search for a collection that does not exist.
+    """
     text = text.strip().lower()
     if not text.startswith(scheme):
         raise ValueError(f"this is not a link of the right kind; give one that starts with '{scheme}'")

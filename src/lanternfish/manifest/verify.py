@@ -1,7 +1,8 @@
-"""Verifies pieces against the manifest, whether they come from a peer or from our own disk.
+"""Verifies pieces against the manifest, whether they come from a peer or from the local disk.
 
-A parcel needs nothing but the manifest to be verified, so data flows as soon as the list of files has
-arrived. Each block is judged against its own leaf, so a wrong one can be told from its good neighbours.
+A parcel carries its own Merkle proof, so a download can verify data as soon as it has the manifest. Each
+block is checked against its own leaf hash, so a corrupt block can be told apart from the valid blocks in the
+same piece.
 """
 
 from collections.abc import Sequence
@@ -12,10 +13,10 @@ from lanternfish.manifest.merkle import BLOCK, HASH, PIECE
 
 
 def verify_piece(manifest: Manifest, piece: int, parcel: bytes) -> list[range]:
-    """Verifies a parcel, and returns the ranges of it that are wrong.
+    """Verifies a parcel, and returns the byte ranges within the parcel that are invalid.
 
-    Those are hashes that prove nothing, and blocks that differ from proven hashes. Blocks under wrong
-    hashes are not judged, so a mended parcel must be checked again.
+    The invalid ranges are hashes that do not lead to the file's root, and blocks that do not match verified
+    hashes. Blocks under invalid hashes are not checked, so a repaired parcel must be verified again.
     """
     if len(parcel) != manifest.parcel_size(piece):
         return [range(manifest.parcel_size(piece))]
@@ -38,13 +39,13 @@ def verify_piece(manifest: Manifest, piece: int, parcel: bytes) -> list[range]:
 
 
 def verify_head(manifest: Manifest, piece: int, head: bytes) -> list[range]:
-    """Like `verify_piece`, for a piece of a large file, and without its content."""
+    """Verifies only the proof and leaf hashes of a large file's piece, and returns the invalid ranges."""
     [span], at, size = manifest.spans(piece), manifest.proof_size(piece), manifest.head_size(piece)
     return [] if len(head) == size and _proves(manifest, span, head[at:], head[:at]) else [range(size)]
 
 
 def verified_parcel(manifest: Manifest, piece: int, proof: bytes, contents: Sequence[bytes]) -> bytes | None:
-    """The parcel for the contents of a piece's spans, or None if they are not what the manifest says."""
+    """Builds a piece's parcel from the contents of its spans, or returns None if they fail verification."""
     rows = []
     for span, content in zip(manifest.spans(piece), contents, strict=True):
         row = merkle.leaves(content)
@@ -60,4 +61,4 @@ def _proves(manifest: Manifest, span: Span, row: bytes, proof: bytes) -> bool:
     position = span.offset // PIECE
     if not merkle.has_proper_padding(proof, position, merkle.count(file.size, PIECE)):
         return False
-    return merkle.climb(merkle.top(row, file.size), position, proof) == file.root
+    return merkle.root_from_proof(merkle.piece_hash(row, file.size), position, proof) == file.root

@@ -224,7 +224,7 @@ class PieceStore:
         if size > PIECE:
             return False
         content = read_or_nothing(self._places.patience, self._places.path_of(index), 0, size + 1)
-        return len(content) == size and merkle.top(merkle.leaves(content), size) == root
+        return len(content) == size and merkle.piece_hash(merkle.leaves(content), size) == root
 
     def _note(self, files: Iterable[int]) -> None:
         self._as_left.update({file: self._disk.stat(self._places.path_of(file)) for file in files})

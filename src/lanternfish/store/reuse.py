@@ -101,12 +101,12 @@ class Reuse:
         manifest, subtree = self._manifest, self._probes.pop(piece)
         file, position = subtree.file, manifest.spans(piece)[0].offset // PIECE
         proof, leaves = head[: manifest.proof_size(piece)], head[manifest.proof_size(piece) :]
-        node = merkle.top(leaves, manifest.files[file].size)
+        node = merkle.piece_hash(leaves, manifest.files[file].size)
         parts = [_Subtree(file, 0, position, node, proof)]
         for level in range(subtree.level):
             sibling, proof = proof[:HASH], proof[HASH:]
             parts.append(_Subtree(file, level, (position >> level) ^ 1, sibling, node + proof))
-            node = merkle.climb(node, position >> level, sibling)
+            node = merkle.root_from_proof(node, position >> level, sibling)
         return parts
 
     def _copy(self) -> None:

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TypedDict
 
 from lanternfish.manifest import MAX_MANIFEST, Manifest, ShareUri, shown
-from lanternfish.manifest.encoding import name_in
+from lanternfish.manifest.encoding import recover_name
 from lanternfish.store.disk import LOCAL, Disk, Kind, below
 from lanternfish.store.removal import discard
 from lanternfish.store.source import STAGING, StoreError, read_or_nothing
@@ -90,7 +90,7 @@ def retire_others(disk: Disk, staging: Path, name: str) -> None:
             tail = read_or_nothing(
                 disk, record.path / "manifest", max(0, entry.size - _NAME_TAIL), _NAME_TAIL
             )
-            if name_in(tail) == name and stored_format(disk, record.path) <= FORMAT:
+            if recover_name(tail) == name and stored_format(disk, record.path) <= FORMAT:
                 discard(disk, record.path / "saved")
                 disk.sync(record.path)
 

@@ -8,7 +8,7 @@ from itertools import product
 from pathlib import Path
 
 from lanternfish.manifest import shown
-from lanternfish.manifest.names import likeness, objection
+from lanternfish.manifest.names import collision_key, invalid_name_reason
 from lanternfish.store.disk import Disk, Kind, Stat, named
 from lanternfish.store.source import STAGING, StoreError
 
@@ -53,17 +53,17 @@ class Rules:
         """Whether a pattern matches, ignoring case, any name in the path or the path to any of them."""
         if not self.exclude:
             return False
-        paths = [likeness("/".join(parts[: depth + 1])) for depth in range(len(parts))]
-        paths_and_names = [*paths, *map(likeness, parts)]
+        paths = [collision_key("/".join(parts[: depth + 1])) for depth in range(len(parts))]
+        paths_and_names = [*paths, *map(collision_key, parts)]
         for typed in filter(None, self.exclude):
-            pattern = likeness(typed.removeprefix("./").strip("/"))
+            pattern = collision_key(typed.removeprefix("./").strip("/"))
             texts = paths if typed.startswith(FROM_TOP) else paths_and_names
             if any(fnmatchcase(text, one) or text == one for one in _variants(pattern) for text in texts):
                 return True
         return False
 
     def leaves_out(self, parts: Parts) -> bool:
-        bad = self.skip_bad_names and any(map(objection, parts))
+        bad = self.skip_bad_names and any(map(invalid_name_reason, parts))
         return bool(bad or self.excludes(parts) or (is_hidden(parts) and not self.hidden))
 
 
@@ -130,9 +130,9 @@ def select(disk: Disk, root: Path, rules: Rules) -> Selection:
                     selection.excluded.append(inner)
                 elif is_hidden(inner[-1:]) and not rules.hidden:
                     selection.hidden.append(inner)
-                elif why := objection(inner[-1]):
+                elif why := invalid_name_reason(inner[-1]):
                     selection.unacceptable[inner] = why
-                elif (twin := taken.setdefault(likeness(inner[-1]), inner[-1])) != inner[-1]:
+                elif (twin := taken.setdefault(collision_key(inner[-1]), inner[-1])) != inner[-1]:
                     selection.unacceptable[inner] = f"is the same as {twin} on disks that ignore case"
                 elif found := disk.stat(path / listed):
                     waiting.append((inner, path / listed, found))

@@ -82,7 +82,7 @@ class SharedPath:
         """All that it takes to make this shared path again."""
         return {
             self._key(file): Hashed(
-                file.size, date, self._trees[file.root].tops if file.size > PIECE else file.root
+                file.size, date, self._trees[file.root].piece_hashes if file.size > PIECE else file.root
             )
             for file, date in zip(self.manifest.files, self._dates, strict=True)
         }
@@ -109,7 +109,7 @@ class SharedPath:
             if "/".join(file.path) == name and file.size <= most:
                 content = read_or_nothing(self._disk, self._path_of(index), 0, file.size)
                 pieces = (content[at : at + PIECE] for at in range(0, len(content), PIECE))
-                tops = b"".join(merkle.top(merkle.leaves(piece), file.size) for piece in pieces)
+                tops = b"".join(merkle.piece_hash(merkle.leaves(piece), file.size) for piece in pieces)
                 return content if len(content) == file.size and Tree(tops).root == file.root else b""
         return b""
 

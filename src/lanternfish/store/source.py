@@ -65,7 +65,7 @@ def hash_pieces(disk: Disk, path: Path, size: int) -> bytes:
     rows = (
         merkle.leaves(read_exactly(disk, path, at, min(PIECE, size - at))) for at in range(0, size, PIECE)
     )
-    return b"".join([merkle.top(row, size) for row in rows])
+    return b"".join([merkle.piece_hash(row, size) for row in rows])
 
 
 def has_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:
