@@ -38,7 +38,7 @@ def download(sizes: list[int], whole: bool, public: bool, new_seeder: bool, seed
     seeder = world.seeder(original, public=public, up=SEEDER_UPLINK).machine
     if not new_seeder:
         seeder.kill()
-        seeder.memory[uplink.MEMORY] = round(SEEDER_UPLINK).to_bytes(8)
+        seeder.memory[uplink.SAVED_RATE_KEY] = round(SEEDER_UPLINK).to_bytes(8)
         seeder.restart()
     world.settle()
     world.sim.run(world.sim.random.uniform(0, 3))

@@ -283,7 +283,7 @@ def test_a_seeder_that_remembers_a_far_faster_line_does_not_keep_its_modem_full(
     talk, world = Original.make("talk", [12_000_000]), World(1, Weather(rtt=0.19, loss=0.03))
     seeder = world.seeder(talk, up=2 * MBIT, buffer=1.0).machine
     seeder.kill()
-    seeder.memory[uplink.MEMORY] = round(200 * MBIT).to_bytes(8)
+    seeder.memory[uplink.SAVED_RATE_KEY] = round(200 * MBIT).to_bytes(8)
     seeder.restart()
     world.settle()
     for _ in range(4):
@@ -292,4 +292,4 @@ def test_a_seeder_that_remembers_a_far_faster_line_does_not_keep_its_modem_full(
     for _ in range(100):
         world.sim.run(0.1)
         assert seeder.up.idle_at - world.sim.now < 0.3
-    assert int.from_bytes(seeder.memory[uplink.MEMORY]) < 3 * MBIT
+    assert int.from_bytes(seeder.memory[uplink.SAVED_RATE_KEY]) < 3 * MBIT

@@ -1,11 +1,12 @@
-"""Measures the queues on one link, both ways, from the delay report in its cells.
+"""Measures the queueing delay and the loss on one link, in both directions.
 
     stamp (12 bits) | tag of the last stamp received (8) | its delay (12)
 
-Now and then a sender stamps a cell with a millisecond clock. The receiver subtracts the stamp from its own
-clock, and repeats the result in every cell that it sends. Each end of each link has a clock with its own
-random zero, which wraps every four seconds. So a delay has an unknown offset, and only its rise above the
-least seen means anything: that is time spent in queues.
+Every cell carries a delay report in the format above. A sender periodically timestamps a cell with a
+millisecond clock. The receiver subtracts the timestamp from its own clock, and echoes the difference in every
+cell that it sends. Each end of each link has its own clock with a random origin, which wraps every four
+seconds. A measured delay therefore includes an unknown offset, and only its excess over the lowest recent
+delay is meaningful. That excess is the time spent in queues.
 """
 
 import math
@@ -16,37 +17,46 @@ from lanternfish.link.cell import LOSS_MASK
 
 TICKS_PER_S = 1000
 WRAP = 1 << 12
-TAG_TICKS = 16  # a tag is a stamp's high bits
+TAG_TICKS = 16  # A timestamp is identified by a tag, which is the timestamp divided by this number.
 ECHO_BITS = 20
 
-MAX_MARKS = 48  # stamps that await an echo; beyond this the oldest is forgotten
-_MARK = struct.Struct("dQ")  # when a stamp was sent, and the uplink's count of cells at that time
+MAX_MARKS = 48  # At most this many timestamps await an echo. Beyond that, the oldest is discarded.
+# The record of one timestamp: when it was sent, and the uplink's total of cells sent at that time.
+_MARK = struct.Struct("dQ")
 
-# The least delay is remembered for one to two of these, so that a new route or a drifting clock is learnt.
+# The lowest delay is remembered for between one and two periods of this many seconds, so that the base delay
+# follows route changes and clock drift.
 BASE_PERIOD = 60
 
-# A new minimum counts only once no delay has been higher for this long. If our process pauses, a stamp that
-# waited can look early on a clock that wraps. As the minimum, it would make all later cells look queued.
+# A lower base delay is accepted only if no delay was higher for this many seconds. If the process pauses, a
+# timestamp that waited can appear early because the clock wraps. Taking that value as the base delay would
+# make every later cell appear to have been queued.
 HOLD_FOR = 0.2
 
-# On a starved machine a cell also waits for the loop, before it leaves and after it arrives, and the worst
-# waits are well above the usual. So this many times the host's lag is subtracted from each delay.
+# On an overloaded machine, a cell also waits for the event loop before it is sent and after it arrives, and
+# the longest waits are well above the average. This multiple of the event loop's lag is therefore subtracted
+# from each measured delay.
 LAGS_IN_A_DELAY = 4
 
-LOSS_CELLS = 32  # loss is measured over at least this many cells
+LOSS_CELLS = 32  # The loss rate is measured over at least this many cells.
 
 
 class Baseline:
+    """Tracks the base delay of one direction of a link, to convert raw delays into queueing delays."""
+
     __slots__ = ("_first", "_held", "_held_since", "_least", "_least_before", "_until")
 
     def __init__(self) -> None:
-        self._first: int | None = None  # the first delay, around which later ones are unwrapped
+        # The first delay measured. Later delays are unwrapped relative to this value.
+        self._first: int | None = None
         self._least = self._least_before = 0
-        self._held = 0  # the highest delay since `_held_since`
+        # The highest delay in the current interval of HOLD_FOR seconds, which is the candidate for the base
+        # delay.
+        self._held = 0
         self._held_since = self._until = math.inf
 
     def queued_s(self, delay: int, now: float) -> float | None:
-        """Returns how far this delay is above the minimum, or None for the first delay."""
+        """Returns the seconds by which a delay exceeds the base delay, or None for the first delay."""
         if self._first is None:
             self._first, self._until = delay, now + BASE_PERIOD
             return None
@@ -64,6 +74,8 @@ class Baseline:
 
 
 class DelayMeter:
+    """Writes and reads one link's delay reports, and derives the queueing delay in each direction."""
+
     __slots__ = (
         "_echo",
         "_inward",
@@ -78,21 +90,24 @@ class DelayMeter:
     )
 
     def __init__(self, random: Random) -> None:
-        self.report = 0  # for the cells that we send
-        self.inward_s = 0.0  # how long the last stamped cell queued on its way here
+        self.report = 0  # The encoded delay report to put in outgoing cells.
+        # The seconds for which the latest timestamped cell from the neighbour was queued on its way to this
+        # node.
+        self.inward_s = 0.0
         self._zero = random.randrange(WRAP)
         self._stamp = self._echo = self._their_echo = 0
-        # Oldest first. They are packed, as a neighbour that never echoes keeps them full.
+        # The timestamps that await an echo, oldest first. They are packed into bytes to save memory, because
+        # a neighbour that never echoes keeps these records at their limit.
         self._tags, self._marks = b"", b""
         self._inward, self._outward = Baseline(), Baseline()
 
     @property
     def is_behind(self) -> bool:
-        """Whether many stamps await an echo. If so, more would push them out before their echoes came."""
+        """Whether so many timestamps await an echo that new ones could evict them before the echo comes."""
         return len(self._tags) > MAX_MARKS // 2
 
     def stamp(self, sent_cells: int, now: float) -> None:
-        """Puts the time in `report`, for a cell that leaves now."""
+        """Writes the current time into `report`, for a cell that is about to be sent."""
         self._stamp = self._clock(now)
         self.report = self._stamp << ECHO_BITS | self._echo
         tag = self._stamp // TAG_TICKS
@@ -107,9 +122,11 @@ class DelayMeter:
         self._tags, self._marks = tags + tag.to_bytes(), marks + _MARK.pack(now, sent_cells)
 
     def read(self, report: int, stamped: bool, now: float) -> tuple[float, int, float | None] | None:
-        """Reads a report.
+        """Processes the delay report in a received cell.
 
-        For a new echo, returns when that cell left, the uplink's count then, and its delay.
+        If the report echoes a timestamp for the first time, returns when the timestamped cell was sent, the
+        uplink's total of cells sent at that time, and that cell's queueing delay in seconds. Otherwise
+        returns None.
         """
         stamp, echo = divmod(report, 1 << ECHO_BITS)
         if stamped:
@@ -132,7 +149,10 @@ class DelayMeter:
 
 
 class LossMeter:
-    """Measures heavy loss, in levels: at level n, at most 2 ** (-n / 2) of the cells arrive."""
+    """Measures heavy loss on one link, as a level for each direction.
+
+    At level n, the fraction of cells that arrive is at most 2 ** (-n / 2).
+    """
 
     __slots__ = ("_heard", "_number", "inward", "outward")
 
@@ -142,13 +162,13 @@ class LossMeter:
 
     @property
     def arriving(self) -> float:
-        """The fraction of our cells that arrive, as the neighbour reports it."""
+        """The fraction of this node's cells that reach the neighbour, according to the neighbour."""
         return math.pow(2, -self.outward / 2)
 
     def count(self, number: int, heard: int) -> None:
-        """Updates the inward loss from the latest cell's number, and the count of all cells received.
+        """Updates the inbound loss level from the latest cell's number and the total of cells received.
 
-        Numbers start again with new keys.
+        Cell numbers restart when the link's keys change, and the measurement then restarts too.
         """
         sent = number - self._number
         if sent >= LOSS_CELLS:

@@ -25,7 +25,7 @@ from lanternfish.link.link import Link, Switchboard
 from lanternfish.link.meters import LAGS_IN_A_DELAY, DelayMeter, LossMeter
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import CREDIT, Uplink
-from lanternfish.link.uplink_estimator import DEEP_QUEUE, HEAVY_LOSS, Reading
+from lanternfish.link.uplink_estimator import DEEP_QUEUE, HEAVY_LOSS, DelaySample
 from lanternfish.wire import Address
 from lanternfish.wire.sizes import BODY
 
@@ -220,9 +220,9 @@ class SealedLink(Link):
             self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH + RTT_SLACK)
             if queued_s is not None:
                 queued_s = max(0.0, queued_s - LAGS_IN_A_DELAY * self._host.lag)
-                reading = Reading(sent_at, sent_cells, queued_s, self.netblock, self._losses.arriving)
-                self._uplink.estimator.observe(reading, now)
-                if queued_s < DEEP_QUEUE and reading.arriving > HEAVY_LOSS:
+                sample = DelaySample(sent_at, sent_cells, queued_s, self.netblock, self._losses.arriving)
+                self._uplink.estimator.observe(sample, now)
+                if queued_s < DEEP_QUEUE and sample.arriving > HEAVY_LOSS:
                     self.sound_at = now
 
     def _check(self, now: float) -> None:

@@ -1,9 +1,10 @@
-"""The uplink's fair queue and shaper, which decide which cell leaves next, and when.
+"""The uplink's fair queue and traffic shaper, which decide which cell is sent next, and when.
 
-The uplink sends just under the line's real rate, so the queue forms here and not in the modem. Each flow
-queue has a tag in virtual time. The lowest tag goes next, and each cell that is sent adds one to its tag. A
-flow queue that was quiet rejoins a little in the past, so it goes ahead of all bulk traffic, however much
-there is.
+The shaper sends just below the uplink's real capacity, so that cells queue here and not in the modem. The
+scheduler is start-time fair queueing: each flow queue has a tag in virtual time, the flow queue with the
+lowest tag is served next, and sending a cell advances that tag by the inverse of the flow queue's weight. A
+flow queue that was idle rejoins slightly behind the current virtual time, so its first cells go ahead of all
+bulk traffic, however much there is.
 """
 
 import heapq
@@ -18,46 +19,59 @@ from lanternfish.link.cell import KIND_SHIFT, WIRE_BYTES, Kind
 from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.wire import Address
 
-# Credit is how many cells a flow queue may send ahead of bulk traffic. It gets more, the less of the fair
-# rate it usually takes. With one figure for all, bulk flow queues just under the fair rate would count as
-# quiet, and would delay the really quiet ones.
+# A flow queue's credit is the number of cells that it may send ahead of bulk traffic after being idle. The
+# credit falls from CREDIT to MIN_CREDIT as the flow queue's average rate approaches the fair rate. If all had
+# equal credit, bulk flows just below the fair rate would get the same priority as sparse flows, and would
+# delay them.
 MIN_CREDIT, CREDIT = 8, 16
-QUIET_CREDIT = 10  # a flow queue with more credit than this is served without waiting for a batch
-HABIT_CENSUSES = 4
+# A flow queue that rejoins with more credit than this is served without waiting for the next batch.
+QUIET_CREDIT = 10
+# A flow queue's average rate is smoothed over about this many updates of the rate statistics.
+AVERAGE_RATE_UPDATES = 4
 
-# A flow queue drops its oldest cells once they have waited this long, as the ends will have resent them. The
-# last few are spared, since among thousands of flow queues one turn takes longer than that.
+# A flow queue drops cells that have waited this many seconds, because the endpoints will already have
+# retransmitted them. The newest SPARED_CELLS cells are always kept, because with thousands of flow queues one
+# round of service takes longer than that timeout.
 STALE_AFTER = 1.5
 SPARED_CELLS = 8
 
-MAX_QUEUED_CELLS = budget.QUEUED_CELLS.entries  # beyond it the longest flow queues are halved
-MAX_QUEUED_HANDSHAKES = 256  # beyond it new ones are dropped
+# When more cells than this are queued in total, the longest flow queues drop up to half of their cells.
+MAX_QUEUED_CELLS = budget.QUEUED_CELLS.entries
+MAX_QUEUED_HANDSHAKES = 256  # When this many handshake datagrams are queued, new ones are dropped.
 
-WAKE_INTERVAL = 0.002  # a backlog is served in batches this far apart, to save wake-ups
+# A backlog is sent in batches at least this many seconds apart, to reduce timer wake-ups.
+WAKE_INTERVAL = 0.002
 
-# After a late turn the shaper catches up, and that burst waits in the modem. The queue there drains only by
-# the shaper's margin of 2%, so it delays quiet circuits for a hundred turns. A relay therefore catches up on
-# one turn and this much more, and forgoes the rest. journal/pauses.md has what that saves and costs.
+# After the event loop runs late, the shaper catches up with a burst, which then waits in the modem. The
+# modem's queue drains only by the shaper's 2% margin, so one burst delays sparse circuits for a hundred
+# iterations of the loop. A relay therefore catches up by only one iteration plus this many seconds, and gives
+# up the remaining bandwidth. journal/pauses.md measures the benefit and the cost.
 RELAY_CATCH_UP = 0.002
 
-CELLS_PER_TURN = 192  # then the loop gets to read its socket
+# After sending this many cells, the uplink yields so that the event loop can read its socket.
+CELLS_PER_TURN = 192
 
-CENSUS_INTERVAL = 1.0
-MIN_ACTIVE = 0.2  # a flow queue that has lately sent fewer cells than this is no longer counted
-PACE_CENSUSES = 8
+STATS_INTERVAL = 1.0  # The seconds between updates of the flow queues' rate statistics.
+# A flow queue stops counting as active when its decaying count of sent cells falls to this value.
+MIN_ACTIVE = 0.2
+# The rate that a backlogged flow queue gets is measured over this many updates of the rate statistics.
+FAIR_RATE_UPDATES = 8
+# The uplink counts as crowded when a new circuit's fair rate would be below 10 kbit/s.
 CROWDED_FAIR_RATE = 10_000 / 8 / WIRE_BYTES
 
-# A node without a ceiling remembers its line's rate, and saves it again when it has changed by this factor.
-MEMORY = "uplink rate"
-WORTH_SAVING = 1.25
+# A node without a bandwidth ceiling saves its uplink's measured rate under this key, and saves the rate again
+# whenever it has changed by this factor.
+SAVED_RATE_KEY = "uplink rate"
+SAVE_CHANGE_FACTOR = 1.25
 
 _DATA = Kind.DATA << KIND_SHIFT
 
-Held = tuple[Kind, bytes, int]  # what `FlowQueue.push` was given
+# A cell that waits for its link to open: the kind, body and circuit ID that were passed to `FlowQueue.push`.
+Held = tuple[Kind, bytes, int]
 
 
 class Transmitter(Protocol):
-    """What a flow queue needs of its link."""
+    """The interface through which a flow queue sends cells on its link, or holds them until it opens."""
 
     @property
     def is_open(self) -> bool: ...
@@ -68,29 +82,29 @@ class Transmitter(Protocol):
 
 
 class _ClosedLink:
-    """Stands in for a link that has closed for good."""
+    """A placeholder for a link that has closed permanently, so that the real link can be freed."""
 
     is_open = False
 
     def transmit(self, head: int, body: bytes, now: float) -> None:
-        """Is never called, since the link is not open."""
+        """Does nothing. The uplink never transmits on a link that is not open."""
 
     def hold(self, flow_queue: "FlowQueue", cell: Held | None) -> None:
         """Drops the cell."""
 
 
 class FlowQueue:
-    """One circuit's queue in the uplink, in one direction.
+    """One circuit's queue in the uplink, for one direction.
 
-    Relays `push` cells. Endpoints set `source` and call `wake`, so that a cell is made only when it can
-    leave.
+    Relays add cells with `push`. Endpoints instead set `source` and call `wake`, so that each cell is created
+    only when it can be sent.
     """
 
     __slots__ = (
+        "_average_rate",
         "_cells",
         "_circuit",
         "_credit",
-        "_habit",
         "_link",
         "_recent",
         "_scheduled",
@@ -104,20 +118,27 @@ class FlowQueue:
     def __init__(self, uplink: "Uplink", link: Transmitter, circuit_id: int) -> None:
         self.source: Callable[[float], bytes | None] | None = None
         self.weight = 1.0
-        self.head_start = 0  # extra credit, which does not depend on how much it sends
+        # Additional credit, in cells, that does not depend on how much this flow queue sends.
+        self.head_start = 0
         self._uplink = uplink
         self._link = link
         self._circuit = circuit_id
-        # Not a deque, which takes 800 bytes when new and keeps up to 8 KB of the blocks that it has used.
-        self._cells: list[tuple[float, int, bytes]] = []  # (when queued, head, body)
+        # The cells are kept in a list to save memory. A deque takes 800 bytes when empty, and retains up to 8
+        # KB of the blocks that it has used.
+        # Each entry holds the time at which the cell was queued, its header and its body.
+        self._cells: list[tuple[float, int, bytes]] = []
         self._tag = -math.inf
         self._scheduled = False
-        self._recent = 0.0  # cells sent, halved at each census
-        self._habit = 0.0  # cells a second, averaged over several censuses
+        # A decaying count of the cells sent, which is halved at each update of the rate statistics.
+        self._recent = 0.0
+        self._average_rate = 0.0  # The smoothed sending rate, in cells per second.
         self._credit: float = CREDIT
 
     def push(self, kind: Kind, body: bytes, now: float, circuit_id: int = 0) -> None:
-        """Queues a cell. `circuit_id` is for a link's common flow queue, which has no circuit of its own."""
+        """Sends or queues a cell.
+
+        `circuit_id` is used only with a link's shared flow queue, which has no circuit of its own.
+        """
         uplink = self._uplink
         head = kind << KIND_SHIFT | self._circuit | circuit_id
         if not self._link.is_open:
@@ -129,7 +150,7 @@ class FlowQueue:
 
     @property
     def waiting(self) -> int:
-        """Cells that were pushed and have not left."""
+        """The number of pushed cells that are still in this queue."""
         return len(self._cells)
 
     def wake(self, now: float) -> None:
@@ -139,20 +160,24 @@ class FlowQueue:
             self._uplink._schedule(self, now)
 
     def close(self) -> None:
-        """Stops asking `source` for cells. Those that were pushed still leave."""
+        """Stops requesting cells from `source`. Cells that were already pushed are still sent."""
         self.source = None
 
     def forget_link(self) -> None:
-        """Lets go of a link that has closed for good. Cells that are pushed from now on are dropped."""
+        """Releases a link that has closed permanently. Cells that are pushed afterwards are dropped."""
         self._link = _ClosedLink()
 
 
 class Uplink:
+    """Shares one node's upload bandwidth fairly among its flow queues, at the rate the estimator sets."""
+
     def __init__(self, host: Host, estimator: UplinkEstimator, *, at_relay: bool = False) -> None:
         self.estimator = estimator
-        self.sent_cells = 0  # Links count a cell as it leaves, which is after any delay of its lane.
-        self.queued = 0  # cells
-        self.utilisation = 0.0  # the fraction of `rate` that was used lately
+        # The total of cells sent. Links increment this count when a cell actually leaves, after any delay
+        # that its lane adds.
+        self.sent_cells = 0
+        self.queued = 0  # The number of cells in all flow queues together.
+        self.utilisation = 0.0  # The fraction of the shaper's rate that was used recently.
         self._host = host
         self._at_relay = at_relay
         self._most_queued: float = MAX_QUEUED_CELLS
@@ -160,17 +185,19 @@ class Uplink:
         self._order = itertools.count()
         self._virtual = 0.0
         self._handshakes: deque[tuple[bytes, Address]] = deque()
-        self._idle = True  # nothing waits, so a cell may skip the queue
-        self._free_at = -math.inf  # when the next cell may leave
+        self._idle = True  # Whether nothing is queued, in which case a new cell may bypass the scheduler.
+        self._free_at = -math.inf  # The earliest time at which the shaper allows the next cell to be sent.
         self._timer = host.timer(self._serve)
         self._active: list[FlowQueue] = []
-        self._flow_queue_rates: list[float] = []  # cells/s, ascending
-        # Measured rates near one cell a second are mostly noise. But while the uplink is never idle, virtual
-        # time advances by exactly what a backlogged flow queue gets. So we record it at each census.
-        self._backlog_marks: deque[float] = deque(maxlen=PACE_CENSUSES + 1)
+        # The recent rates of the active flow queues, in cells per second and in ascending order.
+        self._flow_queue_rates: list[float] = []
+        # Measured rates near one cell per second are mostly noise. While the uplink stays busy, however,
+        # virtual time advances by exactly the number of cells that a backlogged flow queue sends. Virtual
+        # time is therefore recorded at each update of the rate statistics, to measure the fair rate.
+        self._backlog_marks: deque[float] = deque(maxlen=FAIR_RATE_UPDATES + 1)
         self._backlog_pace = math.inf
-        self._census = host.timer(self._take_census)
-        self._saved_rate = int.from_bytes(host.recall(MEMORY) or b"")
+        self._stats_timer = host.timer(self._update_stats)
+        self._saved_rate = int.from_bytes(host.recall(SAVED_RATE_KEY) or b"")
         if self._saved_rate and estimator.ceiling is None:
             estimator.resume_from(self._saved_rate)
 
@@ -192,11 +219,11 @@ class Uplink:
 
     @property
     def backlog_s(self) -> float:
-        """How long all the cells that were pushed will take to leave."""
+        """The seconds that it will take to send all the queued cells."""
         return self.queued * WIRE_BYTES / self.rate
 
     def fair_rate(self, now: float) -> float:
-        """The cells a second that one more bulk circuit would get, by max-min fairness."""
+        """Returns the rate that one more bulk circuit would get by max-min fairness, in cells per second."""
         left, claimants = self.rate / WIRE_BYTES, len(self._flow_queue_rates) + 1
         for rate in self._flow_queue_rates:
             if rate * claimants >= left:
@@ -209,7 +236,10 @@ class Uplink:
         return self.fair_rate(now) < CROWDED_FAIR_RATE
 
     def send_handshake(self, datagram: bytes, address: Address, now: float) -> None:
-        """Sends a datagram ahead of every flow queue. So callers must limit how many a stranger can cause."""
+        """Sends a handshake datagram ahead of all flow queues.
+
+        Because of that priority, callers must limit how many such datagrams an untrusted peer can trigger.
+        """
         if len(self._handshakes) >= MAX_QUEUED_HANDSHAKES:
             self._host.drops["handshake queue full"] += 1
             return
@@ -217,7 +247,7 @@ class Uplink:
         self._start(now)
 
     def fit(self) -> None:
-        """Shrinks the queue to the host's `room`."""
+        """Applies the host's current memory limit (`Host.room`), dropping queued cells if necessary."""
         self._most_queued = MAX_QUEUED_CELLS * self._host.room
         while self.queued > self._most_queued:
             self._shed()
@@ -236,7 +266,8 @@ class Uplink:
             self._shed()
 
     def _shed(self) -> None:
-        # We drop a sixteenth at a time, or under a flood every cell would cost a sort.
+        # A sixteenth of the limit is dropped at once. Otherwise, during a flood, every arriving cell would
+        # require sorting the flow queues.
         excess = int(self._most_queued) // 16
         for _, _, flow_queue in sorted(self._heap, key=lambda entry: -len(entry[2]._cells)):
             dropped = min(excess, (len(flow_queue._cells) + 1) // 2)
@@ -269,12 +300,13 @@ class Uplink:
         for _ in range(CELLS_PER_TURN):
             if not heap and not self._handshakes:
                 self._idle = True
-                # the queue is empty, so every flow queue gets its full credit back
+                # Nothing is queued, so advance virtual time to give every flow queue its full credit again.
                 self._virtual += CREDIT + 1
                 return
             if self._free_at > now:
-                # If a relay's loop spaces its turns, each turn gets a batch. A timer of about the same
-                # length would miss every other turn, and so double the batches.
+                # When a relay's event loop runs at fixed intervals, each iteration should send one batch. A
+                # timer with about the same interval would miss every second iteration, which would double the
+                # size of the batches.
                 turn = self._host.turn if self._at_relay else 0
                 self._timer.set(max(self._free_at, now + (0 if turn else WAKE_INTERVAL)))
                 self.estimator.held_back(max(self._timer.due - now, turn) + self._host.lag, now)
@@ -299,7 +331,7 @@ class Uplink:
             self._send(flow_queue, head, body, now)
         elif flow_queue.source and (made := flow_queue.source(now)) is not None:
             self._send(flow_queue, _DATA | flow_queue._circuit, made, now)
-        elif not flow_queue._cells:  # the source may have pushed something instead
+        elif not flow_queue._cells:  # The source may have pushed a cell instead of returning one.
             flow_queue._scheduled = False
             return
         if flow_queue._tag > self._virtual:
@@ -318,36 +350,40 @@ class Uplink:
         self._free_at = (self._free_at if self._free_at > start else start) + estimator.spacing
         if not flow_queue._recent:
             self._active.append(flow_queue)
-            self._census.set_by(now + CENSUS_INTERVAL)
+            self._stats_timer.set_by(now + STATS_INTERVAL)
         flow_queue._recent += 1
         flow_queue._link.transmit(head, body, now)
 
-    def _take_census(self, now: float) -> None:
+    def _update_stats(self, now: float) -> None:
         for flow_queue in self._active:
             flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE else 0
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
-        self._flow_queue_rates = sorted(flow_queue._recent / CENSUS_INTERVAL for flow_queue in self._active)
+        self._flow_queue_rates = sorted(flow_queue._recent / STATS_INTERVAL for flow_queue in self._active)
         self.utilisation = min(1.0, sum(self._flow_queue_rates) * self.estimator.spacing)
         marks = self._backlog_marks
         if self._idle:
             marks.clear()
         marks.append(self._virtual)
-        whole = len(marks) > PACE_CENSUSES
-        self._backlog_pace = (marks[-1] - marks[0]) / (PACE_CENSUSES * CENSUS_INTERVAL) if whole else math.inf
+        whole = len(marks) > FAIR_RATE_UPDATES
+        self._backlog_pace = (
+            (marks[-1] - marks[0]) / (FAIR_RATE_UPDATES * STATS_INTERVAL) if whole else math.inf
+        )
         fair_rate = self.fair_rate(now) or CROWDED_FAIR_RATE
         for flow_queue in self._active:
-            flow_queue._habit += (flow_queue._recent / CENSUS_INTERVAL - flow_queue._habit) / HABIT_CENSUSES
+            flow_queue._average_rate += (
+                flow_queue._recent / STATS_INTERVAL - flow_queue._average_rate
+            ) / AVERAGE_RATE_UPDATES
             flow_queue._credit = CREDIT - (CREDIT - MIN_CREDIT) * min(
-                1, flow_queue._habit / fair_rate / flow_queue.weight
+                1, flow_queue._average_rate / fair_rate / flow_queue.weight
             )
         if self._active:
-            self._census.set(now + CENSUS_INTERVAL)
+            self._stats_timer.set(now + STATS_INTERVAL)
         self._save_rate()
 
     def _save_rate(self) -> None:
         rate = self.estimator.proven_rate
         if rate is None or self.ceiling is not None:
             return
-        if not self._saved_rate / WORTH_SAVING < rate < self._saved_rate * WORTH_SAVING:
+        if not self._saved_rate / SAVE_CHANGE_FACTOR < rate < self._saved_rate * SAVE_CHANGE_FACTOR:
             self._saved_rate = round(rate)
-            self._host.remember(MEMORY, self._saved_rate.to_bytes(8))
+            self._host.remember(SAVED_RATE_KEY, self._saved_rate.to_bytes(8))

@@ -1,12 +1,14 @@
-"""Learns how fast the uplink really is.
+"""Estimates the capacity of the node's uplink, and sets the rate at which the shaper sends.
 
-A queue in our own modem delays the cells of every link alike, while a neighbour's trouble delays only its
-own. So every neighbour reports, and the estimator acts when most of them agree. While the modem has a queue,
-cells leave it at exactly its capacity, which the reports then reveal. The estimator then drains the queue,
-settles just under that capacity, and raises the rate ever faster until a queue forms again. The modem is thus
-nearly always busy, and yet often empty, which keeps the delay meters' baselines true.
+A queue in the node's own modem delays the cells of every link equally, while congestion near a neighbour
+delays only that neighbour's link. Every neighbour therefore reports the delay that it sees, and the estimator
+acts when most reports agree. While the modem has a queue, cells leave the modem at exactly its capacity, so
+the reports reveal that capacity. The estimator then drains the queue, sets the rate just below the capacity,
+and raises the rate ever faster until a queue forms again. The modem is thus nearly always busy, but its queue
+is often empty, which keeps the delay meters' base delays accurate.
 
-journal/governor.md has the measurements behind the numbers.
+Rates are in bytes per second, and durations in seconds. journal/governor.md has the measurements behind the
+constants.
 """
 
 import math
@@ -18,76 +20,112 @@ from typing import NamedTuple
 from lanternfish.host import TokenBucket
 from lanternfish.link.cell import WIRE_BYTES
 
-CEILING_FRACTION = 0.98
-FIRST_RATE = 500_000.0  # without a ceiling or a remembered rate
+CEILING_FRACTION = 0.98  # The rate never exceeds this fraction of the configured bandwidth ceiling.
+# The initial rate when no ceiling is configured and no rate was saved by an earlier run.
+FIRST_RATE = 500_000.0
 MIN_RATE = 32_000.0
 
-# Delay on every link may also be a new route, or a starved machine. So the rate is never cut by more than
-# these factors below the best known. The smaller one applies while we use less than the whole rate, since
-# sending little measures nothing.
-DEEPEST_FALL = 32
-UNPRESSED_FALL = 4
+# Delay on every link can also be caused by a route change or an overloaded processor. The capacity estimate
+# is therefore never lower than the best known rate divided by MAX_REDUCTION. The stricter
+# APP_LIMITED_REDUCTION applies while the node sends less than the shaper allows, because light traffic does
+# not measure capacity.
+MAX_REDUCTION = 32
+APP_LIMITED_REDUCTION = 4
 
-# If the loop is late, the shaper catches up by this much. As much may then queue in the modem, at every hop.
+# When the event loop runs late, the shaper may catch up with a burst of BURST_CELLS cells, clamped to between
+# MIN_BURST and MAX_BURST seconds of traffic. Such a burst may queue in the modem at every hop of a circuit.
 BURST_CELLS = 20
 MIN_BURST, MAX_BURST = 0.005, 0.012
 
-MIN_QUEUE = 0.035  # less than this may be jitter
+MIN_QUEUE = 0.035  # A queueing delay below this many seconds may be only jitter.
+# A queueing delay of this many seconds stops the rate from doubling during the search for the capacity.
 DEEP_QUEUE = 0.08
-HEAVY_LOSS = 0.5  # loss is heavy if no more than this fraction arrives
-CONFIRM_AFTER = 0.1  # a queue must last this long, or it may be a stalled process
-FEW_NEIGHBOURS = 2  # if only this many report a queue, it may be in their own lines
-FEW_CONFIRM_AFTER = 1.0  # time for other neighbours to contradict them
+HEAVY_LOSS = 0.5  # Loss counts as heavy if at most this fraction of the cells arrives.
+# A queue must last this many seconds before the rate is cut, because a shorter delay may come from a stalled
+# process.
+CONFIRM_AFTER = 0.1
+# If no more than this many neighbours report a queue, the queue may be on their own access links.
+FEW_NEIGHBOURS = 2
+# When only a few neighbours report a queue, the other neighbours get this many seconds to contradict them.
+FEW_CONFIRM_AFTER = 1.0
+# Only delay samples from the last this many seconds of sending count as evidence of a queue.
 EVIDENCE_SPAN = 0.8
 
-READINGS_PER_S = 200  # how many we ask for. Twice as many are accepted
-READING_BURST = 32
-MAX_READINGS = 512  # beyond it the oldest is forgotten
-STEP_TIME = 0.05
+# The node requests at most this many delay samples per second, and accepts twice as many.
+SAMPLES_PER_S = 200
+SAMPLE_BURST = 32
+MAX_SAMPLES = 512  # When more delay samples than this are stored, the oldest is discarded.
+STEP_TIME = 0.05  # The rate is updated at most once in this many seconds.
+# The fraction of time in which cells wait for the shaper is averaged over about this many seconds.
 PRESSURE_SPAN = 0.3
-FIRST_LAG = 0.25
-MIN_DOUBLING = 0.15  # the least time in which the rate doubles, while searching for the capacity
-BEST_KEPT = 0.95  # each cut multiplies the best known rate by this
+# The initial estimate of the seconds between sending a cell and receiving its delay report.
+INITIAL_REPORT_DELAY = 0.25
+# During the search for the capacity, the rate takes at least this many seconds to double.
+MIN_DOUBLING = 0.15
+# Without a ceiling, each cut multiplies the best known rate by this factor, but not below the new capacity
+# estimate.
+BEST_RATE_DECAY = 0.95
 
-SETTLE_FRACTION = 0.975  # of the capacity, after a cut
-CREEP, SURGE = 0.005, 0.0003  # after t seconds, the climb has added CREEP * t + SURGE * t**4 to that
-BLIND_AFTER = 1.5  # the climb stops after this long without a report, since the line may be down
-SEARCH_ABOVE = 3  # at this many times the capacity with no queue, we search for it afresh
-# The climb pauses at 4% over the capacity, because a queue takes most of a second to be reported and
-# confirmed.
+# After a cut and its drain, sending resumes at this fraction of the estimated capacity.
+SETTLE_FRACTION = 0.975
+# After t seconds of growth, the rate has risen by LINEAR_GROWTH * t + QUARTIC_GROWTH * t**4 times the
+# estimated capacity.
+LINEAR_GROWTH, QUARTIC_GROWTH = 0.005, 0.0003
+# The rate stops growing after this many seconds without a delay report, because the uplink may be down.
+REPORT_TIMEOUT = 1.5
+# If the rate reaches this multiple of the estimated capacity without causing a queue, the estimate is
+# discarded and the search starts again.
+SEARCH_ABOVE = 3
+# After PLATEAU_AT seconds of growth, the rate is 4% above the estimated capacity. The rate is held there for
+# PLATEAU_LENGTH seconds, because a queue takes most of a second to be reported and confirmed.
 PLATEAU_AT, PLATEAU_LENGTH = 3.6, 1.6
-HURRY_AFTER = 5.5  # seconds of climbing. A usual cycle is shorter, so the line must have got faster
-MAX_DRAIN = 1.0
-TELLING_DRAIN = 0.3  # a drain this long is enough to measure the modem's rate
+# Growth runs twice as fast after this many seconds without a cut. A normal cycle is shorter, so the uplink
+# has probably become faster.
+FAST_GROWTH_AFTER = 5.5
+MAX_DRAIN = 1.0  # The longest time, in seconds, for which the rate is halved to drain the modem's queue.
+MEASURABLE_DRAIN = 0.3  # A drain of this many seconds is long enough to measure the modem's capacity.
 
 
-class Reading(NamedTuple):
+class DelaySample(NamedTuple):
+    """One neighbour's report of how long a timestamped cell was queued on its way to that neighbour."""
+
     sent_at: float
-    sent_cells: int  # sent on all links, up to and including this cell
+    sent_cells: int  # The total of cells sent on all links, up to and including this cell.
     queued_s: float
     neighbour: str
-    arriving: float = 1.0  # the fraction of our cells that reach it, rounded up
+    arriving: float = 1.0  # The fraction of this node's cells that reach the neighbour, rounded up.
 
 
 class UplinkEstimator:
+    """Chooses the uplink's sending rate from the queueing delay and loss that neighbours report."""
+
     def __init__(self, ceiling: float | None, ask_others: Callable[[Container[str], float], bool]) -> None:
-        """`ask_others` pings neighbours other than those named, and says whether there were any."""
+        """Creates an estimator whose rate stays below `ceiling`, if a ceiling is given.
+
+        The `ask_others` callback pings neighbours other than those named, and returns whether there were any.
+        """
         self.ceiling = ceiling
         self.cuts = 0
         self._ask_others = ask_others
-        self._readings: deque[Reading] = deque(maxlen=MAX_READINGS)  # of cells sent since the last drain
-        self._drain_readings: deque[Reading] = deque(maxlen=MAX_READINGS)  # and of those sent during it
-        self._intake = TokenBucket(READING_BURST)
+        # Samples for cells that were sent after the last drain ended.
+        self._samples: deque[DelaySample] = deque(maxlen=MAX_SAMPLES)
+        # Samples for cells that were sent during the last drain.
+        self._drain_samples: deque[DelaySample] = deque(maxlen=MAX_SAMPLES)
+        self._intake = TokenBucket(SAMPLE_BURST)
         self._stamp_at = self._step_at = self._reported_at = -math.inf
         self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
-        self._asking_since = -math.inf  # when we asked others to confirm a queue
-        self._queued_s = 0.0  # by the latest report
-        self._held_back_s = 0.0  # time that cells waited for the shaper since the last step
-        self._pressure = 0.0  # the fraction of recent time in which cells waited for the shaper
-        self._lag = FIRST_LAG  # from sending a cell to reading its report
-        self._capacity: float | None = None  # None while we are searching for it
-        self._best = ceiling or FIRST_RATE  # the rate may climb back to this even while we send little
-        self._calm_s = 0.0  # spent climbing since the last cut
+        # The time at which other neighbours were first asked to confirm a queue.
+        self._asking_since = -math.inf
+        self._queued_s = 0.0  # The queueing delay in the latest report.
+        # The seconds for which cells have waited for the shaper since the last update of the rate.
+        self._held_back_s = 0.0
+        self._pressure = 0.0  # The fraction of recent time in which cells waited for the shaper.
+        # The smoothed time from sending a cell to receiving its delay report.
+        self._report_delay = INITIAL_REPORT_DELAY
+        self._capacity: float | None = None  # The estimated capacity, or None during the search for it.
+        # The best known rate. The rate may grow back to this value even while the node sends little.
+        self._best = ceiling or FIRST_RATE
+        self._growth_s = 0.0  # The seconds of growth since the last cut.
         self._first_rate = self._best
         self._set(self._best)
 
@@ -98,13 +136,17 @@ class UplinkEstimator:
 
     @property
     def proven_rate(self) -> float | None:
-        """What the line is known to carry: its measured capacity, or the rate before the latest doubling."""
+        """A rate that the uplink is known to carry, or None if there is no evidence yet.
+
+        This is the measured capacity or, during the search, the rate before the latest doubling.
+        """
         return self._capacity or (self.rate / 2 if self.rate > 2 * self._first_rate else None)
 
     def resume_from(self, rate: float) -> None:
-        """Begins the search at a rate from an earlier run.
+        """Starts the search for the capacity from a rate that an earlier run saved.
 
-        The best known rate stays low, so the first cut can be deep if the machine has moved to a slower line.
+        The best known rate is not raised, so the first cut can be deep if the machine has moved to a slower
+        uplink.
         """
         self._first_rate = rate
         self._set(rate)
@@ -112,30 +154,30 @@ class UplinkEstimator:
     def wants_stamp(self, now: float) -> bool:
         if now < self._stamp_at:
             return False
-        self._stamp_at = now + 1 / READINGS_PER_S
+        self._stamp_at = now + 1 / SAMPLES_PER_S
         return True
 
     def held_back(self, seconds: float, now: float) -> None:
-        """Notes that a cell must wait that long for the shaper, so a higher rate would be used."""
+        """Records that a cell must wait `seconds` for the shaper, which shows demand for a higher rate."""
         self._held_back_s += seconds
         self._step(now)
 
-    def observe(self, reading: Reading, now: float) -> None:
-        if not self._intake.take(2 * READINGS_PER_S, now):
+    def observe(self, sample: DelaySample, now: float) -> None:
+        if not self._intake.take(2 * SAMPLES_PER_S, now):
             return
-        self._reported_at, self._queued_s = now, reading.queued_s
-        self._lag += (min(now - reading.sent_at, 1.0) - self._lag) / 16
-        if reading.sent_at >= self._drained_at:
-            self._readings.append(reading)
-            if reading.queued_s > MIN_QUEUE:
+        self._reported_at, self._queued_s = now, sample.queued_s
+        self._report_delay += (min(now - sample.sent_at, 1.0) - self._report_delay) / 16
+        if sample.sent_at >= self._drained_at:
+            self._samples.append(sample)
+            if sample.queued_s > MIN_QUEUE:
                 self._queue_seen_at = now
-        elif reading.sent_at >= self._cut_at:
-            self._drain_readings.append(reading)
+        elif sample.sent_at >= self._cut_at:
+            self._drain_samples.append(sample)
         self._step(now)
 
     def _set(self, rate: float) -> None:
         self.rate = min(max(rate, MIN_RATE / 2), CEILING_FRACTION * (self.ceiling or math.inf))
-        self.spacing = WIRE_BYTES / self.rate  # seconds between cells
+        self.spacing = WIRE_BYTES / self.rate  # The interval between cells, in seconds.
         self.burst_s = min(max(BURST_CELLS * self.spacing, MIN_BURST), MAX_BURST)
 
     def _step(self, now: float) -> None:
@@ -153,30 +195,34 @@ class UplinkEstimator:
 
     def _climb(self, seconds: float, now: float) -> None:
         if self._capacity is None:
-            # The rate doubles only while reports are arriving, and the latest shows no deep queue.
-            if now - self._reported_at < 2 * self._lag + STEP_TIME and self._queued_s < DEEP_QUEUE:
-                self._set(self.rate * 2 ** (seconds / max(MIN_DOUBLING, 2 * self._lag)))
+            # The rate doubles only while delay reports keep arriving and the latest report shows no deep
+            # queue.
+            if now - self._reported_at < 2 * self._report_delay + STEP_TIME and self._queued_s < DEEP_QUEUE:
+                self._set(self.rate * 2 ** (seconds / max(MIN_DOUBLING, 2 * self._report_delay)))
             return
-        if now - self._reported_at > BLIND_AFTER:
+        if now - self._reported_at > REPORT_TIMEOUT:
             return
-        self._calm_s += seconds * (2 if self._calm_s > HURRY_AFTER else 1)
-        climbed_s = min(self._calm_s, max(PLATEAU_AT, self._calm_s - PLATEAU_LENGTH))
-        fraction = SETTLE_FRACTION + CREEP * climbed_s + SURGE * climbed_s**4
+        self._growth_s += seconds * (2 if self._growth_s > FAST_GROWTH_AFTER else 1)
+        climbed_s = min(self._growth_s, max(PLATEAU_AT, self._growth_s - PLATEAU_LENGTH))
+        fraction = SETTLE_FRACTION + LINEAR_GROWTH * climbed_s + QUARTIC_GROWTH * climbed_s**4
         self._set(self._capacity * fraction)
         if fraction > SEARCH_ABOVE:
             self._capacity = None
 
-    def _own_queue(self, now: float) -> list[Reading]:
-        """The readings that show a queue in our own modem, oldest first. Empty if there is none."""
-        since = max(reading.sent_at for reading in self._readings) - EVIDENCE_SPAN
-        recent = sorted(reading for reading in self._readings if reading.sent_at > since)
-        onsets: dict[str, float] = {}  # since when each neighbour has seen a queue
-        calm: dict[str, float] = {}  # when each of the others last saw none
+    def _own_queue(self, now: float) -> list[DelaySample]:
+        """Returns the samples that show a queue in this node's modem, oldest first, or an empty list."""
+        since = max(sample.sent_at for sample in self._samples) - EVIDENCE_SPAN
+        recent = sorted(sample for sample in self._samples if sample.sent_at > since)
+        # For each neighbour that reports a queue, the time at which that queue began.
+        onsets: dict[str, float] = {}
+        calm: dict[str, float] = {}  # For each other neighbour, the latest time at which it saw no queue.
         for sent_at, _, queued_s, neighbour, arriving in recent:
             if queued_s > MIN_QUEUE:
                 onsets.setdefault(neighbour, sent_at)
                 calm.pop(neighbour, None)
-            elif arriving > HEAVY_LOSS:  # with heavy loss, its baseline may be that of a full modem
+            # A low delay proves nothing under heavy loss, because the base delay may have been measured with
+            # the modem's buffer full.
+            elif arriving > HEAVY_LOSS:
                 onsets.pop(neighbour, None)
                 calm[neighbour] = sent_at
         asking_since, self._asking_since = self._asking_since, -math.inf
@@ -189,64 +235,77 @@ class UplinkEstimator:
             self._asking_since = asking_since if now - asking_since < 2 * FEW_CONFIRM_AFTER else now
             if now - self._asking_since < FEW_CONFIRM_AFTER:
                 return []
-        # A queue must last before we act, unless loss is heavy: an overflowing modem lets too few reports
-        # through to show that.
+        # The rate is cut only for a queue that persists, unless loss is heavy. An overflowing modem drops so
+        # many timestamped cells that the reports could not show persistence.
         if recent[-1].sent_at - onset < CONFIRM_AFTER and _arriving(recent) > HEAVY_LOSS:
             return []
         return _credible(
             [each for each in recent if each.neighbour in onsets and each.queued_s > MIN_QUEUE / 2]
         )
 
-    def _cut(self, evidence: list[Reading], now: float) -> None:
-        # A full modem drops what it cannot hold, and by its delay alone seems to carry all that it is sent.
+    def _cut(self, evidence: list[DelaySample], now: float) -> None:
+        # A modem with a full buffer drops the excess, so its delay stops rising and it appears to carry
+        # everything that is sent. The capacity is therefore also capped by the fraction of cells that arrive.
         capacity = min(self.rate * _arriving(evidence), _delivery_rate(evidence))
-        queued_s = median(reading.queued_s for reading in evidence[-3:])
-        # If the queue outlived the last drain, the rate at which it was served then is nearer the truth.
+        queued_s = median(sample.queued_s for sample in evidence[-3:])
+        # If the queue survived the previous drain, the rate at which cells left the modem during that drain
+        # is a better estimate of the capacity.
         outlived = self._capacity and evidence[0].sent_at < self._drained_at + EVIDENCE_SPAN / 2
-        neighbours = {reading.neighbour for reading in evidence}
-        draining = sorted(reading for reading in self._drain_readings if reading.neighbour in neighbours)
-        queued = [reading for reading in draining if reading.queued_s > MIN_QUEUE]
-        if outlived and queued and queued[-1].sent_at - queued[0].sent_at > TELLING_DRAIN / 2:
+        neighbours = {sample.neighbour for sample in evidence}
+        draining = sorted(sample for sample in self._drain_samples if sample.neighbour in neighbours)
+        queued = [sample for sample in draining if sample.queued_s > MIN_QUEUE]
+        if outlived and queued and queued[-1].sent_at - queued[0].sent_at > MEASURABLE_DRAIN / 2:
             capacity = min(capacity, _delivery_rate(queued))
         if self._pressure < 0.5:
-            # A remembered rate may be that of another line, so the first cut does not start from it.
+            # A saved rate may have been measured on a different uplink, so it does not limit the depth of the
+            # first cut.
             trusted = self._best if not self.cuts and self._first_rate > self._best else self.rate
             capacity = max(
-                capacity, trusted / 2, min(self._capacity or math.inf, self._best / UNPRESSED_FALL)
+                capacity, trusted / 2, min(self._capacity or math.inf, self._best / APP_LIMITED_REDUCTION)
             )
-        capacity = max(capacity, self._best / DEEPEST_FALL, MIN_RATE)
+        capacity = max(capacity, self._best / MAX_REDUCTION, MIN_RATE)
 
-        # The queue has gone on growing since those cells left. At half rate it drains in twice its length.
+        # The queue has kept growing since the sampled cells were sent. When the node sends at half the
+        # capacity, a queue drains in twice its queueing delay.
         growth = min(2 * queued_s, (now - evidence[-1].sent_at) * (self.rate / capacity - 1))
-        drain_s = max(2 * (queued_s + growth - MIN_QUEUE / 2), TELLING_DRAIN if outlived else 0)
+        drain_s = max(2 * (queued_s + growth - MIN_QUEUE / 2), MEASURABLE_DRAIN if outlived else 0)
         self._cut_at, self._drained_at = now, now + min(drain_s, MAX_DRAIN)
         self._step_at = self._queue_seen_at = self._drained_at - STEP_TIME
         self._capacity = capacity
-        self._best = self.ceiling or max(BEST_KEPT * self._best, capacity)
-        self._calm_s = 0.0
-        self._readings.clear()
-        self._drain_readings.clear()
+        self._best = self.ceiling or max(BEST_RATE_DECAY * self._best, capacity)
+        self._growth_s = 0.0
+        self._samples.clear()
+        self._drain_samples.clear()
         self.cuts += 1
         self._set(capacity / 2)
 
 
-def _credible(readings: list[Reading]) -> list[Reading]:
-    """Leaves out neighbours that see a far deeper queue than the rest: they have one of their own, or lie."""
-    deepest = {each.neighbour: each.queued_s for each in sorted(readings, key=lambda each: each.queued_s)}
+def _credible(samples: list[DelaySample]) -> list[DelaySample]:
+    """Discards the samples of neighbours that report a far deeper queue than the other neighbours.
+
+    Such a neighbour either has a queue on its own access link or is lying.
+    """
+    deepest = {each.neighbour: each.queued_s for each in sorted(samples, key=lambda each: each.queued_s)}
     limit = 2 * median_high(deepest.values()) + DEEP_QUEUE
-    return [each for each in readings if deepest[each.neighbour] <= limit]
+    return [each for each in samples if deepest[each.neighbour] <= limit]
 
 
-def _arriving(readings: list[Reading]) -> float:
-    """The median over neighbours, each counted once, since one's loss may be its own or a lie."""
-    return median_high({reading.neighbour: reading.arriving for reading in readings}.values())
+def _arriving(samples: list[DelaySample]) -> float:
+    """Returns the median, over neighbours, of the fraction of cells that arrive.
+
+    Each neighbour counts once, because one neighbour's loss may be local to that neighbour, or a lie.
+    """
+    return median_high({sample.neighbour: sample.arriving for sample in samples}.values())
 
 
-def _delivery_rate(readings: list[Reading]) -> float:
-    """The rate at which our cells left the modem's queue. It is a median, as some neighbours may be wrong."""
-    half = len(readings) // 2
+def _delivery_rate(samples: list[DelaySample]) -> float:
+    """Returns the rate at which cells left the modem's queue, in bytes per second.
+
+    The result is a median over pairs of samples, because some neighbours' reports may be wrong.
+    """
+    half = len(samples) // 2
     rates = []
-    for early, late in zip(readings, readings[half:], strict=False):
+    for early, late in zip(samples, samples[half:], strict=False):
         took = late.sent_at + late.queued_s - early.sent_at - early.queued_s
         rates.append((late.sent_cells - early.sent_cells) * WIRE_BYTES / took if took > 0 else math.inf)
     return median(rates)
