@@ -1,6 +1,6 @@
 """Which connection is asked for what. Each test fails without one rule: see journal/rules-off.md."""
 
-from itertools import takewhile
+from itertools import pairwise, takewhile
 from random import Random
 
 import pytest
@@ -220,3 +220,37 @@ def test_a_parcel_that_failed_its_check_moves_whole_from_a_connection_that_withh
     withholder.rate, withholder.receiver.rtt = 2, 60
     scheduler.assign([withholder, honest := connect(100)], NOW + 1)
     assert (withholder.outstanding, honest.outstanding) == (0, 30)
+
+
+def test_a_viewers_parcel_that_failed_its_check_leaves_a_peer_that_withholds_it(connect):
+    table, scheduler = wanting(1, chunks=30)
+    scheduler.thrifty, scheduler.awaited = True, [0]
+    table.start(0).tainted = True
+    liar, honest = connect(500), connect(100)
+    liar.receiver.rtt = 60
+    connections = [liar, connect(400, liar.peer), honest]
+    scheduler.assign(connections, NOW)
+    assert liar.outstanding == 30
+    scheduler.assign(connections, NOW + 6)
+    assert [connection.outstanding for connection in connections] == [0, 0, 30]
+
+    # The parcel fails its next check too, and the liar is still the fastest.
+    for index in range(30):
+        piece = table.receive(honest, 0, index, b"")
+    piece.reject([range(30 * CHUNK)])
+    table.reopen(piece)
+    scheduler.assign(connections, NOW + 7)
+    assert [connection.outstanding for connection in connections] == [0, 0, 30]
+
+
+def test_slow_peers_get_ever_longer_turns_with_a_parcel_that_failed_its_check(connect):
+    table, scheduler = wanting(1, chunks=30)
+    scheduler.thrifty = True
+    table.start(0).tainted = True
+    connections, holders = [connect(10), connect(10)], []
+    for connection in connections:
+        connection.receiver.rtt = 60
+    for second in range(120):
+        scheduler.assign(connections, NOW + second)
+        holders.append(connections[0].outstanding > 0)
+    assert 2 <= sum(before != after for before, after in pairwise(holders)) <= 5

@@ -84,7 +84,7 @@ def _help(
     """Moves work from the end of the longest backlog, for as long as it would arrive sooner here."""
     for number, chunks in reversed(list(slowest.asked.items())):
         partial_piece = table.open[number]
-        if not connection.peer.has >> number & 1:
+        if not connection.peer.has >> number & 1 or partial_piece.is_turn_over(connection.peer, slowest.peer):
             continue
         lead = slowest.finish_time() - connection.finish_time(1) - connection.receiver.rtt / 2
         count = lead / (1 / connection.rate + 1 / slowest.rate)

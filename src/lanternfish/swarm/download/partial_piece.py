@@ -1,5 +1,7 @@
 """One parcel being put together from chunks, with a record of who sent which."""
 
+from collections import defaultdict
+
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, PARITY_SET, chunk_count
@@ -9,6 +11,8 @@ from lanternfish.wire.sizes import CHUNK
 # Chunks kept as evidence from failed checks, to find a liar. Beyond this the oldest are forgotten.
 MAX_SUSPECTS = 512
 
+FIRST_TURN = 5.0  # the seconds that a peer has for a parcel that failed its check, before another gets it
+
 
 class PartialPiece:
     """The chunks and parity chunks of one parcel that have arrived. `RequestTable` fills it in."""
@@ -17,6 +21,7 @@ class PartialPiece:
         "chunks",
         "connections",
         "free",
+        "held_for",
         "lacking",
         "missing",
         "number",
@@ -40,7 +45,8 @@ class PartialPiece:
         self.unasked_parity = PARITY_SET
         self.free = self.missing  # missing, and not expected from anyone
         self.connections: list[DownloadConnection] = []  # those that were asked for some of it
-        self.tainted = False
+        self.tainted = False  # it has failed a check
+        self.held_for: dict[PeerState, float] = defaultdict(float)  # seconds since then, by peer
         self.suspects: list[tuple[int, PeerState, bytes]] = []
 
     @property
@@ -48,6 +54,10 @@ class PartialPiece:
         """Whether nothing has arrived, and nothing is expected."""
         asked = any(self.number in connection.asked for connection in self.connections)
         return not (asked or self.tainted or self.parity) and self.free == bits.first(len(self.chunks))
+
+    def is_turn_over(self, holder: PeerState, successor: PeerState) -> bool:
+        """Whether the holder has had its chance. Turns grow, so that slow peers still finish a parcel."""
+        return self.held_for.get(holder, 0) > 2 * self.held_for.get(successor, 0) + FIRST_TURN
 
     def parcel(self) -> bytes:
         """The parcel's bytes, which have yet to be verified. It may restore some, so call it off the loop."""

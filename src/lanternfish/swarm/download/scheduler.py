@@ -5,6 +5,8 @@ anybody ranking them, and is taken back from one that slows down. journal/schedu
 about.
 """
 
+import math
+
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import endgame
 from lanternfish.swarm.download.connection import CHUNKS_PER_ACK, DownloadConnection
@@ -43,6 +45,7 @@ class Scheduler:
         self.thrifty = False  # there is no endgame
         self.awaited: list[int] = []  # the parcels that a player waits for, in order
         self._table = table
+        self._assigned_at = math.inf
 
     def assign(self, connections: list[DownloadConnection], now: float) -> None:
         """Brings every connection's outstanding requests up or down to its depth."""
@@ -60,6 +63,7 @@ class Scheduler:
             )
         for connection in connections:
             connection.flush(now)
+        self._assigned_at = now
 
     def _share_out(self, connections: list[DownloadConnection], now: float) -> None:
         table = self._table
@@ -73,6 +77,26 @@ class Scheduler:
             self._chase_stragglers(connection, now)
         if table.open and not table.picker.unstarted and not self.thrifty:
             endgame.end_game(table, connections, self.roomy, now)
+        for partial_piece in table.open.values():
+            if partial_piece.tainted:
+                self._take_turns(partial_piece, connections, now)
+
+    def _take_turns(self, piece: PartialPiece, connections: list[DownloadConnection], now: float) -> None:
+        """Passes a parcel that failed its check from peer to peer, by our own clock.
+
+        Such a parcel gets no spare chunks, and the other timeouts follow a round trip that the seeder
+        reports. So a liar could otherwise hold it for minutes.
+        """
+        number = piece.number
+        able = [each for each in connections if each.peer.has >> number & 1 and each.takes_requests]
+        holders = [each for each in piece.connections if number in each.asked]
+        for peer in {holder.peer for holder in holders if holder.asked_at[number] < now}:
+            piece.held_for[peer] += max(0, now - self._assigned_at)
+        for holder in holders:
+            successor = min(able, key=lambda each: piece.held_for.get(each.peer, 0), default=holder)
+            if piece.is_turn_over(holder.peer, successor.peer):
+                self._table.ask(successor, piece, holder.asked[number], now)
+                holder.cancel(number, holder.asked[number])
 
     def _relieve(self, connection: DownloadConnection, timeout: float, now: float) -> None:
         for number, due_at in list(connection.due_at.items()):
