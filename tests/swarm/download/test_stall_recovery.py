@@ -59,3 +59,15 @@ def test_the_search_starts_slowly_with_complete_peers_and_then_speeds_up(monkeyp
     assert sum(peer.tried_at < STALLED_AFTER + 2 for peer in tried) <= 3
     assert len(tried) >= 50
     assert all(peer.descriptor.complete for peer in tried[:3])
+
+
+def test_earlier_peers_are_asked_again_but_seldom_while_a_connection_that_seems_sound_withholds(monkeypatch):
+    monkeypatch.setattr(stall_recovery, "RendezvousCircuit", MagicMock())
+    circuits = Mock(**{"wait.return_value": 0, "budget.strained.return_value": False})
+    recovery = StallRecovery(Mock(), circuits, 0, invite=Mock(), on_unanswered=None)
+    earlier = [PeerState(Mock(complete=True), last_rate=50) for _ in range(20)]
+    withholder = Idle(peer=PeerState(Mock()), opened_at=0, delivered=1000, state=State.ACTIVE)
+    withholder.peer.connections.append(withholder)
+    for second in range(60):
+        recovery.review([withholder.peer, *earlier], [withholder], second)
+    assert 3 <= sum(peer.tried_at > 0 for peer in earlier) <= 5

@@ -27,6 +27,7 @@ TRIALS_DOUBLE_AFTER = 1.0
 MAX_DOUBLINGS = 4
 TRIAL_TIME = 4.0  # for a connection that opens but brings nothing
 FIRST_REST, MAX_REST = 3.0, 60.0
+ASK_AGAIN_AFTER = 12.0  # between trials of peers that we had before, while a connection still seems sound
 
 # The alarm sets seeders to work, so the download's own troubles must not raise it. A peer counts as tried
 # only once it has been invited, which takes a circuit that works.
@@ -105,9 +106,12 @@ class StallRecovery:
         self._invited = [rendezvous for rendezvous in self._invited if rendezvous.is_pending]
         waiting = [peer for peer in peers if not (peer.connections or peer.invitations) and now >= _due(peer)]
         # On crowded relays every peer trickles, and asking the same ones again would only add to the crowd.
-        if any(each.delivered and each.state is State.ACTIVE for each in connections):
-            waiting = [peer for peer in waiting if peer.tried_at == -math.inf and peer.last_rate is None]
+        # One is still asked now and then, or a fast seeder could displace the others and then withhold.
         waiting.sort(key=lambda peer: (peer.tried_at, not peer.descriptor.complete))
+        if any(each.delivered and each.state is State.ACTIVE for each in connections):
+            is_due = now > max(self._flowed_at, self._sent_at) + ASK_AGAIN_AFTER
+            untried = [peer for peer in waiting if peer.tried_at == -math.inf and peer.last_rate is None]
+            waiting = untried or (waiting[:1] if is_due else [])
         allowed = int(min(now - self._sent_at, 1) * trials_per_second)
         for peer in waiting[:allowed]:
             if self._circuits.wait(now) or self._circuits.budget.strained(now):
