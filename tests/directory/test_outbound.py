@@ -368,3 +368,16 @@ def test_doubts_about_some_outbound_relays_move_circuits_to_the_others_of_their_
     middles = OutboundMiddles(RelayList(0, [guard, last, sound, failed]))
     drawn = Counter(middles.draw(guard, last, random, lambda relay: relay == sound) for _ in range(1000))
     assert drawn[sound] > 750 and drawn[None] > 100 and not drawn[failed]
+
+
+def test_standing_links_leave_room_for_an_authoritys_colleagues_and_for_newcomers(monkeypatch):
+    federation = Federation()
+    for _ in range(24):
+        federation.relay(nat="firewall")
+    sim = federation.settled(300).sim
+    monkeypatch.setattr(links, "MAX_INCOMING", 24)
+    for authority in federation.a, federation.b, federation.c:
+        authority.node.links.fit(sim.now)
+    serial, newcomer = directory_client(federation.a).consensus.serial, federation.user()
+    sim.run_until(lambda: directory_client(newcomer).current, 60)
+    sim.run_until(lambda: directory_client(federation.a).consensus.serial > serial + 10, 60)

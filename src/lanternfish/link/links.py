@@ -24,6 +24,9 @@ from lanternfish.wire import Address, sizes
 MAX_INCOMING = budget.INCOMING_LINKS.entries
 MAX_INCOMING_BY_NETBLOCK = 128  # many users may share an address
 EVICTION_SEARCH = 128
+# Listed relays' standing links are spared up to this part of the table. The rest is for everybody else, such
+# as an authority's colleagues.
+MAX_SPARED_FRACTION = 0.75
 
 # The rate limit for repeated HELLOs, over all links that are opening. Beyond it, repeats are not sent.
 LATE_HELLO_FRACTION = 0.05  # of the uplink
@@ -71,6 +74,7 @@ class Links:
         self._outgoing: dict[tuple[Address, bytes] | DummyLink, OutgoingLink] = {}
         self._incoming: dict[SealedLink, None] = {}  # ordered sets
         self._by_netblock: dict[str, dict[SealedLink, None]] = {}
+        self._spared: set[SealedLink] = set()  # the standing links that are not closed to make room
         self._most_outgoing = most_outgoing
         self._late_hellos = TokenBucket(LATE_HELLO_BURST)
         self._second_opinion_at = 0.0
@@ -213,6 +217,7 @@ class Links:
             return
         if self.standing.get(link.neighbour_key) is link:
             del self.standing[link.neighbour_key]
+        self._spared.discard(link)
         del self._incoming[link], self._by_netblock[link.netblock][link]
         if not self._by_netblock[link.netblock]:
             del self._by_netblock[link.netblock]
@@ -234,10 +239,17 @@ class Links:
         link.receive(opened.session, cell, source, now)
 
     def _is_idle(self, link: SealedLink) -> bool:
-        """Whether the link may be closed to make room. A listed relay's standing link may not."""
+        """Whether the link may be closed to make room."""
+        return not (link.circuits or link.standing or self._spare(link))
+
+    def _spare(self, link: SealedLink) -> bool:
+        """Spares a listed relay's standing link, if there is a place for it. Returns whether it is spared."""
+        self._spared.discard(link)
         key = link.neighbour_key
-        is_standing = link.standing or (self.standing.get(key) is link and self.is_outbound_relay(key))
-        return not link.circuits and not is_standing
+        has_place = len(self._spared) < MAX_SPARED_FRACTION * MAX_INCOMING * self.host.room
+        if has_place and self.standing.get(key) is link and self.is_outbound_relay(key):
+            self._spared.add(link)
+        return link in self._spared
 
     def _close_idle(self, links: Collection[SealedLink], limit: float, now: float) -> None:
         """Closes the oldest idle links, until no more than `limit` links are left."""
