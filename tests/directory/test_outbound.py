@@ -23,6 +23,7 @@ from lanternfish.directory.periods import MINUTE, REAL
 from lanternfish.directory.relays import SUBNET
 from lanternfish.directory.versions import Protocols
 from lanternfish.link import links
+from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.node.relay import RelayNode
 from lanternfish.relay.admission import RELAY
 from lanternfish.relay.forwarding import Transit
@@ -381,3 +382,38 @@ def test_standing_links_leave_room_for_an_authoritys_colleagues_and_for_newcomer
     serial, newcomer = directory_client(federation.a).consensus.serial, federation.user()
     sim.run_until(lambda: directory_client(newcomer).current, 60)
     sim.run_until(lambda: directory_client(federation.a).consensus.serial > serial + 10, 60)
+
+
+def test_a_nonce_that_was_heard_at_one_address_does_not_vouch_for_a_link_from_another():
+    class Deaf(OutgoingLink):
+        """Sends from the new address but answers no challenge, so the authority sees it at the old one."""
+
+        __slots__ = ()
+
+        def receive(self, *_):
+            pass
+
+    federation = Federation(weather=Weather(rtt=0.1), testing=False)
+    relay = federation.relay(nat="firewall", address=("60.0.9.9", 7000))
+    sim, table = federation.settled(30 * MINUTE).sim, relay.node.links
+    standing, answer, old_links = relay.node.publisher._standing_links, table.headings[Heading.PROBE], {}
+    for member in federation.network.authorities:
+        whereabouts = member.address, member.key.link
+        link = old_links[member.address] = table._outgoing.pop(whereabouts)
+        link.__class__ = Deaf
+        link._watch.close()
+        link._timer.close()
+        standing._neighbours[whereabouts].link = None
+
+    def answer_over_the_old_link(link, probe, now):
+        old = old_links[link.address]
+        standing._identify(old, old.key, now)
+        sim.after(REAL.retry + 1, lambda: answer(old, probe, sim.now))
+        sim.after(REAL.retry + 2, lambda: standing._identify(link, link.key, sim.now))
+
+    table.headings[Heading.PROBE] = answer_over_the_old_link
+    relay.node.publisher._knock = lambda *_: None
+    relay._move(("99.0.0.1", 7000))
+    sim.run(3 * REAL.consensus)
+    listed = outbound_listing(relay, federation.a)
+    assert not listed or listed.extensions[SUBNET] == bytes([99, 0])

@@ -77,6 +77,7 @@ class Watch:
         self.outbound_only = address in NO_ADDRESS.values()
         self.subnet: bytes | None = None  # where an outbound-only relay was last seen
         self.nonce = b""  # what an outbound-only relay must repeat; empty while no probe is unanswered
+        self.nonce_sent_to: tuple[Link, Address] | None = None  # the answer counts only from there
 
     @property
     def call_is_due(self) -> bool:
@@ -233,10 +234,12 @@ class ReachabilityTester:
 
     def _send_probe(self, watch: Watch, seat: int, now: float) -> None:
         probe = bytes([seat]) + watch.credential + self._directory_client.consensus.serial.to_bytes(8)
-        if watch.outbound_only and not watch.nonce:
-            watch.nonce = self._host.random.randbytes(NONCE_SIZE)
         watch.link = self._link_to(watch.address, watch.key, now)
         if watch.link:
+            # A nonce that was heard at one address must not vouch for another, so each gets its own.
+            target = watch.link, watch.link.address
+            if watch.outbound_only and (not watch.nonce or target != watch.nonce_sent_to):
+                watch.nonce, watch.nonce_sent_to = self._host.random.randbytes(NONCE_SIZE), target
             watch.link.send_message(Heading.PROBE, probe + watch.nonce, now)
         if watch.address6 and not watch.misses and self._directory_client.network.authorities[seat].address6:
             if watch.misses6 < IPV6_SELDOM or not watch.misses6 % IPV6_SELDOM:
@@ -284,7 +287,7 @@ class ReachabilityTester:
         if relay and (relay.key, relay.address) != (key, watch.address):
             raise Malformed("describes another relay")
         if relay and watch.outbound_only:
-            if reader.take(NONCE_SIZE) != watch.nonce:
+            if reader.take(NONCE_SIZE) != watch.nonce or (link, link.address) != watch.nonce_sent_to:
                 return
             watch.nonce = b""
         self._note_outcome(watch, answered=True)
