@@ -417,3 +417,15 @@ def test_a_nonce_that_was_heard_at_one_address_does_not_vouch_for_a_link_from_an
     sim.run(3 * REAL.consensus)
     listed = outbound_listing(relay, federation.a)
     assert not listed or listed.extensions[SUBNET] == bytes([99, 0])
+
+
+@pytest.mark.parametrize("way", ["reachable", "outbound-only", "moved there"])
+def test_a_network_of_ipv4_lists_no_relay_that_has_only_ipv6(way):
+    federation, address = Federation(), ("2a01:4f8:1::1", 7000)
+    relay = federation.relay(nat="" if way == "reachable" else "firewall")
+    if way == "moved there":
+        federation.settled()
+    relay._move(address)
+    relay.restart()
+    federation.sim.run(90)
+    assert not listing(relay, federation.a) and not outbound_listing(relay, federation.a)

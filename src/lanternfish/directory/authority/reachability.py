@@ -19,7 +19,7 @@ from dataclasses import replace
 from typing import Any
 
 from lanternfish.crypto import KEY_SIZE, PrivateKey
-from lanternfish.directory.addresses import is_public, machine, subnet
+from lanternfish.directory.addresses import is_ipv6, is_public, machine, subnet
 from lanternfish.directory.authority.bandwidth import BandwidthScanner, Rating
 from lanternfish.directory.authority.history import History
 from lanternfish.directory.authority.known_relays import KnownRelays
@@ -186,6 +186,8 @@ class ReachabilityTester:
         # Otherwise anybody could aim our handshakes at a stranger.
         if address[0] != source[0] and where != machine(source, self._testing):
             return Ruling.WRONG_ADDRESS
+        if not self._is_of_our_family(source):
+            return Ruling.UNREACHABLE
         watch = self._watches.get((key, address))
         if watch is None:
             if self._candidates[where] >= MAX_CANDIDATES_PER_MACHINE:
@@ -201,6 +203,14 @@ class ReachabilityTester:
         if watch.candidate or not self._strained():
             watch.timer.set_by(now + self._periods.retry)
         return self._rulings.get((key, address), Ruling.CHECKING)
+
+    def _is_of_our_family(self, address: Address) -> bool:
+        """Whether the address is of the family, IPv4 or IPv6, in which this network's relays call each other.
+
+        Our second address is for users. Relays could not call a relay there, and IPv6 addresses are so cheap
+        that the limit for each machine would not hold anybody back.
+        """
+        return is_ipv6(address) == is_ipv6(self._directory_client.network.authorities[0].address)
 
     def _probe(self, watch: Watch, now: float) -> None:
         dead = watch.misses >= (CANDIDATE_MISSES if watch.candidate else self._periods.misses)
@@ -249,7 +259,8 @@ class ReachabilityTester:
 
     def _link_to(self, address: Address, key: bytes, now: float) -> Link | None:
         if address in NO_ADDRESS.values():
-            return self._links.standing.get(key)
+            link = self._links.standing.get(key)
+            return link if link and self._is_of_our_family(link.address) else None
         return self._links.connect(address, key, now)
 
     def _note_outcome(self, watch: Watch, answered: bool) -> None:
