@@ -429,3 +429,12 @@ def test_a_network_of_ipv4_lists_no_relay_that_has_only_ipv6(way):
     relay.restart()
     federation.sim.run(90)
     assert not listing(relay, federation.a) and not outbound_listing(relay, federation.a)
+
+
+def test_relays_whose_subnet_is_not_agreed_do_not_swell_the_share_of_the_others():
+    guards = [made_up(number, Side.DOWNLOAD) for number in range(1000)]
+    slow, last, random = made_up_outbound(2000, capacity=2 * MBIT), made_up(2001), Random(1)
+    decoys = [as_outbound_only(made_up(number)) for number in range(3000, 3050)]
+    middles = OutboundMiddles(RelayList(0, [*guards, slow, *decoys]))
+    drawn = [middles.draw(guard, last, random, lambda _: 1) for guard in guards * 100]
+    assert drawn.count(slow) < 2 * len(drawn) * 2 / (20 * 1000) / MIDDLE_DUTY

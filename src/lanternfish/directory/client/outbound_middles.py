@@ -33,7 +33,9 @@ class OutboundMiddles:
         `appeal` is between 0 and 1. Whatever a relay loses by it is shared among all other relays.
         """
         if guard.id not in self._pools:
-            self._pools[guard.id] = Pool(self._anchors.anchored_at(guard), lambda relay: relay.capacity)
+            # A relay without a verdict has shown each authority another subnet, so it may be anywhere.
+            placed = [relay for relay in self._anchors.anchored_at(guard) if SUBNET in relay.extensions]
+            self._pools[guard.id] = Pool(placed, lambda relay: relay.capacity)
         pool = self._pools[guard.id]
         for _ in range(MAX_DRAWS):
             if not pool.capacity or random.random() >= self._share(guard, pool):
@@ -52,8 +54,5 @@ class OutboundMiddles:
 
 
 def _shares_subnet(outbound: Relay, others: Iterable[Relay]) -> bool:
-    """A relay without a verdict has shown each authority another subnet, so it may be anywhere."""
     seen_at = outbound.extensions.get(SUBNET)
-    return seen_at is None or any(
-        subnet(address, testing=False) == seen_at for other in others for address in other.addresses
-    )
+    return any(subnet(address, testing=False) == seen_at for other in others for address in other.addresses)
