@@ -107,7 +107,7 @@ The six attacks on seeders in the threat model's table named a guard in 1 run of
 
 ## What the first version got wrong
 
-An attack on the first version found seven defects. Each now has a test in `tests/directory/test_calls.py` or `test_outbound.py`.
+The first of two rounds of attack found seven defects. Each now has a test in `tests/directory/test_calls.py` or `test_outbound.py`.
 
 | defect | the rule now |
 |---|---|
@@ -118,3 +118,18 @@ An attack on the first version found seven defects. Each now has a test in `test
 | Newcomers pushed standing links out of a full table. | A listed relay's standing link stays. |
 | A relay whose port was closed trusted its old list for an hour. The short periods of tests hid this. | A majority's refusal outranks the list. The relay serves again after 10 to 27 minutes. |
 | Four floods used up a relay's admissions for the day. | A return after silence is not counted. Exempting every known key would have let a relay leave whenever it was being measured. |
+
+## What the fixes got wrong
+
+A second reviewer attacked those fixes in the simulator. The first round's attacks no longer worked, but four others did.
+Each now has a test in `tests/directory/test_outbound.py`.
+
+| defect | the rule now |
+|---|---|
+| A relay heard a probe's nonce at its real address, and repeated it blindly over a link from an address that it had given up. Eight relays stayed listed on one machine, with four false subnets. | A nonce is sent to one link and address, and counts only from there. A new nonce for every repeat would have refused answers that are merely slow. |
+| Sparing standing links had no limit. Once they filled an authority's table, its colleagues could not reach it, and no more lists were made. That takes 4,736 listed relays, and a list may have 12,000. | They are spared in three quarters of the table. Closing one whenever a search found nothing idle would have let a flood of newcomers push them out again. |
+| An authority that also listens on IPv6 listed relays that had no IPv4. Each /48 counts as a machine, so one allocation could have filled the list, and the table above. | A relay must apply in the address family of the authorities' first addresses. |
+| A relay without an agreed subnet was passed over, but still counted towards its anchors' share. Fifty such relays brought a slow one nineteen times its circuits. | Such relays are left out before the share is worked out. |
+
+Moving a relay away and back nine times did not use up its admissions, and 40 runs of random faults with real periods listed nobody wrongly.
+What remains is in the [threat model](../docs/threat-model.md#a-relay-behind-nat).

@@ -116,3 +116,20 @@ plays. A click spends 2.2 s on finding the seeder and the manifest. The photos r
 - **Wrong parity** makes a parcel fail its check, and the rest of it is then asked of one connection. A liar could be that connection, and
   claim a long round trip. The endgame now moves such a parcel whole. Over 24 seeds the slowest download took 17 s instead of 21.5 s (ddc81eb).
 - **Two copies of a bundle** were both lost in about one start in a hundred, so a large bundle goes to all three introduction points (556e53f).
+
+## Two rounds of attack
+
+The first reviewer found the malformed bundle, the piece in the hello and the remembered rate, which are all above, and finished before the
+endgame was rewritten. A second reviewer found that those fixes held, and then attacked the new endgame in the simulator. In 180 runs among
+seeders that spoilt, withheld or invented parity, no wrong byte got through and no honest seeder was banned. But a single fast seeder could stall a
+reader in two ways, both by claiming a round trip of a minute.
+
+- **A parcel that failed its check** gets no spare chunks, and only the endgame of a whole download moved it, so a viewer had no defence.
+  A liar that spoilt chunks and withheld others made a seek of 1.2 s take 60 to 79 s. Peers now take turns with such a parcel, by the downloader's
+  own clock, and the same seeks take 10 to 20 s. Our first attempt timed each request, and the liar's several connections restarted that clock.
+  The time is now counted for each peer. Limiting the claimed round trip instead would also have changed how honest, crowded paths are treated.
+- **A fast seeder displaced the slower honest one,** and then withheld. The search after a stall took that for a crowded network, and never
+  asked an earlier peer again, so some runs had not ended after five minutes. It now asks one earlier peer every twelve seconds.
+
+Against the second attack, the slowest of twelve seeks still took 66 s. The figures are from throwaway scripts, with six seeds for each kind of lie.
+The rules have tests in `tests/swarm/download/test_scheduler.py` and `test_stall_recovery.py`.
