@@ -254,3 +254,21 @@ def test_slow_peers_get_ever_longer_turns_with_a_parcel_that_failed_its_check(co
         scheduler.assign(connections, NOW + second)
         holders.append(connections[0].outstanding > 0)
     assert 2 <= sum(before != after for before, after in pairwise(holders)) <= 5
+
+
+def test_a_peer_that_finished_a_parcel_keeps_it_when_another_peers_chunks_fail_the_check_again(connect):
+    table, scheduler = wanting(1, chunks=30)
+    scheduler.thrifty = True
+    table.start(0).tainted = True
+    connections = liar, honest = [connect(500), connect(100)]
+    liar.receiver.rtt = 60
+    scheduler.assign(connections, NOW)
+    table.receive(liar, 0, 0, b"wrong")
+    for second in 6, 8:
+        scheduler.assign(connections, NOW + second)
+    for index in range(1, 30):
+        piece = table.receive(honest, 0, index, b"")
+    assert not piece.reject([range(30 * CHUNK)])
+    table.reopen(piece)
+    scheduler.assign(connections, NOW + 8.1)
+    assert (liar.outstanding, honest.outstanding) == (0, 30)

@@ -93,6 +93,8 @@ class RequestTable:
         del self.open[number]
         self.with_free.pop(number, None)
         partial_piece.connections = []
+        # If the check fails again, this peer goes on, and not one that left wrong chunks and then withheld.
+        partial_piece.held_for.pop(connection.peer, None)
         return partial_piece
 
     def finish(self, count: int = 1) -> None:
