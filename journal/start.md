@@ -127,9 +127,11 @@ reader in two ways, both by claiming a round trip of a minute.
 - **A parcel that failed its check** gets no spare chunks, and only the endgame of a whole download moved it, so a viewer had no defence.
   A liar that spoilt chunks and withheld others made a seek of 1.2 s take 60 to 79 s. Peers now take turns with such a parcel, by the downloader's
   own clock, and the same seeks take 10 to 20 s. Our first attempt timed each request, and the liar's several connections restarted that clock.
-  The time is now counted for each peer. Limiting the claimed round trip instead would also have changed how honest, crowded paths are treated.
+  The time is now counted for each peer, and the peer that finishes a parcel keeps it if the check fails again.
+  Limiting the claimed round trip instead would also have changed how honest, crowded paths are treated.
 - **A fast seeder displaced the slower honest one,** and then withheld. The search after a stall took that for a crowded network, and never
   asked an earlier peer again, so some runs had not ended after five minutes. It now asks one earlier peer every twelve seconds.
 
 Against the second attack, the slowest of twelve seeks still took 66 s. The figures are from throwaway scripts, with six seeds for each kind of lie.
+After these fixes, six crowds of 30 readers all got the right bytes from among three liars, while a relay restarted or moved every two seconds.
 The rules have tests in `tests/swarm/download/test_scheduler.py` and `test_stall_recovery.py`.
