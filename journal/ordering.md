@@ -123,4 +123,9 @@ chunks delivered by 150 s from 72,000 to 91,000.
   In the other two, five of six connections crossed the dead relay, and new ones take three seconds.
 - **Seed 46 at c5145e2** was of that second kind. All seven connections crossed one of the two throttled relays, five at the reader's end and two at
   the seeder's. For four seconds the replacements were built through the throttled guards too, and the first sound ones opened after seven.
-  One or two seeds in a hundred are still like it, so `test_trouble.py` now asserts its limits on 116 seeds of 120, and a later limit on all.
+  In such runs the one sound guard had been penalised, because it was also a later hop of the failing connections. It no longer is.
+  A throttled guard still takes up to four seconds to be suspected.
+- **Recovery from a guard's death missed its limit on 6 seeds of 240,** because every suspect connection made the download give up its spare circuits
+  through that connection's later hops, just when it needed them. Spares are now given up only for a suspect guard, and silence is suspect a fifth
+  sooner. That leaves 2 of 240. A larger pool or more spares did not help (5 to 7 of 240). `test_trouble.py` now asserts its limits on 116 seeds
+  of 120, and a later limit on all of them.

@@ -21,7 +21,7 @@ class Rig(SimpleNamespace):
 
     def add(self, connection, *path: str, has_work: bool = True):
         connection.measure = Mock()
-        connection.circuit.path = path
+        connection.circuit.path = path or ("guard", "middle", "last")
         connection.circuit.suspects.return_value = path[1:]
         if has_work:
             connection.outstanding = 10
@@ -106,7 +106,17 @@ def test_a_silent_connection_counts_against_those_of_its_relays_that_carry_no_so
     silent.receiver.heard_at = 0
     rig.review(2, 2.3)
     rig.circuits.paths.doubt.assert_called_once_with("dead", 2)
-    rig.spares.avoid.assert_called_once_with("dead", 2)
+    rig.spares.avoid.assert_not_called()
+
+
+def test_spare_circuits_through_a_suspect_guard_are_given_up_and_other_guards_are_not_blamed(rig, connect):
+    silent = rig.add(connect(20), "dead guard", "other guard", "last")
+    rig.add(connect(20), "other guard", "middle", "other last")
+    silent.circuit.suspects.return_value = silent.circuit.path
+    silent.receiver.heard_at = 0
+    rig.review(2)
+    rig.spares.avoid.assert_called_once_with("dead guard", 2)
+    assert {call.args[0] for call in rig.circuits.paths.doubt.call_args_list} == {"dead guard", "last"}
 
 
 def test_a_silent_connections_part_of_a_full_uplink_passes_to_its_siblings(rig, connect, peer):

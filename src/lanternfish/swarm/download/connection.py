@@ -53,7 +53,7 @@ CHOKED_LOSS = 0.5
 CHOKED_RATE = 0.4
 USUAL_RATE_LIFE = 8.0  # a past rate fades by a factor of e in this time
 # In the unit of `DownloadConnection.silence`. A false suspicion costs only one extra connection for a while.
-SUSPECT_SILENCE = 0.5
+SUSPECT_SILENCE = 0.4
 DEAD_SILENCE = 2.0
 
 RESPONSIVE_WITHIN = 0.7  # a connection that was heard this recently may carry an invitation

@@ -276,11 +276,16 @@ class ConnectionPool:
             for connection in self.connections
             if connection.rate > 2 * bad.rate and connection.silence(now) < 0.5
         ]
+        guard = bad.circuit.path[0]
+        other_guards = [each.circuit.path[0] for each in self.connections if each.circuit.path[0] != guard]
         for relay in bad.circuit.suspects(now):
-            if not any(relay in connection.circuit.path for connection in sound):
-                # A guard is a suspect only if our own link to it shows trouble too.
-                for _ in range(2 if relay is bad.circuit.path[0] else 1):
-                    self._circuits.paths.doubt(relay, now)
+            # Another of our guards is judged by the connections that begin at it, and not as a later hop.
+            if relay in other_guards or any(relay in connection.circuit.path for connection in sound):
+                continue
+            self._circuits.paths.doubt(relay, now)
+            # A guard is a suspect only if our own link to it shows trouble too, which is stronger evidence.
+            if relay is guard:
+                self._circuits.paths.doubt(relay, now)
                 self._circuit_pool.avoid(relay, now)
 
     def _recount_holdings(self, now: float) -> None:
