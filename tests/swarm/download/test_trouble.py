@@ -1,11 +1,14 @@
 """How soon a download is back at speed when something on its way fails.
 
-In a network of twelve relays, a fault now and then hits nearly all of a download's connections, and new ones
+In a network of twelve relays, a fault now and then hits most of a download's connections, and new ones
 take three seconds. So each limit must hold on nearly all of many seeds, and a later limit on every seed.
 """
 
 import math
+import os
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from multiprocessing import get_context
 
 import pytest
 
@@ -19,6 +22,7 @@ FULL_SPEED = 310 * 1400 / WIRE_BYTES  # chunks a second from a seeder with 4 Mbi
 
 SEEDS = range(120)
 MAX_MISSES = 4
+PROCESSES = 8
 GRACE = 8.0  # After this much longer, a download that missed its limit must be back at speed too.
 
 
@@ -96,7 +100,9 @@ def recovers_in_time(trouble: str, seed: int) -> bool:
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("trouble", TROUBLES)
 def test_a_download_is_soon_back_at_speed(trouble):
-    misses = [seed for seed in SEEDS if not recovers_in_time(trouble, seed)]
+    with ProcessPoolExecutor(min(PROCESSES, os.cpu_count() or 1), get_context("fork")) as pool:
+        in_time = list(pool.map(partial(recovers_in_time, trouble), SEEDS))
+    misses = [seed for seed in SEEDS if not in_time[seed]]
     assert len(misses) <= MAX_MISSES, misses
 
 
