@@ -129,3 +129,20 @@ chunks delivered by 150 s from 72,000 to 91,000.
   through that connection's later hops, just when it needed them. Spares are now given up only for a suspect guard, and silence is suspect a fifth
   sooner. That leaves 2 of 240. A larger pool or more spares did not help (5 to 7 of 240). `test_trouble.py` now asserts its limits on 116 seeds
   of 120, and a later limit on all of them.
+
+## What is left
+
+[docs/performance.md](../docs/performance.md) has the judge's figures. Most targets for full relays are still missed.
+
+- **Recovery is slower than it was.** A minute after half of 3,000 relays return, goodput is at 72% of the 232 Mbit/s before
+  (`python -m benchmarks.population.recovery`, at 2c8f69c). It used to be 85%, and the target is 90. The uplinks are as full as before the outage,
+  but users build nearly twice as many circuits. Among 600 relays, `min_chunks_per_connection=800` raised the goodput after a minute from 34 to 40 Mbit/s
+  (four seeds, on a trial build). That is the next thing to try on the other workloads.
+- **Young downloads may have too few connections.** In `rekeyed`, the p95 depends on whether the first downloads finish before the relays die. A priority of
+  0.5 plus the age over the remaining work, with a few other changes, gave 3.7 and 4.2 in the simulator, against 5.1 and 4.6. The flow model found it no better overall.
+- **A slow seeder that never says that it is full** can keep a download of one connection from a fast seeder that has returned, for minutes. Only
+  resampling tries another peer then, and it waits for 1,800 chunks or two minutes.
+- **400 downloads** on `overload`'s ten relays were all saved, at 9.4 relayed bytes, but their processes overloaded the machine. The run that crawled last time has
+  not recurred. The waste above is our best guess at its cause.
+- **The controller is simpler, but not shorter.** A connection has one state and one table of transitions, only the pool closes it, and the values are one `Tuning`.
+  With the trace, its modules have grown from about 1,100 lines to 1,300.

@@ -23,6 +23,22 @@ too belongs to the machine.
 | Young collections | 30-36 ms | The collector's trigger counts net allocations, so in a steady relay it fired seldom, and then examined every queued cell. A relay now collects four times a second. |
 | The shaper's bursts, waiting in the modem at each of six hops | Most of the usual delay, though no pause | The shaper's timer missed every other turn of the loop, and caught up on 5 ms or more after a late turn. A relay now sends a batch in every turn, and catches up on two milliseconds. |
 
+## What is left
+
+At 2c8f69c we ran the crowd 21 times, on virtual machines of 8 cores whose hosts stop them for about 100 ms every two minutes.
+
+| seed | milliseconds added to a quiet circuit, p99 |
+|---|---|
+| 1 | 36, 39, 43, 50, **51**, **83**, **96** |
+| 2 | 17, 20, 25, 31, 32, **248**, **1,046** |
+| 3 | 23, 32, 33, 33, 35, **130**, **258** |
+
+Of the five longest pauses of the relays in each run, all but one (15 ms) were the host's. In each of the seven misses, an idle process saw a pause of 81 ms or more,
+at the same moment as a relay. The runs with 248 and 258 ms had over a thousand such pauses of 10 ms or more.
+**The run with 1,046 ms is not explained:** its machine stood still for only about a quarter of a second, so something of ours may have prolonged that.
+The uplink estimator is the first suspect, since it could take the backlog after a pause for a queue in the modem. We have not checked.
+Bystanders kept 1.12 to 1.30 of their rate, except for 1.08 in the run with 258 ms. The test has yet to be repeated on a machine that does not pause.
+
 ## The bulk connection that got nothing for 12.5 s
 
 No connection was silent for that long. A healthy new connection fell short of the rate that the downloader had guessed for it, and was replaced as
