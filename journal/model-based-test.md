@@ -52,6 +52,8 @@ a step that the model lacks. The `nesting` scene was written afterwards. On 0fc3
 the mended code it found two that nobody had seen. Both came from one request that listed a folder together with the folder above it,
 and both let a later rename release an excluded file.
 
+After the third attack's fixes, 15,037 steps in all five scenes at 03ddc99 (`--steps 15000 --seed 401`) reported nothing.
+
 ## Does it find old defects?
 
 `tests/model/bugs.py` puts fourteen defects back as patches. CI replays a short run for each. This table is of a blind search from seed 1, at 8d4896f:

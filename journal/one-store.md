@@ -46,7 +46,7 @@ Paths are keyed by a hash of their name only because earlier releases recorded n
 - **The layer grew.** The aim was fewer than the 6,894 lines of c5145e2, and a review had estimated a saving of 600 to 900. The patches
   had taken it to 7,314, and the rebuilt layer has about 8,300, counting `library`. Coroutines shortened the tasks less than was
   expected, since most of their length is states and messages. The database with its salvage, the migration, and a
-  docstring for each class are new. The answers to [the attacks](attacking-the-store.md), and features such as invitations and descriptions, have since taken it to about 10,600. Count with `cat $(find src/lanternfish/{archive,library,client,daemon,api} -name '*.py') | wc -l`.
+  docstring for each class are new. The answers to [the attacks](attacking-the-store.md), and features such as invitations and descriptions, have since taken it to about 10,800. Count with `cat $(find src/lanternfish/{archive,library,client,daemon,api} -name '*.py') | wc -l`.
 - **The first attack on the rebuilt layer published an excluded file in eight ways**, none of them through a lost write. Each was a
   rule that guessed what its owner meant: a second `--exclude` replaced the first, naming a folder lifted its exclusion, a rename left the
   patterns behind. There is now one rule: only an empty pattern ends an exclusion.
