@@ -164,6 +164,33 @@ def test_two_hundred_folders_are_added_at_once_and_an_update_shows_only_what_cha
     expect(page.get_by_text("199 unchanged collections")).to_be_visible()
 
 
+def test_changes_that_overlap_while_previews_are_slow_are_all_kept(page, archivist):
+    files = {f"{name}/list.txt": name.encode() for name in ("letters", "payroll", "wills")}
+    holdings = put(archivist.folder / "holdings", files | {"letters/names.csv": b"me"})
+    visit(page, archivist)
+    click(page, "Publish")
+    click(page, "Add all subfolders…")
+    pick(page, holdings)
+    expect(page.locator("#go")).to_be_enabled()
+    page.get_by_label("The catalogue\u2019s title").fill("Boxes")
+    held = []
+    page.route("**/api/preview_edition", lambda route: held.append(route))
+    click(page, "Files of letters")
+    click(page, "Leave out names.csv")
+    expect(page.locator("[data-part=files] bdi")).to_have_text(["list.txt"])
+    click(page, "Save")
+    click(page, "Cancel")  # which closes the dialog, although the change is still being checked
+    expect(page.get_by_role("dialog")).to_have_count(0)
+    assert page.locator("#go").is_disabled()
+    click(page, "Leave out wills")
+    click(page, "Leave out payroll")
+    page.unroute_all()  # which lets the requests that were held go on
+    expect(page.locator("#go")).to_be_enabled()
+    assert page.locator("#altered h3 bdi").all_text_contents() == ["letters"]
+    click(page, "Publish 1 collection")
+    archivist.transfer(state="seeding", total_bytes=len("letters"))
+
+
 def test_at_phone_width_a_folder_is_shared(page, reader, archivist):
     folder = put(archivist.folder / ("a_long_name_" * 8), {"x" * 200: os.urandom(100_000)})
     page.set_viewport_size({"width": PHONE_WIDTH, "height": 700})

@@ -51,7 +51,7 @@ export function useKept(name, subject, initial) {
   if (!kept.has(name) || kept.get(name).subject !== subject) kept.set(name, { subject, value: initial });
   const slot = kept.get(name);
   const set = (value) => {
-    slot.value = value;
+    slot.value = typeof value === "function" ? value(slot.value) : value;
     redraw({});
   };
   return [slot.value, set];

@@ -67,7 +67,9 @@ function Edition({ publication, hasEdition }) {
   const [draft, setDraft] = useKept("draft", null, {});
   const [heading, setHeading] = useKept("heading", null, {});
   const [dialog, setDialog] = useState(null);
-  const { act, busy, complaint } = useAction();
+  const [unchecked, setUnchecked] = useState(0); // changes that the daemon has yet to answer
+  const { act, busy: isActing, complaint } = useAction();
+  const busy = isActing || unchecked > 0;
   const chooser = useRef();
   function request(changes) {
     const { descriptions = {}, choices = {}, ...rest } = { keep: hasEdition, ...draft, ...changes };
@@ -77,14 +79,20 @@ function Edition({ publication, hasEdition }) {
   const isBegun = hasEdition || Object.keys(draft).length > 0;
   const { result: preview, error, isStale } = useAnswer(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
 
-  // A change that the daemon refuses never becomes part of the draft.
-  async function change(changes) {
-    await call("preview_edition", request(changes));
-    setDraft({ ...draft, ...changes });
+  // A change that the daemon refuses never becomes part of the draft. Other changes may be made while the daemon
+  // checks this one, so each is a function of the draft, and is applied to the draft as it is by then.
+  async function change(edit) {
+    setUnchecked((count) => count + 1);
+    try {
+      await call("preview_edition", request(edit(draft)));
+      setDraft((latest) => ({ ...latest, ...edit(latest) }));
+    } finally {
+      setUnchecked((count) => count - 1);
+    }
   }
-  const adding = (list, path) => ({ [list]: [...new Set([...(draft[list] ?? []), path])] });
-  const setting = (table, path, value) => ({ [table]: { ...draft[table], [path]: { ...draft[table]?.[path], ...value } } });
-  const restoring = (path) => ({ without: draft.without?.filter((one) => one !== path) });
+  const adding = (list, path) => (old) => ({ [list]: [...new Set([...(old[list] ?? []), path])] });
+  const setting = (table, path, value) => (old) => ({ [table]: { ...old[table], [path]: { ...old[table]?.[path], ...value } } });
+  const restoring = (path) => (old) => ({ without: old.without?.filter((one) => one !== path) });
   async function importCsv({ target }) {
     const [file] = target.files;
     const bytes = await file.slice(0, MAX_CSV).arrayBuffer();
@@ -92,11 +100,11 @@ function Edition({ publication, hasEdition }) {
     if (file.size > MAX_CSV) throw new Error(t("publish.csvTooLarge", { size: size(MAX_CSV) }));
     const imported = await call("preview_edition", request({ descriptions: {}, csv: decodeText(new Uint8Array(bytes)) }));
     const plain = await call("preview_edition", request({ descriptions: {} }));
-    setDraft({ ...draft, descriptions: withDifferences(draft.descriptions, plain, imported) });
+    setDraft((latest) => ({ ...latest, descriptions: withDifferences(latest.descriptions, plain, imported) }));
   }
   async function add(typed) {
     const { path } = await call("preview", { path: typed }); // which refuses what is missing or may not be shared
-    await change({ ...adding("paths", path), ...restoring(path) });
+    await change((old) => ({ ...adding("paths", path)(old), ...restoring(path)(old) }));
   }
   const terms = { title: preview?.title ?? "", publisher: preview?.publisher ?? "", public: publication?.public ?? false, ...heading };
   // The request names the very paths that are on the screen. A subfolder made since must not go out unseen.
