@@ -1,13 +1,18 @@
 """Looking at a collection begins no transfer, stores nothing, and uses the network only where it must."""
 
+import asyncio
 import os
 import random
+from concurrent.futures import Future
+from types import SimpleNamespace
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
-from lanternfish.daemon.page.playback import READ_AHEAD, lead
+from lanternfish.daemon.page.playback import READ_AHEAD, Playback, lead
+from lanternfish.daemon.player import KEEP_WARM
 from lanternfish.manifest import PIECE, ShareUri
 from lanternfish.runtime import Refused
 from tests.store.rig import put
@@ -112,6 +117,60 @@ def test_nor_for_a_collection_of_its_own_catalogue(owner):
     owner.call("pause", id=id)
     assert owner.call("look", link=listed["link"])["yours"]
     assert not owner.client.errands
+
+
+def test_nor_for_a_link_that_it_gave_out_earlier(owner, link):
+    id = owner.do("share", path=str(put(owner.folder / "voices", {"d.txt": b"side B"})))["id"]
+    owner.call("pause", id=id)
+    assert owner.call("look", link=link)["yours"]
+    assert not owner.client.errands
+
+
+def test_a_collection_that_was_left_is_no_longer_sought_while_another_is_read(world, reader, link):
+    reader.call("look", link=str(ShareUri(bytes(32), 100)))
+    for _ in range(3):
+        world.sim.run(KEEP_WARM / 2)
+        read(reader, link, 0)
+    assert len(reader.client.errands) == 1
+    world.sim.run(KEEP_WARM + 1)
+    assert not reader.client.errands
+
+
+def test_what_was_fetched_ahead_for_a_slow_reader_is_kept_while_a_quick_one_reads(owner, reader, monkeypatch):
+    monkeypatch.setattr("lanternfish.swarm.download.on_demand.MAX_CACHED", 8)
+    link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": os.urandom(20 * PIECE)})))["link"]
+    player = reader.api.player
+    manifest = reader.run(player.manifest(link))
+    reader.run(player.parcel(link, manifest, 0, [1]))
+    for piece in range(2, 20):
+        reader.run(player.parcel(link, manifest, 0, [0, 1]))
+        reader.sim.run(2)
+        reader.run(player.parcel(link, manifest, 0, [piece]))
+        assert player._viewers[link]._pieces._cache.keys() >= {0, 1}
+
+
+def test_responses_from_one_collection_share_the_lead():
+    """Otherwise each would push the pieces of the others out of the viewer's memory before they were read."""
+    leads = []
+
+    class Bridge:
+        def submit(self, _):
+            return Future()  # which never ends
+
+    async def respond_thrice():
+        files, pieces = [(("a.pdf",), 200 * PIECE, None)], range(200)
+        manifest = SimpleNamespace(uri="link", files=files, pieces_of=lambda file: pieces)
+        playback = Playback(Bridge(), SimpleNamespace(parcel=lambda *asked: leads.append(len(asked[-1]))))
+        for count in 3, 1:
+            requests = [make_mocked_request("GET", "/") for _ in range(count)]
+            responses = [asyncio.create_task(playback.respond(one, "id", manifest, 0)) for one in requests]
+            await asyncio.sleep(0)
+            for response in responses:
+                response.cancel()
+            await asyncio.wait(responses)
+
+    asyncio.run(respond_thrice())
+    assert leads == [READ_AHEAD, READ_AHEAD // 2, READ_AHEAD // 3, READ_AHEAD]
 
 
 def test_nothing_more_is_fetched_ahead_for_a_reader_that_has_left(world, owner, reader):

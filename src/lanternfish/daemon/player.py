@@ -36,8 +36,9 @@ class Player:
         self._host = client.host
         self._link_of = link_of
         self._viewers: dict[str, Viewer] = {}  # by link, the least recently read first
+        self._read_at: dict[str, float] = {}  # when each viewer was last lent out
         self._manifests: dict[str, Manifest] = {}  # by link, the oldest first
-        self._timer = client.host.timer(partial(self._close_viewers, 0))
+        self._timer = client.host.timer(self._close_viewers)
 
     def transfers(self, link: str) -> list[TransferTask]:
         """The downloads and shares of this collection, newest first."""
@@ -105,24 +106,35 @@ class Player:
 
     def _is_own(self, link: str) -> bool:
         """What the home shares is never looked for on the network, where asking might point to its owner."""
-        edition = self._client.choices.edition
-        is_listed = edition is not None and any(listing.link == link for listing in edition.listings)
-        return is_listed or any(not isinstance(task, DownloadTask) for task in self.transfers(link))
+        choices = self._client.choices
+        return (
+            any(listing.link == link for listing in (choices.edition.listings if choices.edition else ()))
+            or any(issued.link == link for path in choices.paths.values() for issued in path.links)
+            or any(not isinstance(task, DownloadTask) for task in self.transfers(link))
+        )
 
     @contextlib.contextmanager
     def _viewing(self, link: str, manifest: Manifest | None) -> Iterator[Viewer]:
         """Lends out the link's viewer. One that fails is closed, so that the next request starts afresh."""
         viewer = self._viewers.pop(link, None) or Viewer(self._client, link, manifest)
         self._viewers[link] = viewer
-        self._close_viewers(MAX_VIEWERS, self._host.now)
-        self._timer.set(self._host.now + KEEP_WARM)
+        self._read_at[link] = self._host.now
+        self._close_viewers(self._host.now)
         try:
             yield viewer
         except Refused:
             if self._viewers.get(link) is viewer:
-                self._viewers.pop(link).close(self._host.now)
+                self._close_viewer(link, self._host.now)
             raise
 
-    def _close_viewers(self, spared: int, now: float) -> None:
-        while len(self._viewers) > spared:
-            self._viewers.pop(next(iter(self._viewers))).close(now)
+    def _close_viewers(self, now: float) -> None:
+        """Closes those that are too many or have been idle too long, and sets the timer for the next."""
+        for link in list(self._viewers):
+            if len(self._viewers) <= MAX_VIEWERS and (expiry := self._read_at[link] + KEEP_WARM) > now:
+                self._timer.set(expiry)
+                return
+            self._close_viewer(link, now)
+
+    def _close_viewer(self, link: str, now: float) -> None:
+        del self._read_at[link]
+        self._viewers.pop(link).close(now)

@@ -6,13 +6,14 @@ Where a piece is still missing, the response waits, and it and those after it ar
 
 import asyncio
 import contextlib
+from collections.abc import Iterator
 from urllib.parse import quote
 
 from aiohttp import web
 
 from lanternfish.daemon.player import Player
 from lanternfish.daemon.views import media_kind, media_type
-from lanternfish.manifest import PIECE, Manifest
+from lanternfish.manifest import PIECE, Manifest, ShareUri
 from lanternfish.runtime.bridge import Bridge
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import Damaged, StoreError
@@ -32,6 +33,7 @@ class Playback:
     def __init__(self, bridge: Bridge, player: Player) -> None:
         self._bridge = bridge
         self._player = player
+        self._responding: list[ShareUri] = []  # the collection of each response that is under way
 
     async def manifest(self, id: str) -> Manifest:
         return await asyncio.wrap_future(self._bridge.submit(self._player.manifest(id)))
@@ -59,9 +61,11 @@ class Playback:
             response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
         await response.prepare(request)
         pieces = manifest.pieces_of(file)[start // PIECE : (stop + PIECE - 1) // PIECE]
-        with contextlib.suppress(Refused, Damaged, StoreError, OSError):
+        with contextlib.suppress(Refused, Damaged, StoreError, OSError), self._counted(manifest.uri):
             for at, piece in enumerate(pieces):
-                coming = [*pieces[at : at + lead(path[-1], at)]]
+                # A collection's responses share one cache, which longer leads would overflow.
+                share = max(1, READ_AHEAD // self._responding.count(manifest.uri))
+                coming = [*pieces[at : at + min(share, lead(path[-1], at))]]
                 if kind and start == at == 0:
                     coming.insert(2, pieces[-1])  # many formats keep an index there, which a player needs
                 parcel = await asyncio.wrap_future(
@@ -75,6 +79,14 @@ class Playback:
         if request.transport:
             request.transport.close()
         return response
+
+    @contextlib.contextmanager
+    def _counted(self, uri: ShareUri) -> Iterator[None]:
+        self._responding.append(uri)
+        try:
+            yield
+        finally:
+            self._responding.remove(uri)
 
 
 def lead(name: str, pieces_read: int) -> int:

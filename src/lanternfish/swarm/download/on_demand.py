@@ -50,9 +50,9 @@ class OnDemand:
             self._fetch.want_manifest()
 
     def want(self, pieces: Sequence[int], now: float) -> None:
-        """Has these pieces fetched next, in order."""
+        """Has these pieces fetched next, in order. Those that are in memory already count as used."""
         assert self.manifest
-        missing = [piece for piece in pieces if piece not in self._cache]
+        missing = [piece for piece in pieces if self.parcel(piece) is None]
         if new := [piece for piece in missing if piece not in self._asked]:
             self._asked.update(new)
             self._fetch.want(self.manifest, bits.of(new), now)
