@@ -69,4 +69,10 @@ has these attacks, and a control in which they succeed. The same files were open
 
 - **A folder was published that the list did not show.** A newcomer added all subfolders while a slow preview was still running, and the button
   sent the draft, which the daemon expanded anew. The page now sends the very paths that it shows, and the button is off until the list is current.
+- **A folder that had been left out came back.** Each change to the draft was checked by the daemon, and then replaced the draft that it had started from.
+  So the second of two quick clicks on "Leave out" undid the first. A change is now applied to the draft as it is when the answer arrives, and the button is off until then.
+- **Two readers of one collection pushed each other's pieces out of memory.** Each kept 64 pieces under way in a cache of 128, which also held those already read.
+  Responses now share one lead, and a piece that is still wanted counts as used.
+- **An owner looked for an earlier link of its own on the network**, if the share was paused or the daemon had just started. Every link that the home has on record now counts as its own.
+- **A collection that had been left was sought for as long as another was read**, since all viewers shared one idle time. Each now has its own.
 - **The page grew**, from 1,580 lines to about 2,550, of which 420 are its text.
