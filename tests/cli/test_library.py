@@ -240,6 +240,13 @@ def test_a_reader_subscribes_searches_plays_downloads_and_mirrors(page, archivis
     assert copy.read_bytes() == archivist.has("maps")[copy.name]
     expect(page.locator("#state")).to_have_text("Sharing")
     look(page, "mirror")
+    copy.write_bytes(b"rot")  # this changes its date, so it may be an edit, and is undone only on request
+    click(page, "Check and repair")
+    expect(page.locator("#fixity")).to_contain_text("Damaged")
+    click(page, "Restore the originals")
+    expect(page.locator("#fixity")).to_contain_text("Repaired")
+    assert copy.read_bytes() == archivist.has("maps")[copy.name]
+    expect(page.locator("#state")).to_have_text("Sharing")
     click(page, "My collections")
     expect(page.locator("#transfers h2")).to_have_text(
         ["Harbour Street Archive", "Harbour voices", "Street maps"]
