@@ -82,7 +82,7 @@ These remain, and the guides state the first five:
 
 - The last edition goes on naming a file that is excluded later, until the next one is signed. The owner is told.
 - A file that was put into an excluded folder after the last request is not recognised after a rename.
-- A new subfolder has none of its neighbours' exclusions.
+- A new subfolder takes on its neighbours' exclusions only if it has at least two, and they all share the pattern.
 - A first `publish` that has failed is tried again every two minutes, with the folder as it is by then.
 - An edited file with a second hard link is set aside and restored.
 - A file that is replaced by a corrupt copy of the same size and date, and is then shared, gets a new link as if it had been edited.

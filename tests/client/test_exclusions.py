@@ -249,3 +249,12 @@ def test_damage_to_the_record_of_withheld_files_is_reported(owner, voices):
     with pytest.raises(Refused, match="has been damaged"):
         owner.call("share", path=voices)
     owner.do("share", path=voices)
+
+
+def test_a_new_subfolder_takes_on_the_exclusions_that_its_neighbours_share(owner, tmp_path):
+    holdings = tmp_path / "holdings"
+    put(holdings, {"voices/tape": b"1", "voices/names.csv": b"2", "maps/sheet": b"3"})
+    owner.do("publish", subfolders=[str(holdings)], title="Harbour", exclude=["*.csv"])
+    put(holdings, {"strike/leaflet": b"4", "strike/informants.csv": b"5"})
+    owner.do("publish", subfolders=[str(holdings)])
+    assert served(owner) == {"tape", "sheet", "leaflet"}

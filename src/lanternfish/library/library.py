@@ -341,7 +341,31 @@ class Library:
         if not request.exclude_as_is:
             rules = self.resolve(paths, request.rules)
             own = {path: self.resolve([path], stated)[path] for path, stated in own.items()}
-        return {path: own.get(path, AS_BEFORE).beside(rules[path]) for path in paths}
+        asked = {path: own.get(path, AS_BEFORE).beside(rules[path]) for path in paths}
+        for path, patterns in self._exclusions_of_neighbours(paths).items():
+            if not asked[path].lifts_exclusions:
+                asked[path] = asked[path].over(Rules(exclude=patterns))
+        return asked
+
+    def _exclusions_of_neighbours(self, paths: Sequence[str]) -> dict[str, tuple[str, ...]]:
+        """For each path that is new, the patterns that all of its two or more known neighbours exclude.
+
+        An owner who excluded `*.csv` from every subfolder expects the same of the next subfolder.
+        """
+        recorded = self.database.read().paths
+        known = {path: recorded.get(key_of(LOCAL.resolve(Path(path)))) for path in paths}
+        by_parent: dict[Path, list[tuple[str, ...]]] = {}
+        for path, record in known.items():
+            if record:
+                patterns = (record.rules and record.rules.exclude) or ()
+                by_parent.setdefault(Path(path).parent, []).append(patterns)
+        common = {
+            parent: tuple(pattern for pattern in first if all(pattern in other for other in others))
+            for parent, (first, *others) in by_parent.items()
+            if others
+        }
+        new = (path for path, record in known.items() if not record)
+        return {path: common[Path(path).parent] for path in new if common.get(Path(path).parent)}
 
     def _require_shareable(self, transfers: Sequence[Transfer]) -> list[withheld.Fingerprint]:
         """Finds the faults that need no hashing, and names those of all the paths together.
