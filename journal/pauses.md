@@ -25,15 +25,15 @@ too belongs to the machine.
 
 ## What is left
 
-At 2c8f69c we ran the crowd 21 times, on virtual machines of 8 cores whose hosts stop them for about 100 ms every two minutes.
+At 2c8f69c we ran the crowd 24 times, on virtual machines of 8 cores whose hosts stop them for about 100 ms every two minutes.
 
 | seed | milliseconds added to a quiet circuit, p99 |
 |---|---|
-| 1 | 36, 39, 43, 50, **51**, **83**, **96** |
-| 2 | 17, 20, 25, 31, 32, **248**, **1,046** |
-| 3 | 23, 32, 33, 33, 35, **130**, **258** |
+| 1 | 36, 39, 43, 50, **51**, **65**, **83**, **96** |
+| 2 | 17, 20, 25, 31, 32, **64**, **248**, **1,046** |
+| 3 | 23, 25, 32, 33, 33, 35, **130**, **258** |
 
-Of the five longest pauses of the relays in each run, all but one (15 ms) were the host's. In each of the seven misses, an idle process saw a pause of 81 ms or more,
+Of the five longest pauses of the relays in each run, all but two (15 and 29 ms) were the host's. In each of the nine misses, an idle process saw a pause of 81 ms or more,
 at the same moment as a relay. The runs with 248 and 258 ms had over a thousand such pauses of 10 ms or more.
 **The run with 1,046 ms is not explained:** its machine stood still for only about a quarter of a second, so something of ours may have prolonged that.
 The uplink estimator is the first suspect, since it could take the backlog after a pause for a queue in the modem. We have not checked.
