@@ -1,6 +1,6 @@
 """The same storm in the simulator: longer outages, worse weather, and a look at the disk before every change.
 
-python -m tests.promises.simulated FIRST_SEED LAST_SEED
+python -m tests.promises.simulated FIRST_SEED LAST_SEED [RELAYS [RELAYS_BEHIND_NAT]]
 """
 
 import copy
@@ -176,4 +176,5 @@ def weather_a_storm(seed: int, relays: int = 0, behind_nat: int = 0) -> Record:
 
 if __name__ == "__main__":
     for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-        print(json.dumps({"seed": seed} | figures(weather_a_storm(seed))), flush=True)
+        record = weather_a_storm(seed, *map(int, sys.argv[3:]))
+        print(json.dumps({"seed": seed} | figures(record)), flush=True)
