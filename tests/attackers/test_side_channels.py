@@ -61,10 +61,12 @@ def test_guards_are_found_only_without_the_fix(attack, side, relays, seconds):
     ids=lambda value: getattr(value, "__name__", str(value)).rpartition(".")[2],
 )
 def test_an_adapted_attack_finds_a_guard_only_without_its_fix(attack, seconds):
-    def hits(fixed: bool) -> int:
-        return attack.attack(Setting(1, 3000, seconds, fixed=fixed)).hits
+    def hits(seed: int, fixed: bool) -> int:
+        return attack.attack(Setting(seed, 3000, seconds, fixed=fixed)).hits
 
-    assert hits(fixed=True) == 0 < hits(fixed=False)
+    assert hits(1, fixed=True) == 0
+    # The weakest of these attacks wins one run in four without its fix, so the control tries several seeds.
+    assert any(hits(seed, fixed=False) for seed in range(1, 13))
 
 
 @pytest.mark.parametrize("seeding", [True, False], ids=["seeder", "reader"])
