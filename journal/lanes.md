@@ -59,6 +59,59 @@ In the simulator, the 95th percentile of time over ideal time:
 On `peak` and `swarm` the fastest relays stood half idle. A lane gives a relay only as much as its partner can carry, but the weights
 still expected it to do duty in proportion to the square of its capacity, and so kept other circuits away from it.
 
+### With and without lanes, on one commit
+
+These runs are from 82730cb. The switch `seeders-without-lanes` restores eight padded middles, and `lanes` gives readers lanes too.
+
+    python -m experiments.downloader_paths.speed yardstick/workloads/peak.json --scale 0.1 --seeds 1 2 3 --middles fresh lanes seeders-without-lanes
+    yardstick/judge.py run WORKLOAD --seed N --command "python -m experiments.downloader_paths.under fresh lanternfish"
+
+| p95 for seeds 1, 2 and 3 | no lanes | seeders' lanes, as shipped | readers' lanes too |
+|---|---|---|---|
+| simulator: `peak` at 0.1 | 4.96, 3.62, 3.95 | 4.70, 4.60, 4.92 (+14%) | 5.32, 4.31, 4.75 (+1% more) |
+| simulator: `swarm` at 0.07 | | 1.90, 2.07, 2.51 | 1.96, 2.15, 2.40 (+1%) |
+| simulator: `storm` at 0.15 | | 0.84, 0.86, 0.99 | 0.98, 1.00, 0.96 (+9%) |
+| judge: `storm`, at a load of 13-19 on 8 cores | 0.80, 0.75, 0.86 | 0.86, 0.76, 0.86 (+3%) | |
+| judge: `single-hidden` | | 1.071, 1.070, 1.069 | |
+
+The machine was overloaded for `storm`, so that row is only a hint. We have no figures from the judge for `peak` or `swarm`, so the target of
+5% is not shown to be met.
+
+We expected lanes to lose by sitting on slow relays, but the flow model shows no cost on `peak` or `swarm`. In the simulator the two fastest
+relays were a quarter idle instead. The weights kept a fifth of all traffic free for lanes' middles, which carried about half of that, because public
+seeders have no lanes and a lane fills only its slower relay. We now keep a tenth. From 40 to 88 s into `peak`, the relays were this busy:
+
+| capacity kept for lanes' middles | seeds 1, 2 and 3 |
+|---|---|
+| a fifth | 85%, 83%, 86% |
+| **a tenth** | 88%, 88%, 89% |
+| none | 90%, 86%, 88% |
+| no lanes | 91%, 91%, 90% |
+
+**Readers' lanes stay an experiment.** Their mean cost is just within 10%, but two of three seeds of `storm` cost 16%, and the judge has not
+measured them. The experiment also serves only one download at a time, and lanes would leave relays behind NAT without work. So padding and the count
+of path bias stay.
+
+## What reviewers achieved
+
+[The threat model](../docs/threat-model.md#a-peer-who-also-runs-a-relay) has the figures, and says which of these are still open. We had assumed
+that one middle for each guard removed the whole class. It removes triangulation. But any state that a relay keeps **for each neighbour**, and that a
+stranger can both change and read, still names the guard behind one middle, because the stranger can ask through every candidate.
+
+| attack | its cause | the remedy, and its price |
+|---|---|---|
+| `stray_answers` | Each link had half of a middle's ration of answers to stray cells | One ration for all links. Users' strays get no answer, and three DESTROYs instead |
+| A full table | Only neighbours that held many hops were refused | Treat relays alike unless one holds a quarter of the table. Idle circuits spread over four or more relays can then shut out other relays' new circuits |
+| An idle link | A circuit that ended at once renewed a user's handshake, but not the link, whose closing then showed its last use | Renew the link too. A link that is closed to make room can still show this |
+| The common ration | It showed for how long a guard's cells kept coming after a DESTROY | Give each closed hop a few answers of its own |
+| The stable relays | The pool's capacity jumped when stability ceased to count, and that looked like returning capacity | Go by the capacity of all relays |
+| A guard times the ring | Delay and padding lie before the middle, so the guard sees the distance from the middle to each replica | The last hop would have to add a delay that the user names, which changes the wire |
+| `anchor_round_trips` | Behind one guard only a few dozen relays behind NAT can be the middle, and the list says which | Not tried: padding those circuits, or a secret delay for each |
+
+    python -m tests.attackers.side_channels anchor_round_trips --relays 3000 --outbound 900 --downloader --seeds 10 --seconds 600
+
+That run was at 15b7a45. With 3,000 relays behind NAT and half the time, the attack won neither of two runs.
+
 ## Becoming the guard
 
     python -m tests.attackers.becoming_a_guard --seeders 8000 [--stable-after-days 0 4 14]

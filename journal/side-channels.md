@@ -102,7 +102,8 @@ picks on gets 48% of the attempts if cuts are ignored, and 23%, with a false war
 
 So only a spare is blamed, as no peer knows of it: the guard then gets 1-11%, and the user is warned. That alone would teach a guard to wait
 for the first data. So any other cut circuit keeps its place at its guard. We cannot know when we would have closed it, so whenever we close
-one of our n open circuits, kept places shrink by 1/n. The patient guard then gets 28-35%. (At first n included the circuits that were
+one of our n open circuits, kept places shrink by 1/n. Lookups are left out of that, and a place counts
+only for the life that its circuit had left. The patient guard then gets 27-34%. (At first n included the circuits that were
 being built, which charged a cut circuit twice for its build, and let a peer move five points of the attempts off a guard. It is now under three.) Keeping places for spares
 too was a mistake: the guard got too few circuits to be judged, and one run in ten gave no warning.
 

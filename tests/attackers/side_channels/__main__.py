@@ -15,7 +15,7 @@ from tests.attackers.side_channels.rig import BEST, Cities, Setting
 
 ATTACKS = ["warm_links", "round_trips", "load_reports", "ring_round_trips"]
 ATTACKS += ["rations", "spare_handshakes", "slow_handshakes", "lost_handshakes", "long_links"]  # on seeders
-ATTACKS += ["loss_rates", "stray_cells", "choke", "stray_answers"]
+ATTACKS += ["loss_rates", "stray_cells", "choke", "stray_answers", "anchor_round_trips"]
 
 
 @click.command(context_settings={"show_default": True})
