@@ -168,6 +168,21 @@ The repair could not simply take the download's own lock: a `get` of other files
 The same reading found that a mirror which made room deleted a file that somebody had edited without changing its size. It now hashes
 each file first, so a rotten one stays too.
 
+## A third check, after lanes and the new controller
+
+[The runs](../docs/promises.md) broke none of the five promises. They found these things.
+
+| finding | outcome |
+|---|---|
+| The everyday storm swapped two files by renaming, and expected a plain `verify` to undo that. A changed date now marks an edit, so the step passed only if both files had been written in one tick of the clock. | The test was wrong. Its swap now keeps the dates, and the renaming is a fifth kind of damage, undone with `--repair`. Somebody else judged that as strict. |
+| `test_trouble.py` missed its limit after a guard's death on 6 seeds of 120, where 4 are allowed. Over 360 seeds it missed 12, and c5145e2 missed 10. | The controller was fixed (b084d9c). It then missed 4 of the test's seeds, which is still at the limit, and 3 of 360 others. |
+| A test that refused introductions do not count against a seeder had been cut from 15 s to 1 s, and failed at 15 s. | The seeder is no longer forgotten, and the test runs for 150 s. The download still backs off from that seeder, on purpose. |
+| A slow seeder can keep a download from a fast one that has returned. With one connection, only resampling tries another peer. It does so once in two minutes, and never in the last 800 chunks. | Open. c5145e2 was no better. |
+
+These trials in the simulator, at a667c33, found nothing. When all three of a hidden seeder's guards died, or all three middles, the next megabyte came within 19 s.
+A seeder whose parity alone was wrong delayed none of 60 small downloads beyond 12 s. A download that the controller took for one of 20 GB kept pace with
+49 small ones on relays that refused circuits and restarted.
+
 ## Noticed, and left
 
 - A repair of somebody's own folder asks only at its start whether the changes have been shared since. An edit that is shared or accepted
