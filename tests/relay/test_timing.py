@@ -137,6 +137,20 @@ def test_a_guard_makes_up_for_its_silence_with_copies_of_destroy():
     assert attempt.why is Closed.DESTROYED
 
 
+def test_a_link_outlasts_a_handshake_whose_circuit_sent_nothing_on_it():
+    """Otherwise its closing would show when another user had last sent something."""
+    bed = Bed()
+    bed.build().circuit.close(bed.sim.now)
+    bed.sim.run(200)
+    guard, middle = bed.machines[0].node, bed.relays[1]
+    link, _ = guard.circuit_table._next_hops.reach(middle, ("10.9.9.9", 1), bed.sim.now)
+    bed.sim.run(next_hops.HANDSHAKE_LASTS)
+    assert link.is_open
+    link.ping(bed.sim.now)
+    bed.sim.run(1)
+    assert link.is_open and link.heard_at > bed.sim.now - 1
+
+
 def test_a_dummy_handshake_leaves_no_link_at_either_end():
     bed = Bed()
     bed.build()

@@ -95,6 +95,9 @@ class Link(ABC):
         self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
         self._common_flow_queue.weight = weight
 
+    def renew(self, now: float) -> None:  # noqa: B027
+        """Keeps a link that we opened from ending as idle, for nearly a whole timeout from now."""
+
     @abstractmethod
     def close(self, now: float) -> None:
         """Closes the link, and tells its circuits that it is lost."""

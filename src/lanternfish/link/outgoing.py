@@ -129,6 +129,10 @@ class OutgoingLink(SealedLink):
         self._held.append((flow_queue, cell))
         self._dialler.held += 1
 
+    def renew(self, now: float) -> None:
+        if self.is_open and now > self._sent_at + IDLE_TIMEOUT / 10:
+            self.ping(now)  # a cell, so that the neighbour keeps its end too
+
     def reset(self, now: float) -> None:
         """Handles a RESET: the neighbour has restarted or dropped the link, and its circuits are gone.
 

@@ -50,7 +50,11 @@ class NextHops:
             # A user's handshake lasts while the user keeps coming, so that a seeder can keep its lanes warm.
             handshake.lapses_at = now + HANDSHAKE_LASTS
             self._handshakes[key] = self._handshakes.pop(key)
-        return self._links.connect(relay.address, relay.key, now), handshake
+        link = self._links.connect(relay.address, relay.key, now)
+        # The circuit may end before it has sent a cell. The link must outlast the handshake all the same, or
+        # the moment at which it closed would show when somebody else had last used it.
+        link.renew(now)
+        return link, handshake
 
     def _ended(self, key: int, handshake: Handshake, rtt: float | None, now: float) -> None:
         waiting, handshake.waiting = handshake.waiting, ()
