@@ -1,6 +1,8 @@
 import gc
+from collections import Counter
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -253,6 +255,38 @@ def test_a_refusal_does_not_show_which_neighbour_has_just_sent_a_circuit():
         table.consider(link, 0)
     table.sweep(0)
     assert all(isinstance(table.consider(guard, 0), admission.Source) for _ in range(10))
+
+
+def full_table(monkeypatch, holdings: list[int]) -> tuple[admission.Admission, list[SimpleNamespace]]:
+    """A table that is full of hops from relays, each of which holds that many, and one more relay."""
+    monkeypatch.setattr(admission, "MAX_HOPS", sum(holdings))
+    table, links = neighbours(len(holdings) + 1)
+    for link, held in zip(links, holdings, strict=False):
+        for _ in range(held):
+            table.add(hop := Mock(), table.consider(link, 0), 0)
+            hop.destroy = lambda now, hop=hop: table.remove(hop)
+    return table, links
+
+
+def test_a_full_table_does_not_show_which_neighbour_holds_many_circuits(monkeypatch):
+    table, links = full_table(monkeypatch, [40, *[5] * 40])
+    assert {table.consider(link, 10) for link in links} == {admission.Refusal.MEMORY}
+
+
+def test_a_relay_that_holds_a_large_part_of_a_full_table_gives_way_to_other_relays(monkeypatch):
+    table, (hoarder, *_, newcomer) = full_table(monkeypatch, [100, *[5] * 20])
+    assert table.consider(hoarder, 10) is admission.Refusal.MEMORY
+    table.add(Mock(), table.consider(newcomer, 10), 10)
+    assert sorted(Counter(table.hops.values()).values()) == [1, *[5] * 20, 99]
+
+
+def test_a_user_gets_the_newest_place_in_a_table_that_relays_have_filled(monkeypatch):
+    table, _ = full_table(monkeypatch, [40, *[5] * 40])
+    *older, _newest = table.hops
+    table._links.is_relay = lambda address: False
+    user = SimpleNamespace(address=("10.8.0.1", 7000), neighbour_key=b"")
+    table.add(hop := Mock(), table.consider(user, 10), 10)
+    assert list(table.hops) == [*older, hop]
 
 
 @pytest.mark.parametrize(("flooders", "room_left"), [(1, True), (100, False)])

@@ -4,7 +4,8 @@ A circuit that comes from another relay has been admitted there, and refusing it
 busy relay turns away its own users first, and finishes what the network has begun.
 
 Limits apply to each source, which is a listed relay or a user's netblock. When the table is full, the source
-that holds most gives way, so that a few addresses cannot lock everyone else out.
+that holds most gives way, so that a few addresses cannot lock everyone else out. Relays are told apart for
+that only if one holds a large part of the table.
 """
 
 import math
@@ -54,6 +55,11 @@ RELAY = Ration(
 ALL_RELAYS_PER_CELL = 0.09
 ALL_RELAYS_BURST = 500
 
+# For the same reason, a full table treats all relays alike, unless one holds more than this part of it.
+# Otherwise a stranger could fill a seeder's middle, and see through which guard it was refused.
+LARGE_PART = 1 / 4
+MODEST_USER = 64  # a user with fewer hops gets a place even in a table that relays have filled
+
 MIN_UPLINK = 500.0  # cells a second. A slower relay allows as many handshakes as one of this speed
 
 # A source that has used this many seconds of its rate counts as active at once. Otherwise a flood would go
@@ -75,11 +81,14 @@ class Refusal(Enum):
     RELAYS_RATE = "too fast from all relays"
 
 
+Hops = dict[Hop, None]  # oldest first
+
+
 @dataclass(slots=True, repr=False, eq=False)
 class Source:
     ration: Ration
     rested_at: float  # when its whole burst of handshakes is available again
-    hops: dict[Hop, None] = field(default_factory=dict)  # oldest first
+    hops: Hops = field(default_factory=dict)
 
 
 class Admission:
@@ -94,7 +103,9 @@ class Admission:
         # The active sources of each kind: those that had lately made handshakes at the last sweep, or have
         # made many since.
         self._drawing: dict[Ration, set[Source]] = {USER: set(), RELAY: set()}
-        self._largest: Source | None = None  # exact after a sweep, and kept up as sources grow
+        self._relayed: Hops = {}  # from all relays
+        # The source of each kind that holds most: exact after a sweep, and kept up as sources grow.
+        self._largest = {kind: Source(kind, 0) for kind in (USER, RELAY)}
 
     @property
     def _is_full(self) -> bool:
@@ -133,18 +144,20 @@ class Admission:
         return True
 
     def add(self, hop: Hop, source: Source, now: float) -> None:
-        if self._is_full and (largest := self._who_yields_to(source)):
-            # We evict its newest hop, so that a flood through an honest relay does not push out that relay's
-            # users.
-            next(reversed(largest.hops)).destroy(now)
+        if self._is_full and (yielding := self._who_yields_to(source)):
+            # We evict the newest, so that a flood through an honest relay does not push out its users.
+            next(reversed(yielding)).destroy(now)
             self._host.drops["circuit evicted"] += 1
         self.hops[hop] = source
         source.hops[hop] = None
-        if self._largest is None or len(source.hops) > len(self._largest.hops):
-            self._largest = source
+        if source.ration is RELAY:
+            self._relayed[hop] = None
+        if len(source.hops) > len(self._largest[source.ration].hops):
+            self._largest[source.ration] = source
 
     def remove(self, hop: Hop) -> None:
         del self.hops.pop(hop).hops[hop]
+        self._relayed.pop(hop, None)
 
     def fit(self, now: float) -> None:
         """Shrinks the table to the host's `room`. The sources that hold most lose their newest hops first."""
@@ -160,15 +173,27 @@ class Admission:
             source.hops = dict(source.hops)  # a dict does not shrink when its entries are deleted
         drawing = [source for source in self._sources.values() if source.rested_at > now]
         self._drawing = {kind: {each for each in drawing if each.ration is kind} for kind in (USER, RELAY)}
-        self._largest = max(self._sources.values(), key=lambda source: len(source.hops), default=None)
+        self._relayed = dict(self._relayed)
+        for source in self._sources.values():
+            if len(source.hops) > len(self._largest[source.ration].hops):
+                self._largest[source.ration] = source
 
     @property
     def _uplink(self) -> float:
         return max(MIN_UPLINK, self._links.uplink.rate / WIRE_BYTES)
 
-    def _who_yields_to(self, source: Source) -> Source | None:
-        largest = self._largest
-        return largest if largest and len(largest.hops) > 2 * len(source.hops) + 1 else None
+    def _who_yields_to(self, source: Source) -> Hops | None:
+        """The hops of which the newest must end, if a full table is to take one more from this source."""
+        held, size = len(source.hops), len(self.hops)
+        relay, user = self._largest[RELAY].hops, self._largest[USER].hops
+        if len(relay) > max(LARGE_PART * size, 2 * held + 1):
+            return relay
+        mostly_relayed = 2 * len(self._relayed) > size
+        if source.ration is RELAY:
+            return None if mostly_relayed else user or None
+        if mostly_relayed and held < MODEST_USER:
+            return self._relayed
+        return user if len(user) > 2 * held + 1 else None
 
     def _source_of(self, link: Link, now: float) -> Source | None:
         key: Address | bytes | str
