@@ -119,6 +119,18 @@ def test_a_link_has_no_ration_of_its_own_that_would_show_who_else_uses_it():
     assert answers_to_junk(bed, hop._next_link, 200) == middle._unknown_circuits._allowed
 
 
+def test_cells_that_were_on_their_way_to_a_closed_middle_spend_nothing_that_a_stranger_can_count():
+    bed = bed_with(guard_to_middle=0.3)
+    attempt = bed.build()
+    bed.sim.run(1)
+    middle = bed.machines[1].node.circuit_table
+    (hop,) = middle._admission.hops
+    hop.destroy(bed.sim.now)
+    attempt.circuit.send(SAY, b"late", bed.sim.now)
+    bed.sim.run(1)
+    assert bed.machines[1].host.drops["no such circuit"] and not middle._unknown_circuits._answered
+
+
 def test_a_guard_spends_no_answers_on_a_users_stray_cells():
     bed = Bed()
     link = bed.build().circuit._link

@@ -31,7 +31,7 @@ PROGRAM = 42 * MIB  # The memory used by the interpreter, the program's code and
 SOCKET_BUFFERS = Share(32 * MIB, 2 * 2 * 2)
 
 TABLES = (
-    INCOMING_LINKS := Share(37 * MIB, 8 * KIB),
+    INCOMING_LINKS := Share(37632 * KIB, 8 * KIB),
     # An outgoing link is smaller than an incoming link, because only incoming links hold pending keys.
     OUTGOING_LINKS := Share(21 * MIB, 7 * KIB),
     # A half-open link's size includes its REPLY datagram and the token buckets of two addresses.
@@ -42,6 +42,7 @@ TABLES = (
     QUEUED_CELLS := Share(22 * MIB, 1408),  # This share holds eight queued cells for each of 2,000 circuits.
     DELAYED_CELLS := Share(2 * MIB, 1472),
     REMEMBERED_HANDSHAKES := Share(1 * MIB, 256),
+    CLOSED_HOPS := Share(256 * KIB, 256),
     HELD_CELLS := Share(2816 * KIB, 1408),
     REPLAY_MARKS := Share(6 * MIB, 96),
     ANNOUNCEMENTS := Share(19 * MIB, 1216),  # In the worst case, each announcement has its own topic.

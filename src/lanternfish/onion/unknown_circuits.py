@@ -25,8 +25,7 @@ class UnknownCircuits:
         self._answered: set[tuple[Link, int]] = set()
 
     def disown(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
-        may_be_ours = link.outgoing or link.neighbour_key  # a guard begins circuits on standing links too
-        if kind is not Kind.DESTROY and not (may_be_ours and circuit_id & SILENT):
+        if kind is not Kind.DESTROY and not circuit_id & SILENT:
             self.answer(link, circuit_id, Kind.DESTROY, b"", now)
 
     def answer(self, link: Link, circuit_id: int, kind: Kind, body: bytes, now: float) -> None:

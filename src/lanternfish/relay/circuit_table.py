@@ -12,8 +12,10 @@ from lanternfish.host import Host
 from lanternfish.link import Kind, Link, Links
 from lanternfish.onion import Service
 from lanternfish.onion.handshake import DEEPEST, Progress, Proposed, Verdict
+from lanternfish.onion.outbound import SILENT
 from lanternfish.onion.unknown_circuits import UnknownCircuits
 from lanternfish.relay.admission import Admission, Refusal
+from lanternfish.relay.closed_hops import ClosedHops
 from lanternfish.relay.forwarding import Transit
 from lanternfish.relay.hop import Hop
 from lanternfish.relay.last_hop import LastHop
@@ -40,6 +42,7 @@ class CircuitTable:
     ) -> None:
         self.host = host
         self.links = links
+        self.closed_hops = ClosedHops()
         self._onion_keys = onion_keys
         self._directory_client = directory_client
         self._services = services
@@ -101,7 +104,11 @@ class CircuitTable:
             self._create(link, circuit_id, body, now)
         else:
             self.host.drops["no such circuit"] += 1
-            if self.answers_strays(link):
+            if kind is Kind.DESTROY or not self.answers_strays(link):
+                return
+            if circuit_id & SILENT:
+                self.closed_hops.repeat_destroy(link, circuit_id, now)
+            else:
                 self._unknown_circuits.disown(link, kind, circuit_id, body, now)
 
     def _create(self, link: Link, circuit_id: int, create: bytes, now: float) -> None:
@@ -114,7 +121,7 @@ class CircuitTable:
         proposed = self._open(create)
         if proposed is None:
             self.host.drops["bad CREATE"] += 1
-            self._unknown_circuits.disown(link, Kind.CREATE, circuit_id, create, now)
+            self._unknown_circuits.answer(link, circuit_id, Kind.DESTROY, b"", now)
             return
         self._replays.add(create)
         self._admitted += 1

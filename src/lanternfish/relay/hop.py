@@ -11,7 +11,8 @@ from lanternfish.host import Host
 from lanternfish.link import DATA, Kind, Link, Links
 from lanternfish.onion.handshake import Proposed, Verdict
 from lanternfish.onion.layers import KEEPALIVE, layer_size
-from lanternfish.onion.outbound import SILENT_DESTROYS
+from lanternfish.onion.outbound import SILENT, SILENT_DESTROYS
+from lanternfish.relay.closed_hops import ClosedHops
 
 ANSWER_KEPT = 12.0  # longer than any originator repeats its CREATE
 IDLE_LIMIT = 3 * KEEPALIVE
@@ -20,6 +21,7 @@ IDLE_LIMIT = 3 * KEEPALIVE
 class Table(Protocol):
     host: Host
     links: Links
+    closed_hops: ClosedHops
 
     def allows_repeat(self, now: float) -> bool: ...
 
@@ -99,6 +101,8 @@ class Hop:
         self._proposed = self._answer = self._opener = self._sealer = None
         self._link.circuits.pop(self._circuit_id, None)
         if tell_previous:
+            if self._circuit_id & SILENT:
+                self._table.closed_hops.add(self._link, self._circuit_id)
             for _ in range(1 if self._table.answers_strays(self._link) else SILENT_DESTROYS):
                 self._flow_queue.push(Kind.DESTROY, b"", now)
         self._flow_queue.close()

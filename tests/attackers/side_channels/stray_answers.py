@@ -4,12 +4,13 @@ A relay answers stray cells with DESTROY, within a ration. If each link has a pa
 the part shows who else uses the link. The spy destroys a few dozen of the seeder's circuits just as each
 carries a cell, so the middle spends the part of the true guard's link. At that moment a bad CREATE reaches
 the middle through each of some candidates. Only the one through the true guard goes unanswered.
-Without the fix, one link may have half of the ration.
+Without the fix, all strays are answered from the ration, and one link may have half of it.
 """
 
 import math
 from collections import Counter, defaultdict, deque
-from contextlib import nullcontext
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from functools import partial
 from unittest.mock import patch
@@ -46,7 +47,8 @@ def part_of_one_link(middle: Relay) -> int:
     return math.ceil(min(max(cells, unknown_circuits.MIN_ALLOWED), unknown_circuits.MAX_ALLOWED) / 2)
 
 
-def half_for_each_link():
+@contextmanager
+def half_for_each_link() -> Iterator[None]:
     answer = UnknownCircuits.answer
 
     def answer_within_half(self, link, circuit_id, kind, body, now) -> None:
@@ -54,7 +56,12 @@ def half_for_each_link():
         if now >= self._period_ends or 2 * spent < self._allowed:
             answer(self, link, circuit_id, kind, body, now)
 
-    return patch.object(UnknownCircuits, "answer", answer_within_half)
+    with (
+        patch.object(UnknownCircuits, "answer", answer_within_half),
+        patch("lanternfish.onion.unknown_circuits.SILENT", 0),
+        patch("lanternfish.relay.circuit_table.SILENT", 0),
+    ):
+        yield
 
 
 class Inviter(Downloader):

@@ -53,6 +53,7 @@ def attack(setting: Setting) -> Result:
             stack.enter_context(mesh())
             stack.enter_context(patch.object(outbound, "SILENT", 0))
             stack.enter_context(patch("lanternfish.onion.unknown_circuits.SILENT", 0))
+            stack.enter_context(patch("lanternfish.relay.circuit_table.SILENT", 0))
         net = stack.enter_context(running(setting))
         hunt, times = Hunt(net, Side.SEED), defaultdict(list)
         spy = hunt.spy
