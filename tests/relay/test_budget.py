@@ -37,7 +37,10 @@ def left_behind(action) -> int:
     try:
         kept = action()  # noqa: F841  # it must live to be weighed
         gc.collect()
-        return tracemalloc.get_traced_memory()[0]
+        snapshot = tracemalloc.take_snapshot()
+        # The thread that talks to pytest's other processes allocates too, at any moment.
+        foreign = [tracemalloc.Filter(False, pattern) for pattern in ("*/execnet/*", "*/xdist/*")]
+        return sum(trace.size for trace in snapshot.filter_traces(foreign).traces)
     finally:
         tracemalloc.stop()
 
