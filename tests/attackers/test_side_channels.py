@@ -64,11 +64,11 @@ def test_an_adapted_attack_finds_a_guard_only_without_its_fix(attack, seconds):
     def hits(seed: int, fixed: bool) -> int:
         return attack.attack(Setting(seed, 3000, seconds, fixed=fixed)).hits
 
-    # Chance alone names a guard in about one run of twenty, so one seed cannot judge every attack.
-    seeds = range(1, 6) if attack is loss_rates else [1]
+    # The weakest of these attacks wins one run in four without its fix, so the fix is tried where it won.
+    first = next(seed for seed in range(1, 13) if hits(seed, fixed=False))
+    # Chance alone sometimes names a guard, as it does for `loss_rates` on the first seed.
+    seeds = range(first, first + 5) if attack is loss_rates else [first]
     assert sum(hits(seed, fixed=True) for seed in seeds) <= len(seeds) // 5
-    # The weakest of these attacks wins one run in four without its fix, so the control tries several seeds.
-    assert any(hits(seed, fixed=False) for seed in range(1, 13))
 
 
 @pytest.mark.parametrize("seeding", [True, False], ids=["seeder", "reader"])
