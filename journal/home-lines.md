@@ -53,11 +53,12 @@ reachable relays segment. That costs the others about 1.5 microseconds a cell ([
 |---|---|---|---|
 | 15b7a45, on 32 cores at a load of 13 or less | 149, 151, 186 | 151, 147, 174 | 0.92, 0.93, **0.68** |
 | 1a6a541, on 8 cores at a load of 11 to 15 | not timed | not timed | 0.90, 0.91, 0.76 |
+| f4aa937, side by side on 32 cores at a load of 18 or less | 154, 150, 185 | 150, 144, 182 | 0.92, 0.92, 0.76 |
 
 Seed 3 kills the fastest seed-side relay for good, and the rest of that side then limits all traffic. Outbound-only relays should have had nine
 in ten of readers' middles, and had about eight. A reader in a congested network doubts many relays at once. Among reachable relays that only
 moves weight from one to another, but all that a doubted outbound-only relay lost went to the reachable ones. The reader now draws again. On the
-overloaded machine, seed 3 gave 0.68 before that change too (82730cb). The times have not been measured again on a machine with cores to spare.
+overloaded machine, seed 3 gave 0.68 before that change too (82730cb).
 
 **In the simulator,** the goal was 20% more goodput from 30% more capacity behind symmetric NAT, among 3,000 relays. **That goal is missed.**
 
