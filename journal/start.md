@@ -31,6 +31,7 @@ With the judge, at 2aec019, on eight cores with a load of at most 4:
 
 `smoke` kills the downloader after 24 s, and the download now ends at about that time. A run that is a second slower
 pays for a restart, as seed 1 did. One run on the way here, with an earlier controller and endgame, took 1.53 on that seed.
+Nine later runs, at 93706b3, gave 1.29, 1.23 and 0.92 on seed 1; 1.40, 0.90 and 0.92 on seed 2; and 1.39, 1.50 and 1.34 on seed 3. Their mean is 1.21.
 
 **On a crowded network** the first piece is a matter of bandwidth. `python -m lab simulate yardstick/workloads/peak.json --scale 0.15`
 gave a p95 of 54 and 48 s on two seeds (a04dc93). That scale shrinks the links but not the piece. The slowest downloads had their
