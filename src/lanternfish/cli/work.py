@@ -97,15 +97,21 @@ def perform_here(
     errand: "Work | None" = None,
 ) -> bool:
     from lanternfish.api.runner import Runner
-    from lanternfish.client.events import to_json
+    from lanternfish.client.events import Saved, to_json
     from lanternfish.library.library import Library
 
     done = False
     errors: list[str] = []
+    saved: set[Task] = set()  # A download reports that it is saved a turn before its task is settled.
+
+    def hear(event: "Event", concerned: "Iterable[Task]") -> None:
+        if isinstance(event, Saved):
+            saved.update(task for task in concerned if task.is_outcome(event))
+        show(to_json(event), monotonic())
 
     def stop(now: float) -> None:
         nonlocal done
-        done = done or all(task.settled for task in tasks)
+        done = done or all(task.settled or task in saved for task in tasks)
         errors.extend(filter(None, (task.refusal for task in tasks)))
         client.stop(now)
         process.finish(now)
@@ -127,7 +133,7 @@ def perform_here(
         runner = Runner(process.driver, library, network, limits, metered=command not in UNMETERED)
         client = process.enter_context(contextlib.closing(runner)).client
         tasks: list[Task] = [client.begin(errand)] if errand else [client.transfers[id] for id in ids]
-        client.listeners.append(lambda event, _: show(to_json(event), monotonic()))
+        client.listeners.append(hear)
         client.host.spawn(note_success())
         client.host.spawn(stop_when_over())
         process.run(client, on_signal=stop)
