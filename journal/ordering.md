@@ -121,6 +121,9 @@ chunks delivered by 150 s from 72,000 to 91,000.
 - **Tests that fail on one seed in twenty were not noise.** After a guard's death, 12 of 200 runs were still slow. In ten of them the hidden seeder had
   halved its own uplink's rate. A cell was counted at the shaper but stamped after its lane's delay, so the uplink estimator misread its own drain.
   In the other two, five of six connections crossed the dead relay, and new ones take three seconds.
+- **The slower search and the new endgame helped fake seeders.** Under a siege by fakes that answer and send nothing, a newcomer never finished on 2 seeds
+  of 12, and the test's one seed did not show it. The fakes held every request, so the real seeder was given no work. A peer that has delivered is now asked
+  for any parcel that has been through more than 32 connections. Sixteen seeds take 30-56 s, against 26-47 s on twelve at c5145e2.
 - **Seed 46 at c5145e2** was of that second kind. All seven connections crossed one of the two throttled relays, five at the reader's end and two at
   the seeder's. For four seconds the replacements were built through the throttled guards too, and the first sound ones opened after seven.
   In such runs the one sound guard had been penalised, because it was also a later hop of the failing connections. It no longer is.

@@ -31,6 +31,12 @@ def test_a_newcomer_gets_the_collection_within_a_minute(attack):
     assert newcomer_waits(attack, seed=1) < 60
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [7, 10])
+def test_fakes_cannot_keep_the_work_from_a_real_seeder_whose_first_connection_broke(seed):
+    assert newcomer_waits("siege, fakes that answer", seed) < 60
+
+
 def test_one_ring_relay_cannot_set_a_seeder_to_work():
     with modelled_work():
         world = World(1, ROUGH_WITHOUT_JITTER, relays=8)

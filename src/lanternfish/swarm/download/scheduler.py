@@ -38,6 +38,9 @@ OVERDUE = 3.0
 # early when a parcel lacks only this many chunks, which is about what a first pass loses.
 STRAGGLERS = 24
 
+# A download keeps fewer connections than this. A parcel that has been asked of more is stuck among fakes.
+MAX_HONEST_HOLDERS = 32
+
 
 class Scheduler:
     def __init__(self, table: RequestTable) -> None:
@@ -74,6 +77,7 @@ class Scheduler:
         for connection in connections:
             self._top_up(connection, now)
             self._try_out(connection, now)
+            self._bypass_fakes(connection, now)
             self._chase_stragglers(connection, now)
         if table.open and not table.picker.unstarted and not self.thrifty:
             endgame.end_game(table, connections, self.roomy, now)
@@ -155,6 +159,18 @@ class Scheduler:
             if unproven and connection.peer.has >> number & 1 and not partial_piece.tainted:
                 self._table.ask(connection, partial_piece, bits.tail(partial_piece.missing, MIN_BITE), now)
                 return
+
+    def _bypass_fakes(self, connection: DownloadConnection, now: float) -> None:
+        """Asks a peer that has delivered for a parcel that a stream of silent seeders is holding."""
+        if not (connection.delivered or connection.peer.has_served) or not connection.takes_requests:
+            return
+        for number, partial_piece in self._table.open.items():
+            is_held_up = len(partial_piece.connections) > MAX_HONEST_HOLDERS and not partial_piece.tainted
+            if is_held_up and connection.peer.has >> number & 1:
+                room = min(_depth(connection, now), connection.max_outstanding) - connection.outstanding
+                unasked = partial_piece.missing & ~connection.asked.get(number, 0)
+                if chunks := bits.head(unasked, max(0, int(room))):
+                    self._table.ask(connection, partial_piece, chunks, now)
 
     def _chase_stragglers(self, connection: DownloadConnection, now: float) -> None:
         for number, asked_at in connection.asked_at.items():
