@@ -7,8 +7,8 @@ directory has 10 Mbit/s to spend on 3,000 relays, and may be slower than the rel
 Tor's scanners download through each relay for seconds, which measures what is left over, and needs a fast machine.
 We ask for a tenth of a second of cells, and time their arrival.
 
-    python -m benchmarks.directory ratings
-    python -m experiments.directory_options
+    python -m lab.benchmarks.directory ratings
+    python -m lab.experiments.directory_options
 
 The listed capacity divided by the real one, least to most, of 32 simulated relays. Directories have 100 Mbit/s.
 

@@ -9,8 +9,8 @@ three times and the second twice. On our links that is 1.2 to 2.8 s a build, bef
 Seconds from the first CREATE to an open three-hop circuit, over 1,000 seeds each, with production code in the
 simulator. "Cold" includes the three link handshakes. "Cells" is all that the relays sent for one warm build.
 
-    python -m experiments.telescoping
-    python -m benchmarks.circuit_build
+    python -m lab.experiments.telescoping
+    python -m lab.benchmarks.circuit_build
 
 | 190 ms, 3% loss | cold p50 / p95 / p99 | warm p50 / p95 / p99 | cells |
 |---|---|---|---|

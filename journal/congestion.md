@@ -17,7 +17,7 @@ The prediction is a Smith predictor, much as in Keshav's packet-pair flow contro
 
 All run with the production sender and receiver on a packet-level model, as means of seeds 1-3 (02501de):
 
-    python -m experiments.congestion --controllers ours hybrid bbr bbr-compensated ledbat ledbat-fearless
+    python -m lab.experiments.congestion --controllers ours hybrid bbr bbr-compensated ledbat ledbat-fearless
 
 Ours was tuned on other seeds of the same scenarios. The others are simplified and untuned, and get
 acknowledgements as rarely as ours. *Hybrid* is the design that the project began with: a rate corrected by the
@@ -54,7 +54,7 @@ than that. And each point of acknowledgements is about a point of goodput, so th
 On c9c3494, seeds 1, 2 and 3, with no violations:
 
     yardstick/judge.py run yardstick/workloads/NAME.json --seed N
-    python -m benchmarks.one_circuit NAME --seed N
+    python -m lab.benchmarks.one_circuit NAME --seed N
 
 | workload | time / ideal (required) | first verified piece, s | one circuit, Mbit/s | % of its path's limit |
 |---|---|---|---|---|
@@ -69,7 +69,7 @@ circuit is timed from its first verified piece, and from a cold start the figure
 With the seeder's uplink full from the first instant, the three ratios would be 0.92, 0.98 and 1.02. What
 remains is mostly finding and meeting the seeder, and the last repairs.
 
-A data cell costs the sender 3.5 us and the receiver 3.5 us (`python -m benchmarks.transport_cost`).
+A data cell costs the sender 3.5 us and the receiver 3.5 us (`python -m lab.benchmarks.transport_cost`).
 
 ## What went wrong on the way
 

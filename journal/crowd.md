@@ -61,7 +61,7 @@ or longer bursts, longer pauses between builds, and chasing the last 14 or 30 ch
 
 ## Bulk circuits, and small fetches
 
-`python -m benchmarks.crowd --circuits N`, seed 1, at 53b8f08. A fetch is 64 KB, by a new process with an empty home.
+`python -m lab.benchmarks.crowd --circuits N`, seed 1, at 53b8f08. A fetch is 64 KB, by a new process with an empty home.
 
 | | 50 circuits | 2,000 |
 |---|---|---|
@@ -77,7 +77,7 @@ with a credit of 24 or 32, gave a median of 7 s, but some fetches took 25 s or n
 
 ## Floods
 
-`python -m benchmarks.crowd --flood --seconds 600`, at 3669d1b. Two hundred of the 2,000 circuits ignore all
+`python -m lab.benchmarks.crowd --flood --seconds 600`, at 3669d1b. Two hundred of the 2,000 circuits ignore all
 feedback, and offer each meeting relay twice its uplink.
 
 - Quiet circuits: p99 of 826 ms, against 814 idle. Probe loss 0.22.
@@ -85,7 +85,7 @@ feedback, and offer each meeting relay twice its uplink.
 - The largest relay, each minute: 80.3, 80.5, 81.1, 81.8, 81.9, 82.1, 82.4, 82.5, 82.7, 83.0, 83.3 MiB. That is nearly flat.
   [Later](thin-flows.md#a-relays-creeping-memory) we found out what the 0.3 MiB a minute was.
 
-`python -m benchmarks.circuit_flood`: ten hosts ask for three-hop circuits and keep them. Every relay's table fills
+`python -m lab.benchmarks.circuit_flood`: ten hosts ask for three-hop circuits and keep them. Every relay's table fills
 (6,000 hops). The entry relay's downlink is 100 Mbit/s.
 
 | flood | relay memory | a running download keeps | a new one takes |

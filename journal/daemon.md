@@ -6,7 +6,7 @@ A download from the command line pays for Python's imports before its first data
 takes only seconds. So there is no asyncio in the driver (a `poll` loop does the same job), and `rich`, `aiohttp`
 and `bagit` are imported by the commands that need them. A test holds that for `get` and `relay`.
 
-`python -m benchmarks.startup`, 21 runs each, on 32 cores with a load average of 29:
+`python -m lab.benchmarks.startup`, 21 runs each, on 32 cores with a load average of 29:
 
 | launch to first datagram | median | range |
 |---|---|---|
@@ -21,7 +21,7 @@ We expected ready circuits to be most of the daemon's advantage. They are not. A
 circuits while it looks for seeders, and the lookup needs a new circuit either way, because its last relay
 depends on the link. What the daemon really saves is the relay list and the links to the entry relays.
 
-`python -m benchmarks.readiness`: virtual time, the target's links, a hidden seeder, 20 seeds. Idle traffic
+`python -m lab.benchmarks.readiness`: virtual time, the target's links, a hidden seeder, 20 seeds. Idle traffic
 includes a testing network's very frequent lists, which is the 2.7 in the row without a reserve.
 
 | in reserve | probed every | manifest: median, worst | 3 MB saved: median, worst | idle GB a month |

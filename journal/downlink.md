@@ -7,9 +7,9 @@ its own backlog on top, and channels are replaced every few seconds.
 
 ## Options
 
-    python -m experiments.congestion downlink     # model: 8 channels, 10 Mbit/s, 800 ms, one replaced every 5 s
-    python -m benchmarks.own_downlink             # whole system, simulated: 8 Mbit/s, 800 ms
-    python -m benchmarks.household downloader     # real processes: 20 Mbit/s, 250 ms, beside CUBIC
+    python -m lab.experiments.congestion downlink     # model: 8 channels, 10 Mbit/s, 800 ms, one replaced every 5 s
+    python -m lab.benchmarks.own_downlink             # whole system, simulated: 8 Mbit/s, 800 ms
+    python -m lab.benchmarks.household downloader     # real processes: 20 Mbit/s, 250 ms, beside CUBIC
 
 | | model: ping gains, median / p95 | simulated: median of each half minute | real: ping gains; TCP keeps |
 |---|---|---|---|

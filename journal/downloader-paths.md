@@ -20,7 +20,7 @@ build them without that mark.
 
 Time over ideal time in the simulator, at 2ff91e9. No run had a violation.
 
-    python -m experiments.downloader_paths.speed yardstick/workloads/peak.json --scale 0.5 --seeds 1 2 3 4
+    python -m lab.experiments.downloader_paths.speed yardstick/workloads/peak.json --scale 0.5 --seeds 1 2 3 4
 
 | workload and scale | | p95, by seed from 1 | their mean | mean of all downloads | relayed bytes for each verified one |
 |---|---|---|---|---|---|
@@ -41,7 +41,7 @@ probably costs less than at full speed.
 | one download, mean of seeds 1 to 8 | `fresh` | `none` | `lasting` | `lasting-padded` |
 |---|---|---|---|---|
 | `single-hidden`, 200 MB | 1.086 | 1.060 (-2.4%) | 1.089 (+0.3%) | 1.089 (+0.3%) |
-| `benchmarks/workloads/short.json`, 15 MB | 0.972 | 0.904 (-7%) | 0.963 (-1%) | 0.985 (+1.3%) |
+| `lab/benchmarks/workloads/short.json`, 15 MB | 0.972 | 0.904 (-7%) | 0.963 (-1%) | 0.985 (+1.3%) |
 
 Single seeds of `lasting` lie between 5% faster and 9% slower at p95, so four of them cannot show a difference of one or two percent.
 
@@ -51,7 +51,7 @@ It waits until a circuit comes to its relay from a guard. This is a model: produ
 3,000 relays, of which 5% leave each hour, and the attacker always recognises its victim's circuit. The table has the share whose guard it has
 seen, after so long a time of downloading from it.
 
-    python -m experiments.downloader_paths.exposure relay --mbit 20
+    python -m lab.experiments.downloader_paths.exposure relay --mbit 20
 
 | its relay | | 2 minutes | an hour | a day | a week | 30 days | median |
 |---|---|---|---|---|---|---|---|
@@ -71,7 +71,7 @@ the churn, `lasting` gives 1% and 6% in 30 days, and the others are as before.
 It has no relay, but can have one after another watched from then on, and wants the downloader's address. It begins with the fastest relay,
 and makes that its introduction point. The victim never stops downloading.
 
-    python -m experiments.downloader_paths.exposure orders --order-hours 24 --churn 0.005
+    python -m lab.experiments.downloader_paths.exposure orders --order-hours 24 --churn 0.005
 
 | an order takes | relays leaving each hour | `fresh` | `none` | `lasting` |
 |---|---|---|---|---|
@@ -87,8 +87,8 @@ that takes three orders with a middle and two without, or two in any case for a 
 
 Both run in the simulator, with 3,000 relays.
 
-    python -m experiments.downloader_paths.under none tests.attackers.side_channels.downloaders round_trips --seeds 10
-    python -m experiments.downloader_paths.under lasting tests.attackers.side_channels.downloaders same_reader --seeds 20
+    python -m lab.experiments.downloader_paths.under none tests.attackers.side_channels.downloaders round_trips --seeds 10
+    python -m lab.experiments.downloader_paths.under lasting tests.attackers.side_channels.downloaders same_reader --seeds 20
 
 | | `fresh` | `none` | `lasting` | `lasting-padded` |
 |---|---|---|---|---|
@@ -107,7 +107,7 @@ address, until the middles change. Tor's clients avoid this with one more, fresh
 
 ## The test suite's attackers
 
-    python -m experiments.downloader_paths.under lasting pytest tests/attackers tests/directory/test_attackers.py tests/swarm/download/test_liars.py
+    python -m lab.experiments.downloader_paths.under lasting pytest tests/attackers tests/directory/test_attackers.py tests/swarm/download/test_liars.py
 
 | | passed, of 109 | the others |
 |---|---|---|

@@ -5,7 +5,7 @@ folder, and a mirror stored it twice. The aim was that changing 1 MB of 2 GB sho
 
 ## What is fetched
 
-`python -m benchmarks.editions` counts every datagram to and from a new reader, IP headers, the relay list and circuit
+`python -m lab.benchmarks.editions` counts every datagram to and from a new reader, IP headers, the relay list and circuit
 building included. These are MB down + up for 2 GB, at seed 1.
 
 | | 1 file | 2,000 files | 20,000 files |

@@ -29,7 +29,7 @@ Settings are one row of `library.db`, and the client adopts them where it adopts
 - *Have the browser shrink the picture.* That needs no library, but the commands and CSV files could not have covers, and nothing would tie a cover to a file that may be excluded.
 - **Put a small JPEG in the catalogue.** Chosen. It costs a dependency, Pillow, which only publishers import. Covers share 2 MiB, so they get smaller as a catalogue grows.
 
-`python -m benchmarks.descriptions --collections N` at a3d6b79, one run each, with a load of 9 on 32 cores. Each collection has a cover and 50 files. The times are the processor's, and
+`python -m lab.benchmarks.descriptions --collections N` at a3d6b79, one run each, with a load of 9 on 32 cores. Each collection has a cover and 50 files. The times are the processor's, and
 those of an edition include simulating the network.
 
 | collections | edition | of which covers, in base64 | first edition | preview of one change | second edition | search with a filter |

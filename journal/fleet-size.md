@@ -17,7 +17,7 @@ It is also work-conserving, because on idle relays four channels fill most lines
 ## What we tried
 
 `ratio_p95 / ratio_p100` on seeds 1, 2, 3, in the simulator with links and sizes scaled by 0.2:
-`python -m benchmarks.swarm yardstick/workloads/swarm.json --scale 0.2 --seed N --set swarm.download.sizing.NAME=VALUE`.
+`python -m lab.benchmarks.swarm yardstick/workloads/swarm.json --scale 0.2 --seed N --set swarm.download.sizing.NAME=VALUE`.
 Setting `MAX_CIRCUITS` and `MIN_CIRCUITS` to one number gives the fixed fleets.
 
 | fleet | seed 1 | seed 2 | seed 3 |

@@ -25,7 +25,7 @@ Nothing waits for a verdict any more. Suspicion is cheap, and fades.
   in a new one, so it is no way to herd a user.
 - Load hints count relative to the typical hint, down to 0.3% of a relay's capacity, and up to four times typical.
 
-The slowest download of each run, `python -m benchmarks.swarm yardstick/workloads/few-sources.json --seed N`:
+The slowest download of each run, `python -m lab.benchmarks.swarm yardstick/workloads/few-sources.json --seed N`:
 
 | seed | 1 | 2 | 3 | 4 | 5 | 6 | mean |
 |---|---|---|---|---|---|---|---|
@@ -59,7 +59,7 @@ the best weigh the same. We did not measure `steady.json` again.
 
 Our workloads had been tuned on, so we drew 130 at random and read the timelines of the worst.
 
-    python -m benchmarks.assorted 1 60
+    python -m lab.benchmarks.assorted 1 60
 
 No download was wrong or unfinished. These cost seconds, and were mended:
 
@@ -78,7 +78,7 @@ No download was wrong or unfinished. These cost seconds, and were mended:
   [downlink.md](downlink.md).
 
 The slowest download of each run, as a geometric mean and then the worst, in the simulator. Before is c31d9fd. After is 5d01a67, which also
-has another choice of paths. `lone` and `dip` are in `benchmarks/workloads/`. Two runs that differ in one timer can differ by 0.5, so
+has another choice of paths. `lone` and `dip` are in `lab/benchmarks/workloads/`. Two runs that differ in one timer can differ by 0.5, so
 a mean of 24 is good to about 0.02.
 
 | | seeds | before | after |

@@ -15,7 +15,7 @@ vouch that there is none. A queue that empties in each cycle corrects such basel
 
 Real processes on emulated links, one run each, on a busy machine (lateness under 0.001).
 
-    python -m benchmarks.seeder_uplink yardstick/workloads/single-hidden.json
+    python -m lab.benchmarks.seeder_uplink yardstick/workloads/single-hidden.json
 
 How busy the seeder's 20 Mbit/s modem was, by seconds from the first bulk traffic (commit 1ece270):
 
@@ -29,7 +29,7 @@ The first seconds include the channels' own start. An earlier version started fa
 second. With an endless backlog, in the simulator, the governor alone loses 1.0 s in finding
 20 Mbit/s (1.3 s on the worst links) and 2.2 s in finding 60, and overshoots once, dropping 230-450 and 1,400-1,900 cells.
 
-    python -m benchmarks.uplink_fall --circuits 50
+    python -m lab.benchmarks.uplink_fall --circuits 50
 
 A 50 Mbit/s relay's uplink falls to 12.5. Echo times in ms, p50 / p95 / p99, over a path that crosses it twice:
 
@@ -45,7 +45,7 @@ Quiet circuits are back in five seconds, to 30 ms over idle at the median. The 9
 At 912f62f, after the changes for thin lines, that tail was 113 and 114 ms over idle, which is past our aim. The rest was alike,
 and so was the next table, with the downloader's ping at 53 ms (145).
 
-    python -m benchmarks.household relay
+    python -m lab.benchmarks.household relay
 
 | beside | ping, median (p95) | TCP download | TCP upload |
 |---|---|---|---|
@@ -82,7 +82,7 @@ were four faults, each of which could leave a thin modem full for good.
 There was also the opposite fault: two throttled entry relays passed for our own modem, and a 21 Mbit/s seeder crept along at 5 for 10 s.
 Two witnesses, like one, now make us ask others.
 
-    python -m benchmarks.thin_modem
+    python -m lab.benchmarks.thin_modem
 
 | Mbit/s, and buffer | seconds of long queue, of 25 | cells dropped | used after 10 s |
 |---|---|---|---|

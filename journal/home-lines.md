@@ -62,7 +62,7 @@ overloaded machine, seed 3 gave 0.68 before that change too (82730cb).
 
 **In the simulator,** the goal was 20% more goodput from 30% more capacity behind symmetric NAT, among 3,000 relays. **That goal is missed.**
 
-    python -m benchmarks.population.outbound goodput --seed N [--hidden 0] [--relays 300 --scale 0.1 --downloads 180 --shards 2]
+    python -m lab.benchmarks.population.outbound goodput --seed N [--hidden 0] [--relays 300 --scale 0.1 --downloads 180 --shards 2]
 
 | reachable relays | commit | seed | Mbit/s without, and with | gain | how busy the reachable relays were, without and with |
 |---|---|---|---|---|---|
@@ -84,11 +84,11 @@ overloaded machine, seed 3 gave 0.68 before that change too (82730cb).
   earlier pair, which also differed in the share for each guard, gave 156 with it and 165 without.
 
 **Keeping the links** costs each of 931 such relays 24 kbit/s up and 3 down on average, and at most 34 and 4, where the goal was under 40
-(`python -m benchmarks.population.outbound upkeep --seed 1 --shards 3`, at 3768338). The authorities' measurements, twice a day, are counted apart.
+(`python -m lab.benchmarks.population.outbound upkeep --seed 1 --shards 3`, at 3768338). The authorities' measurements, twice a day, are counted apart.
 
 **Behind the kernel's NAT,** at 1a6a541, the relays behind a firewall, a cone and a symmetric NAT were all listed as outbound-only.
 
-    python -m benchmarks.home_lines [--real-periods | --older COMMAND]
+    python -m lab.benchmarks.home_lines [--real-periods | --older COMMAND]
 
 | | goal | real periods | testing periods, with c5145e2 as a directory, two relays, the seeder and a reader |
 |---|---|---|---|

@@ -7,7 +7,7 @@ directories drowned in their own users. All figures are from the simulator, with
 
 An origin kept its bid above a full topic's median. Once origins held half of the slots, they were the median.
 
-    python -m benchmarks.origins [--alarm]
+    python -m lab.benchmarks.origins [--alarm]
 
 | origins, beside 60 downloaders that seed | hashes an hour each, before | after | origins + downloaders known to a reader after a minute, before | after |
 |---|---|---|---|---|
@@ -61,7 +61,7 @@ lasts. One of 30 s cost each of 130 origins 43% of a core for two minutes, and t
 
 ## Directories
 
-    python -m benchmarks.rush --stalls
+    python -m lab.benchmarks.rush --stalls
 
 This starts 3,000 relays in 25 s, with each directory stopped for a third of the time. Then the directories' uplinks fall to a quarter,
 and 3,100 new users come in two minutes.

@@ -37,7 +37,7 @@ the new keys by 30 s.
 The cookie still comes before any key exchange, the rations are as they were, and an attacker needed no cryptography before
 either, as it could replay one HELLO from many ports. The responder's cryptography grows by 33 µs of encapsulation, from 107.
 
-    python -m benchmarks.link_flood hellos --mbit 50 --seed N
+    python -m lab.benchmarks.link_flood hellos --mbit 50 --seed N
 
 | seeds 1, 2, 3, at a load of 30-53 | download during the flood, Mbit/s | newcomer, seconds | bytes reflected, per byte |
 |---|---|---|---|

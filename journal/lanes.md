@@ -63,8 +63,8 @@ still expected it to do duty in proportion to the square of its capacity, and so
 
 These runs are from 82730cb. The switch `seeders-without-lanes` restores eight padded middles, and `lanes` gives readers lanes too.
 
-    python -m experiments.downloader_paths.speed yardstick/workloads/peak.json --scale 0.1 --seeds 1 2 3 --middles fresh lanes seeders-without-lanes
-    yardstick/judge.py run WORKLOAD --seed N --command "python -m experiments.downloader_paths.under fresh lanternfish"
+    python -m lab.experiments.downloader_paths.speed yardstick/workloads/peak.json --scale 0.1 --seeds 1 2 3 --middles fresh lanes seeders-without-lanes
+    yardstick/judge.py run WORKLOAD --seed N --command "python -m lab.experiments.downloader_paths.under fresh lanternfish"
 
 | p95 for seeds 1, 2 and 3 | no lanes | seeders' lanes, as shipped | readers' lanes too |
 |---|---|---|---|

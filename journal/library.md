@@ -5,7 +5,7 @@ that each held a terminal. `share` gave out `.env` and `.git/config` without a w
 
 ## Search
 
-`python -m benchmarks.search`: 10,000 collections, each with 50 words of description and 20 file names, asked over HTTP of a real
+`python -m lab.benchmarks.search`: 10,000 collections, each with 50 words of description and 20 file names, asked over HTTP of a real
 daemon, 20 times each. The machine's 32 cores had a load of 37.
 
 | query | found | median | worst |

@@ -22,7 +22,7 @@ link that falls silent is doubted too. A relay that has restarted says so in one
 
 ## Floods
 
-    python -m benchmarks.link_flood hellos --mbit 50
+    python -m lab.benchmarks.link_flood hellos --mbit 50
 
 A relay with 20 Mbit/s up carries a download, and is flooded for a minute; half-way, a newcomer starts cold and fetches 100 KB. Real
 processes, one run each.

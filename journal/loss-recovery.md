@@ -37,7 +37,7 @@ of a tail on worst6 was 37 s without copies; with eight it was 16 s.
 
 ## What never resending at relays costs
 
-    python -m experiments.congestion.hop_by_hop
+    python -m lab.experiments.congestion.hop_by_hop
 
 Twenty bulk channels load a path to 92%, and a quiet one pings through it. Hop-by-hop repair is flattered: it
 notices a loss in exactly one round trip of the link, its acknowledgements are free, and it never slows down.

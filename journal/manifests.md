@@ -28,7 +28,7 @@ Links, attributes and unknown keys are then refused without having to be thought
 Those that could escape, collide or deceive are refused when sharing as well as when fetching, so the publisher
 hears of it and not the reader. A collection's own name may not start with a dot: `get --to ~` must not make `~/.ssh`.
 
-**What it costs** (`python -m benchmarks.store FOLDER 100000 2000`). The manifest of 100,000 files is 8.0 MB and is parsed
+**What it costs** (`python -m lab.benchmarks.store FOLDER 100000 2000`). The manifest of 100,000 files is 8.0 MB and is parsed
 in 0.46 s, off the network loop.
 
 **The limits** were first 32 MiB, 250,000 entries and 1 TiB, and two hostile manifests broke the client's 300 MiB. One had 249,900

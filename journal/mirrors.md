@@ -4,8 +4,8 @@
 of all bytes. But a mirror had to take a whole catalogue, which at the target is 43 TB. One with a few hundred gigabytes must choose,
 knowing nothing of the other mirrors, and learning nothing about any reader.
 
-    python -m benchmarks.mirrors [NAME=VALUE ...] [--seed N]
-    python -m benchmarks.survey
+    python -m lab.benchmarks.mirrors [NAME=VALUE ...] [--seed N]
+    python -m lab.benchmarks.survey
     python -m tests.promises.mirroring
 
 ## How a mirror learns of demand

@@ -3,7 +3,7 @@
 A cell was 1,372 bytes. Many mobile lines and tunnels silently drop packets over 1,280, and fragments too. On such a
 line nothing worked: in `narrow-paths` the seeder never became ready, and `doctor` blamed blocked UDP.
 
-    python -m experiments.narrow_paths
+    python -m lab.experiments.narrow_paths
 
 Ratios in the simulator, on seeds 1, 2 and 3. In `narrow-paths` both users' lines are narrow, and `single-hidden` is the
 same workload on wide ones.

@@ -18,7 +18,7 @@ relay or seeder learns a download's size or age. Relays' weights also became fla
 
 ## The search
 
-    python -m experiments.flow_model --seeds 32 --workloads peak,duel-busy,steady-arrivals,slow-relays,random,real-85
+    python -m lab.experiments.flow_model --seeds 32 --workloads peak,duel-busy,steady-arrivals,slow-relays,random,real-85
 
 The flow model has no packets, and plays a workload in well under a second. Each cell shows how busy the relays were, and the
 p50 / p95 of time over ideal time, as means of 32 seeds. `random` is a different workload for each seed. `real-85` has
@@ -58,7 +58,7 @@ max-min fair rates for the circuits that exist.
 
 ### In the simulator
 
-    python -m experiments.tuning duel-busy --seed 1 [typical_size=10]
+    python -m lab.experiments.tuning duel-busy --seed 1 [typical_size=10]
 
 These were trial builds, and one run varies by about 5%.
 
@@ -81,7 +81,7 @@ So on workloads drawn at random, the ordering wins back what lanes cost, and no 
 ## Overload: taking turns
 
 In `overload`, 200 downloads have one connection each, at four chunks a second, so the number of connections can order nothing.
-`python -m experiments.turns overload` lets a download with one slow connection rest for 30 s and then probe again, so that fewer are
+`python -m lab.experiments.turns overload` lets a download with one slow connection rest for 30 s and then probe again, so that fewer are
 active at once.
 
 | seed 1, in the simulator | p50 / p95 | relayed bytes |
@@ -138,7 +138,7 @@ chunks delivered by 150 s from 72,000 to 91,000.
 [docs/performance.md](../docs/performance.md) has the judge's figures. Most targets for full relays are still missed.
 
 - **Recovery is slower than it was.** A minute after half of 3,000 relays return, goodput is at 72% of the 232 Mbit/s before
-  (`python -m benchmarks.population.recovery`, at 2c8f69c). It used to be 85%, and the target is 90. The uplinks are as full as before the outage,
+  (`python -m lab.benchmarks.population.recovery`, at 2c8f69c). It used to be 85%, and the target is 90. The uplinks are as full as before the outage,
   but users build nearly twice as many circuits. Among 600 relays, `min_chunks_per_connection=800` raised the goodput after a minute from 34 to 40 Mbit/s
   (four seeds, on a trial build). That is the next thing to try on the other workloads.
 - **Young downloads may have too few connections.** In `rekeyed`, the p95 depends on whether the first downloads finish before the relays die. A priority of

@@ -27,7 +27,7 @@ Huge pages did not help.
 
 ## Newcomers
 
-    python -m benchmarks.population.newcomers --shards 1 [--cores 0.15] [--mbit 25]
+    python -m lab.benchmarks.population.newcomers --shards 1 [--cores 0.15] [--mbit 25]
 
 40,000 users with no list arrive in four minutes, at 167 a second. The list was 151 KB when we began, and is 250 KB with onion keys. Three
 lines of 100 Mbit/s can then carry 139 a second.
@@ -59,7 +59,7 @@ long pauses later. A cookie is evidence of a crowd, and silence is not.
 
 ## Half of the relays vanish
 
-    python -m benchmarks.population.recovery
+    python -m lab.benchmarks.population.recovery
 
 The target's peak is 8 million cells a second, so something has to be scaled. **Relays' links, processors and socket buffers are a
 fiftieth of the target's**, and there are 350 downloads and 350 seeders, a quarter of them public. The 3,000 relays, the routes, the cells

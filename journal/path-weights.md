@@ -5,8 +5,8 @@ The load hints described here have since been removed: see [multipath.md](multip
 **The problem.** Two of a hidden download's five relays are entries, and entries should be fast. If the other three are
 drawn by plain capacity too, the fast relays fill while the slow ones idle.
 
-    python -m benchmarks.directory filling
-    python -m experiments.directory_options
+    python -m lab.benchmarks.directory filling
+    python -m lab.experiments.directory_options
 
 Each relay's load for its capacity, where 1 is even: 120 relays of 5-150 Mbit/s, and 4,000 pairs of users with twelve
 equally fast circuits each. This counts choices; it moves no data, and uses no load hints.
@@ -19,7 +19,7 @@ equally fast circuits each. This counts choices; it moves no data, and uses no l
 
 The second row is roughly Tor's rule. It falls short because a fast relay is both drawn as an entry more often and given
 more of each user's circuits. A path costs 15 us to choose among 3,000 relays, after 5 ms to weigh a new list
-(`python -m benchmarks.directory choosing`).
+(`python -m lab.benchmarks.directory choosing`).
 
 ## Equal shares, not equal parts
 
@@ -30,7 +30,7 @@ narrowest relay, so what must be equal is the *share*, in cells a second.
 
 Now a relay is drawn by the list's weights, and gives way to any of three more that promises a clearly larger share. The limit on a liar is
 as before, about four times its part of all capacity, because it has to be among the four. [fleet-size.md](fleet-size.md) has the ratios: 0-10% better, with
-1% fewer relayed bytes. On thirty random workloads (`python -m benchmarks.assorted 101 130`) the geometric mean went from 1.103 to 1.089, and the
+1% fewer relayed bytes. On thirty random workloads (`python -m lab.benchmarks.assorted 101 130`) the geometric mean went from 1.103 to 1.089, and the
 worst from 1.81 to 1.64.
 
 It has a price in privacy (measured by a script that went with the hints). On a quiet network of

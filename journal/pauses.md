@@ -10,7 +10,7 @@ compares the wall clock with the processor time of the loop's thread, of the oth
 It also names the longest step of the turn, such as a timer's callback.
 Operators see the ten longest in `lanternfish status`, and counts by cause in the metrics.
 
-    python -m benchmarks.pauses --seed 1
+    python -m lab.benchmarks.pauses --seed 1
 
 runs the judge's crowd unchanged, with an idle process on each core that only sleeps and notes when it wakes late. A pause that an idle process saw
 too belongs to the machine.

@@ -3,7 +3,7 @@
 **The problem.** At 2,000 circuits a 50 Mbit/s relay needs 0.45 s to give each one cell. A quiet circuit must not wait for that, and a
 flood must hurt nobody but itself.
 
-    python -m experiments.queues
+    python -m lab.experiments.queues
 
 This runs four queues under the production shaper, in the simulator. Bulk circuits offer 1.1 times their share at random times, and
 ten quiet ones a cell a second. With floods, a tenth of the circuits offer twice the uplink. Each entry is the quiet cells' 99th

@@ -17,7 +17,7 @@ The first version kept 64 pieces under way from the start, as for a download. Cl
 giving those up left the figure at 2.4 s. It stays in, because it helps in the simulator's test of a reader who leaves. What cured the delay is a lead that starts at
 eight pieces, and grows by one for each piece read.
 
-`python -m benchmarks.browser --trials 10`, on 32 cores with a load of 9 to 22. Each cell has the median, and then the worst, in seconds.
+`python -m lab.benchmarks.browser --trials 10`, on 32 cores with a load of 9 to 22. Each cell has the median, and then the worst, in seconds.
 
 | | before, at f07b4ee | after, at 32a7803 |
 |---|---|---|

@@ -6,9 +6,9 @@ before it can do anything else.
 
 All figures are from production code in the simulator, unless they say otherwise:
 
-    python -m benchmarks.directory cold
-    python -m benchmarks.directory liveness
-    python -m experiments.directory_options
+    python -m lab.benchmarks.directory cold
+    python -m lab.benchmarks.directory liveness
+    python -m lab.experiments.directory_options
 
 ## Agreeing
 
@@ -36,7 +36,7 @@ With more than three directories, the contents are still safe from any minority,
 Among 3,000 relays an idle user received 40 KB an hour on average, and the worst 68, against a budget of 50. Tracing one showed that 22 KB
 of that is not the list at all: every quarter of an hour the link to the entry relay has lapsed, and a handshake and its ping come first.
 An old list harms only someone who builds circuits. So a user who chooses no paths now asks half as often, and asks at once when it next
-does. In the first hour of `python -m benchmarks.population steady`, which is the dearest because all the founding relays become stable
+does. In the first hour of `python -m lab.benchmarks.population steady`, which is the dearest because all the founding relays become stable
 then, the mean fell from 38 to 29 KB and the worst from 72 to 46. A daemon that keeps circuits ready is not at rest in this sense.
 
 ## A new user's first list

@@ -6,7 +6,7 @@ fifty seeders come and go, and each should be in use within seconds of having so
 
 All figures are virtual seconds, with production code on 30 relays, 80-300 ms and 1-5% loss a link.
 
-    python -m benchmarks.rendezvous steps | faults | crowd | budget
+    python -m lab.benchmarks.rendezvous steps | faults | crowd | budget
 
 ## Everything rides in a CREATE
 
@@ -74,7 +74,7 @@ processor time; it now takes half a minute. The price is now the best bid that a
 A topic with more than five lookups a second answers with three random records and sends its readers on to 28 further relays, where
 seeders follow. With 5,000 users asking within a minute for a link that has one hidden seeder, and one in ten then seeding:
 
-    python -m benchmarks.population crowd [--relays 300 --users 5000]
+    python -m lab.benchmarks.population crowd [--relays 300 --users 5000]
 
 | relays | first seeder known, p50 / max | channel open, p50 / p99 / max | without a channel | fullest uplink |
 |---|---|---|---|---|
@@ -94,12 +94,12 @@ replicas, 62 a second at each. Several times as many users would fill a slow one
 Both include asking for the relay list every 3 s, as a testing network does.
 
 A large seeder spaces its repeats out. At one a second it cost 165 kbit/s on a steady network, but 203 over six hours of churn in
-`benchmarks.population steady`, which is over the budget of 200. Hence 0.75. The price is that a restarted ring relay may wait
+`lab.benchmarks.population steady`, which is over the budget of 200. Hence 0.75. The price is that a restarted ring relay may wait
 nearly two hours for such a seeder, and the other three replicas have to carry it meanwhile.
 
 ## Where a cold start's nine seconds go
 
-    python -m benchmarks.cold_start yardstick/workloads/single-hidden.json --seeds 12
+    python -m lab.benchmarks.cold_start yardstick/workloads/single-hidden.json --seeds 12
 
 With 190 ms and 3% loss on every link, the means were: the list at 0.4 s, a peer and an invitation at 1.4, a channel at 2.9, the
 manifest at 3.4, a hundred chunks at 4.9, and a verified piece at 8.9. So finding the seeder is a third of it. The last four seconds are

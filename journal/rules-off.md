@@ -5,11 +5,11 @@
 The swarm's rules were added one at a time, each for a slow run that somebody had traced. Later changes may have made any of them useless, and
 few had a test: with eight switched off at once, 68 of 71 fast tests still passed. So we gave each rule a switch, and ran the simulator without it.
 
-    python -m experiments.rules_off youth dash --seed 1
-    python -m pytest -p experiments.rules_off --off youth tests/swarm
+    python -m lab.experiments.rules_off youth dash --seed 1
+    python -m pytest -p lab.experiments.rules_off --off youth tests/swarm
 
-The first plays a workload. The second shows the rule's test failing: every rule in `experiments/switches.py` has one.
-The controller's rules have since become values of its `Tuning`, which `python -m experiments.tuning` changes.
+The first plays a workload. The second shows the rule's test failing: every rule in `lab/experiments/switches.py` has one.
+The controller's rules have since become values of its `Tuning`, which `python -m lab.experiments.tuning` changes.
 
 ## Results
 
@@ -111,7 +111,7 @@ against a median of 1.09 with it, and relays sent 3% more. Neither was among the
 
 ## The first rules
 
-`python -m experiments.first_rules WORKLOAD` sizes downloads by [the first rules](fleet-size.md), with relays' exact load as an oracle. The rest
+`python -m lab.experiments.first_rules WORKLOAD` sizes downloads by [the first rules](fleet-size.md), with relays' exact load as an oracle. The rest
 is as today, so it does not collapse as 79e9ced did.
 
 | ratio, and bytes (seeds) | first rules | multipath |

@@ -55,7 +55,7 @@ cells tell that to the downloader.
 
 Time over ideal time, in the simulator at d06a006:
 
-    python -m benchmarks.defences yardstick/workloads/single-hidden.json --scale 1 --seeds 1 2 3 --without nothing padding timing
+    python -m lab.benchmarks.defences yardstick/workloads/single-hidden.json --scale 1 --seeds 1 2 3 --without nothing padding timing
 
 | | seed 1 | 2 | 3 |
 |---|---|---|---|
@@ -65,7 +65,7 @@ Time over ideal time, in the simulator at d06a006:
 
 Padding costs about 0.4%, and the handshakes less than three seeds can show. The simulator does not count their processor time.
 
-Short downloads pay more, since more of their time is round trips. For 15 MB from a hidden seeder (`benchmarks/workloads/short.json`,
+Short downloads pay more, since more of their time is round trips. For 15 MB from a hidden seeder (`lab/benchmarks/workloads/short.json`,
 seeds 1 to 8, at 80f2549) the mean was 0.880 against 0.847, or 3.8% more. Single seeds lay between 1% less and 8% more.
 
 ## Adapting the attacks
@@ -82,7 +82,7 @@ been there, and a true guard ranked first of about 680 in five runs of five.
 | One limit for all relays, and no parts | one flooding relay shuts out the others. Not built |
 | **Four parts at most, under one limit that refuses all alike** | six relays' floods shut out the others, and a few candidates at a time can still be tested |
 
-Overload does not reach either limit: `python -m benchmarks.population.recovery --relays 300 --downloads 60 --shards 1` printed the same
+Overload does not reach either limit: `python -m lab.benchmarks.population.recovery --relays 300 --downloads 60 --shards 1` printed the same
 goodput and refusals with the change and without it. Users' handshakes are still divided evenly, since that is what keeps ten addresses from
 shutting a guard. `spare_handshakes` reads that division.
 

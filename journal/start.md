@@ -6,7 +6,7 @@ hidden seeder, the first chunk came after 5 s and the first verified piece after
 
 ## Each step
 
-    python -m benchmarks.start
+    python -m lab.benchmarks.start
 
 Seconds, median / p95 of 32 seeds in the simulator, on links of 190 ms and 3% loss. The downloader has no relay list, and
 the relays are idle. Each row includes those above it.
@@ -43,7 +43,7 @@ What is left of a cold start is a chain of round trips. In a typical run the rel
 after 0.6 s, and the descriptor after 1.8 s. The introduction reaches the seeder at 2.7 s, its circuit is open at 3.5 s, the first
 chunk arrives at 4.1 s, and the piece is whole at 4.3 s. Four link handshakes between relays lie on that chain.
 
-    python -m experiments.full_mesh
+    python -m lab.experiments.full_mesh
 
 | 200 KB saved | median | p95 |
 |---|---|---|
@@ -66,7 +66,7 @@ copies, sprints and hurried acknowledgements, and wrote the downloader's three r
 of a parcel on their way that the expected losses, and three standard deviations more, leave enough.** That and eac32c4 removed 190 lines, so
 the code costs 2 lines in all. The hello's first request is counted separately.
 
-    python -m experiments.endgame [--without-library]
+    python -m lab.experiments.endgame [--without-library]
 
 Seconds, median / p95 of 24 seeds, on links of 80-300 ms and 1-5% loss. In brackets are the bytes that relays sent for each byte
 verified. The first column is also without the hello's request and the bundles.
@@ -89,7 +89,7 @@ chunks of both kinds together, and we could get no wheel of `raptorq` for Window
 
 ## In a browser
 
-    python -m benchmarks.browser
+    python -m lab.benchmarks.browser
 
 Medians of ten, in Chromium on the playground's network, on 32 cores with a load of 9-13.
 

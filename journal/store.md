@@ -5,7 +5,7 @@ in view; a restart must not read everything again; and 100,000 files must not ta
 
 ## Making small files durable
 
-`python -m experiments.small_file_syncs FOLDER 3000 500` and `... 1000 10`, on ext4 without a journal, on a virtual
+`python -m lab.experiments.small_file_syncs FOLDER 3000 500` and `... 1000 10`, on ext4 without a journal, on a virtual
 disk, with other work running. Microseconds a file:
 
 | | batches of 500 | batches of 10 |
@@ -24,7 +24,7 @@ measured, and will be much slower at this.
 
 ## What it costs
 
-`python -m benchmarks.store FOLDER FILES BYTES_EACH`, with a warm page cache. A commit is of 8 pieces.
+`python -m lab.benchmarks.store FOLDER FILES BYTES_EACH`, with a warm page cache. A commit is of 8 pieces.
 
 | | 520 × 100 kB | 100,000 × 2 kB | 2 × 5 GB |
 |---|---|---|---|
@@ -101,7 +101,7 @@ A CRC finds accidents; it is no defence against another program that means harm,
 could as well write a moment after `saved`.
 
 Reading small files early, and noting each one's time to see later writers, made many-files 37.4 s against 33.7. Reading them last
-makes `publish` take 0.10 s instead of 0.01 for 520 files, and 2.7 s instead of 1.2 for 100,000 (`python -m benchmarks.store`, under load).
+makes `publish` take 0.10 s instead of 0.01 for 520 files, and 2.7 s instead of 1.2 for 100,000 (`python -m lab.benchmarks.store`, under load).
 
 All of this may be answered from the page cache. Rot beneath it is caught when served, at the next start, or by `verify`.
 

@@ -3,8 +3,8 @@
 **The problem.** On `sprint.json` a relayed cell costs about 11 us. With many links and a few cells on each it cost 37-52, and
 `swarm.json` needed 15 cores. Given too few it did not slow down in proportion, but collapsed. We aimed to halve the cost.
 
-    python -m benchmarks.cell_cost thin --seed N
-    python -m benchmarks.cell_cost swarm --seed N
+    python -m lab.benchmarks.cell_cost thin --seed N
+    python -m lab.benchmarks.cell_cost swarm --seed N
 
 All the figures are from a shared 32-core virtual machine at a load of 30-130. So versions ran side by side, and only figures in one
 row or one list can be compared. "Before" is 960d454 without the C modules, the copied methods, the rhythm or the lab's changes.
@@ -43,7 +43,7 @@ Processor seconds for a delivered gigabyte, at feef5cf, for seeds 1, 2 and 3:
 
 That is 16-41% less. With too few cores the gain is far larger:
 
-    taskset -c 0,1 yardstick/judge.py run benchmarks/third-of-swarm.json --seed N
+    taskset -c 0,1 yardstick/judge.py run lab/benchmarks/third-of-swarm.json --seed N
 
 | on two cores | median download, Mbit/s | finished in 220 s | relays' seconds a gigabyte |
 |---|---|---|---|
@@ -116,7 +116,7 @@ modem, where an idle one overlooks 35. A system whose timers are always a millis
 
 ## A relay's creeping memory
 
-Under `python -m benchmarks.crowd --flood` a relay grew by 0.3 MiB a minute. A census of its objects showed two causes, both bounded.
+Under `python -m lab.benchmarks.crowd --flood` a relay grew by 0.3 MiB a minute. A census of its objects showed two causes, both bounded.
 The table of past CREATEs fills slowly, to 6 MiB. And each closed meeting or lookup was a reference cycle, which held its hop and lane
 until a full collection: none came in six minutes, as one needs some 125,000 more objects than the last left. Those cycles are now broken
 on closing. With only the meetings' broken, the two flooded relays grew by 0.7 and 1.0 MiB in three and a half minutes, against 1.2 and 1.1

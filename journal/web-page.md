@@ -15,7 +15,7 @@ In Chromium against `make playground`, a jump took 5 to 9 s and a film took up t
 pieces were picked first. A piece waits behind each circuit's backlog, and then needs about three round trips
 of repair, at 1.2 s each and 17% loss.
 
-`python -m benchmarks.seeking`: virtual time, the target's links, a hidden seeder with 20 Mbit/s, 10 seeds. The
+`python -m lab.benchmarks.seeking`: virtual time, the target's links, a hidden seeder with 20 Mbit/s, 10 seeds. The
 wait is until two pieces at the new position are on disk.
 
 | | median | worst |

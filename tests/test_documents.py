@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
-FOLDERS = ("benchmarks", "docs", "experiments", "journal", "lab", "src", "tests", "yardstick")
+FOLDERS = ("docs", "journal", "lab", "src", "tests", "yardstick")
 DOCUMENTS = [*ROOT.glob("*.md"), *(path for name in FOLDERS for path in (ROOT / name).rglob("*.md"))]
 CODE = [path for name in FOLDERS if name != "yardstick" for path in (ROOT / name).rglob("*.py")]
 PACKAGES = [path.name for path in (ROOT / "src/lanternfish").iterdir() if path.is_dir()]
@@ -47,14 +47,12 @@ def test_cited_modules_can_be_run():
         path = ROOT / ("src" if name.startswith("lanternfish") else "") / name.replace(".", "/")
         return path.with_suffix(".py").exists() or (path / "__main__.py").exists()
 
-    found = cited(
-        r"python3? -m ((?:benchmarks|experiments|lab|lanternfish|tests)(?:\.[a-z_]+)*)", DOCUMENTS + CODE
-    )
+    found = cited(r"python3? -m ((?:lab|lanternfish|tests)(?:\.[a-z_]+)*)", DOCUMENTS + CODE)
     assert [(path, name) for path, name in found if not runnable(name)] == []
 
 
 def test_the_indexes_are_whole():
-    for folder, kind in ("journal", "*.md"), ("benchmarks", "*.py"), ("experiments", "*.py"):
+    for folder, kind in ("journal", "*.md"), ("lab/benchmarks", "*.py"), ("lab/experiments", "*.py"):
         index = (ROOT / folder / "README.md").read_text()
-        names = [path.stem for path in (ROOT / folder).glob(kind) if path.stem != "README"]
+        names = [path.stem for path in (ROOT / folder).glob(kind) if path.stem not in ("README", "__init__")]
         assert [name for name in names if not re.search(rf"[`(]{name}[`.]", index)] == []

@@ -1,4 +1,4 @@
-"""Measurements of building a circuit. `benchmarks/circuit_build.py` runs them."""
+"""Measurements of building a circuit. `lab/benchmarks/circuit_build.py` runs them."""
 
 import json
 import math

@@ -1,4 +1,4 @@
-"""Measurements of the directory protocol and of path selection. `benchmarks/directory.py` runs them."""
+"""Measurements of the directory protocol and of path selection. `lab/benchmarks/directory.py` runs them."""
 
 import time
 from collections import Counter

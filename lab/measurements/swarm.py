@@ -1,6 +1,6 @@
 """A workload in the simulator with some tuning changed, and where relay capacity went.
 
-`benchmarks/swarm.py` runs it.
+`lab/benchmarks/swarm.py` runs it.
 """
 
 import importlib

@@ -1,4 +1,4 @@
-"""A sender and a receiver joined by the path model of experiments/congestion."""
+"""A sender and a receiver joined by the path model of lab/experiments/congestion."""
 
 import dataclasses
 import functools

@@ -18,7 +18,7 @@ from lanternfish.link.gate import netblock_of
 from lanternfish.relay.hop import Hop
 from lanternfish.wire import Address
 
-MAX_HOPS = budget.HOPS.entries  # benchmarks/circuit_flood.py measures what they weigh
+MAX_HOPS = budget.HOPS.entries  # lab/benchmarks/circuit_flood.py measures what they weigh
 MAX_LOAD = 0.9  # beyond this, cells would wait for the processor, where nothing is fair
 
 # A source is forgotten once it has no hops and its whole burst of handshakes is available again. Beyond this

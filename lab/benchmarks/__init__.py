@@ -1,0 +1,1 @@
+"""Programs that each measure one part of the production code. README.md lists them."""

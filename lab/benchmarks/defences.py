@@ -1,0 +1,88 @@
+"""What a defence costs the main job: a workload in the simulator, with that defence taken away.
+
+python -m lab.benchmarks.defences yardstick/workloads/storm.json --scale 0.1 --seeds 1 2 3 [--without NAME]
+"""
+
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from pathlib import Path
+from unittest.mock import patch
+
+from lab.options import new_parser
+from lab.rehearsal import Rehearsal
+from lab.rigs.lanes import mesh
+from lab.rigs.one_relay import without_sides
+from lab.rigs.onion import without_dummy_handshakes
+from lab.workload import Cast, Workload
+from lanternfish.directory.client import PathSelector, lanes
+from lanternfish.relay import admission, padding
+
+
+@contextmanager
+def without_lasting_guards() -> Iterator[None]:
+    """Every relay of the side that is fit to be a guard is one, so there are no lanes either."""
+    guards = PathSelector.guards
+
+    def every_guard(self, now):
+        guards(self, now)
+        return self._weights.guards[self.side].relays
+
+    def freely(method):
+        def chosen(self, *arguments, **options):
+            with patch.object(PathSelector, "guards", every_guard):
+                return method(self, *arguments, **options)
+
+        return chosen
+
+    with (
+        mesh(),
+        patch.object(PathSelector, "choose", freely(PathSelector.choose)),
+        patch.object(PathSelector, "towards", freely(PathSelector.towards)),
+    ):
+        yield
+
+
+def without_padding() -> AbstractContextManager[object]:
+    return patch.object(padding, "PADDED_RTT", 0)
+
+
+@contextmanager
+def without_timing_defences() -> Iterator[None]:
+    """Padding needs the handshakes, so they cannot be taken away alone."""
+    with without_padding(), without_dummy_handshakes():
+        yield
+
+
+WITHOUT = {
+    "nothing": nullcontext,
+    "sides": without_sides,
+    "lanes": mesh,
+    "entries": without_lasting_guards,
+    "padding": without_padding,
+    "delay": lambda: patch.object(lanes, "MAX_DELAY", 0),
+    "timing": without_timing_defences,
+    "rations": lambda: patch.object(admission, "MIN_UPLINK", 1e9),
+}
+
+
+def main() -> None:
+    parser = new_parser(__doc__, seeded=False)
+    parser.add_argument("workload", type=Path)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1])
+    parser.add_argument("--scale", type=float, default=0.1, help="of link speeds and of sizes")
+    parser.add_argument("--without", nargs="+", choices=WITHOUT, default=list(WITHOUT))
+    options = parser.parse_args()
+    for seed in options.seeds:
+        for name in options.without:
+            with WITHOUT[name]():
+                rehearsal = Rehearsal(Cast(Workload.load(options.workload), seed, options.scale))
+                rehearsal.play()
+            figures = rehearsal.figures()
+            print(
+                f"seed {seed} without {name:8} p50 {figures['ratio_p50']} p95 {figures['ratio_p95']}",
+                flush=True,
+            )
+
+
+if __name__ == "__main__":
+    main()

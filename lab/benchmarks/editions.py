@@ -1,0 +1,80 @@
+"""What crosses a reader's line when 1 MB of a 2 GB collection changes.
+
+    python -m lab.benchmarks.editions [--gigabytes 2] [--files 1 2000 20000] [--seed 1]
+
+The network is simulated, with the target's delay and loss. The files are real, and need three times their
+size in the temporary folder. Every datagram to or from the reader is counted, from its start with a new home.
+"""
+
+import argparse
+import contextlib
+import shutil
+import tempfile
+from pathlib import Path
+from random import Random
+
+from lab import MBIT
+from lab.weather import ROUGH_WITHOUT_JITTER
+from lab.world import World
+from lanternfish.node.user import UserNode
+from lanternfish.store import Destination, SharedPath
+
+CHANGE = 1_000_000
+HEADERS = 28
+
+
+def measure(root: Path, total: int, files: int, seed: int) -> str:
+    random, size, shelf, out = Random(seed), total // files, root / "shelf/tapes", root / "out"
+    shelf.mkdir(parents=True)
+    paths = [shelf / f"{number:06}.wav" for number in range(files)]
+    for path in paths:
+        with open(path, "wb") as file:
+            file.writelines(random.randbytes(min(CHANGE, size - at)) for at in range(0, size, CHANGE))
+    shutil.copytree(shelf, out / "tapes")
+    old = SharedPath.open(shelf).manifest
+    with contextlib.closing(Destination(old.uri, out)) as destination:
+        destination.open(old).publish()
+
+    start = random.randrange(total - CHANGE)
+    for at in range(start - start % size, start + CHANGE, size):
+        with open(paths[at // size], "r+b") as file:
+            file.seek(max(0, start - at))
+            file.write(random.randbytes(min(start + CHANGE, at + size) - max(start, at)))
+    new = SharedPath.open(shelf)
+
+    world = World(seed, ROUGH_WITHOUT_JITTER, relays=12)
+    sim, uri = world.sim, new.manifest.uri
+    seeder, reader = (sim.machine(name, up=20 * MBIT, down=50 * MBIT) for name in ("seeder", "reader"))
+    seeder.start(lambda host, now: UserNode(host, world.network, now)).share(new, sim.now)
+    sim.run_until(lambda: seeder.reported("sharing"), 120)
+    moved = {"down": 0, "up": 0}
+
+    def count(sender, to, datagram, *_) -> None:
+        if sender is reader or to == reader.address:
+            moved["up" if sender is reader else "down"] += len(datagram) + HEADERS
+
+    sim.taps.append(count)
+    began, node = sim.now, reader.start(lambda host, now: UserNode(host, world.network, now))
+    node.get(uri, Destination(uri, out, replace="tapes"), began)
+    sim.run_until(lambda: reader.reported("saved"), 3600)
+    assert SharedPath.open(out / "tapes").manifest.uri == uri
+    return (
+        f"{files:6} files, seed {seed}: {moved['down'] / 1e6:.2f} MB down, {moved['up'] / 1e6:.2f} MB up,"
+        f" manifest {uri.manifest_size / 1e6:.2f} MB, {sim.now - began:.0f} virtual seconds"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--gigabytes", type=float, default=2)
+    parser.add_argument("--files", type=int, nargs="+", default=[1, 2000, 20000])
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    for files in options.files:
+        with tempfile.TemporaryDirectory() as root:
+            total = int(options.gigabytes * 1e9)
+            print(measure(Path(root), total, files, options.seed), flush=True)
+
+
+if __name__ == "__main__":
+    main()

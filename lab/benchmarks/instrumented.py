@@ -1,0 +1,50 @@
+"""The `lanternfish` command with two additions, for lab/benchmarks/crowd.py.
+
+A downloader notes when each connection delivers a cell. A seeder of the collection "flood" sends at a fixed
+rate on every circuit, whatever comes back.
+"""
+
+import os
+import struct
+import sys
+
+from lanternfish.cli import main
+from lanternfish.transport import Receiver, Sender
+from lanternfish.transport.frames import ANSWER
+
+ARRIVAL = struct.Struct("Id")  # the connection, and the monotonic time, which all processes here share
+FLOOD_CELLS_PER_S = 90  # 100 such circuits offer twice a 50 Mbit/s uplink
+
+
+def note_arrivals() -> None:
+    log = open(os.environ["LANTERNFISH_HOME"] + ".arrivals", "wb", buffering=1024)  # noqa: SIM115
+    record, connections = Receiver._record, {}
+
+    def noting(receiver, number, now):
+        log.write(ARRIVAL.pack(connections.setdefault(receiver, len(connections)), now))
+        record(receiver, number, now)
+
+    Receiver._record = noting
+
+
+def flood() -> None:
+    poll = Sender.poll
+
+    def flooding(sender, now):
+        due = max(getattr(sender, "flood_at", now), now - 0.1)
+        if sender._closed:
+            return None
+        sender.flood_at = due if now < due else due + 1 / FLOOD_CELLS_PER_S
+        payload = None if now < due else poll(sender, now) or sender._control(ANSWER)
+        sender._timer.set(sender.flood_at)
+        return payload
+
+    Sender.poll = flooding
+
+
+if __name__ == "__main__":
+    if sys.argv[1] == "get":
+        note_arrivals()
+    elif sys.argv[1] == "share" and sys.argv[2].endswith("flood"):
+        flood()
+    main()

@@ -1,0 +1,81 @@
+"""One run of the judge's crowd test, with the pauses of the relays and of the machine beside its figures.
+
+    python -m lab.benchmarks.pauses --seed 1        real processes; needs root
+
+An idle process on each core does nothing but sleep and note when it wakes late. A pause that one of them saw
+too was the machine's, and not ours. Each pause is shown as [seconds into the run, milliseconds, ...].
+"""
+
+import json
+import multiprocessing
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from lab.options import new_parser
+from lanternfish.runtime import survey
+from lanternfish.runtime.home import Home
+from lanternfish.runtime.pauses import MIN_PAUSE
+
+JUDGE = Path(__file__).parents[2] / "yardstick" / "judge.py"
+NAP = 0.005
+ASK_AFTER = 278  # seconds from the start of the probes, which the judge ends after 280
+SHOWN = 5  # of each kind, the longest
+
+
+def watch_core(core: int, pauses: multiprocessing.Queue) -> None:
+    os.sched_setaffinity(0, {core})
+    due = time.time()
+    while True:
+        if (late := time.time() - due) >= MIN_PAUSE:
+            pauses.put((due, late, core))
+        due = time.time() + NAP
+        time.sleep(NAP)
+
+
+def recorded_pauses(run: Path, role: str, began: float) -> list[list]:
+    """The longest pauses that the nodes in one role recorded since `began`."""
+    pauses = [
+        [
+            round(pause["at"] - began, 1),
+            round(1000 * pause["duration_s"]),
+            pause["cause"],
+            pause["longest_step"],
+        ]
+        for home in run.glob(f"{role}*/home")
+        for status in survey(Home(home))
+        for pause in status.get("pauses", {}).get("longest", [])
+        if pause["at"] > began
+    ]
+    return sorted(pauses, key=lambda pause: -pause[1])[:SHOWN]
+
+
+def measure(seed: int, run: Path) -> dict:
+    seen_by_idlers = multiprocessing.Queue()
+    for core in os.sched_getaffinity(0):
+        multiprocessing.Process(target=watch_core, args=(core, seen_by_idlers), daemon=True).start()
+    arguments = ["crowd", "--seed", str(seed), "--keep", run, "--command", f"{sys.executable} -m lanternfish"]
+    with subprocess.Popen([sys.executable, JUDGE, *arguments], stdout=subprocess.PIPE) as judge:
+        while judge.poll() is None and not (run / "pinger0" / "events").exists():
+            time.sleep(0.05)
+        began = time.time()
+        if judge.poll() is None:
+            time.sleep(ASK_AFTER)
+        # The last seeder is the one that echoes the probes.
+        roles = {"relay_pauses": "relay", "pinger_pauses": "pinger", "echoer_pauses": "seeder8"}
+        pauses = {name: recorded_pauses(run, role, began) for name, role in roles.items()}
+        figures = json.loads(judge.communicate()[0])
+    idle = [seen_by_idlers.get() for _ in range(seen_by_idlers.qsize())]
+    idle = [[round(at - began, 1), round(1000 * late), core] for at, late, core in idle if at > began]
+    idle = [pause for pause in idle if pause[0] < ASK_AFTER + 2]
+    idle.sort(key=lambda pause: -pause[1])
+    return figures | pauses | {"idle_pauses": idle[:SHOWN], "idle_pause_count": len(idle)}
+
+
+if __name__ == "__main__":
+    seed = new_parser(__doc__).parse_args().seed
+    with tempfile.TemporaryDirectory() as folder:
+        print(json.dumps(measure(seed, Path(folder, "run"))))

@@ -1,0 +1,1 @@
+"""A comparison of congestion controllers on a model of one path."""

@@ -1,0 +1,71 @@
+"""What the directory package does not do, run through the same benchmarks as what it does.
+
+python -m lab.experiments.directory_options
+"""
+
+from dataclasses import replace
+from unittest.mock import patch
+
+from lab.measurements import directory as benchmarks
+from lanternfish.directory import periods, trains
+from lanternfish.directory.authority import bandwidth, gossip
+from lanternfish.directory.client import client, request, weights
+from lanternfish.directory.relay import publisher
+
+
+def one_source_at_a_time():
+    begin = client.DirectoryClient._begin_round
+
+    def in_turn(self, now):
+        begin(self, now)
+        self._thorough &= self._caches is None
+
+    return patch.object(client.DirectoryClient, "_begin_round", in_turn)
+
+
+def single_asks():
+    ask = request.DirectoryRequest.ask
+    return patch.object(request.DirectoryRequest, "ask", lambda self, now, copies: ask(self, now))
+
+
+def fair_trains():
+    def send_train(link, circuit_id, cells, now):
+        flow_queue = link.flow_queue(circuit_id)
+        with patch.object(link, "flow_queue", lambda _: flow_queue):
+            trains.send_train(link, circuit_id, cells, now)
+        flow_queue.weight = 1
+
+    return patch.object(publisher, "send_train", send_train)
+
+
+def even_guard_duty():
+    def duty(candidates, total, _weight):
+        scale = total / max(1, sum(relay.capacity for relay in candidates))
+        return {relay.id: relay.capacity * scale for relay in candidates}
+
+    return patch.object(weights, "_duty", duty)
+
+
+OPTIONS = {
+    "ask one directory, and the next after a second": (one_source_at_a_time(), benchmarks.cold),
+    "ask all directories, once each": (single_asks(), benchmarks.cold),
+    "dead after 4 unanswered probes": (
+        patch.object(periods, "TESTING", replace(periods.TESTING, misses=4)),
+        benchmarks.liveness,
+    ),
+    "two copies of votes and signatures": (patch.object(gossip, "COPIES", 2), benchmarks.liveness),
+    "the train queues like any circuit": (fair_trains(), benchmarks.ratings),
+    "no allowance for the directory's own link": (
+        patch.object(bandwidth, "OUR_LIMIT", 9),
+        benchmarks.ratings,
+    ),
+    "one attempt": (patch.object(bandwidth, "ATTEMPTS", 1), benchmarks.ratings),
+    "every position by plain capacity": (patch.object(weights, "GUARD_DUTY", 0), benchmarks.filling),
+    "entry duty in proportion to capacity": (even_guard_duty(), benchmarks.filling),
+}
+
+if __name__ == "__main__":
+    for name, (change, benchmark) in OPTIONS.items():
+        print(f"\n{name}", flush=True)
+        with change:
+            benchmark()

@@ -1,0 +1,1 @@
+"""A comparison of the ways in which a downloader can choose its middle relays."""
