@@ -118,17 +118,11 @@ def trace(file: Path, picture: Path, download: int | None) -> None:
 
 
 @lab.command()
-@click.option("--relays", default=3000)
-@click.option("--users", default=40_000)
-@click.option("--downloads", default=2200)
-@click.option("--megabytes", default=200.0, help="The size of each collection.")
-@click.option("--speed", default=1.0, help="Multiplies the speed of users' links.")
-@click.option("--spread", default=120.0, help="The seconds over which downloads start.")
-def population(
-    relays: int, users: int, downloads: int, megabytes: float, speed: float, spread: float
-) -> None:
-    """Print a workload that is shaped like the target network."""
-    click.echo(msgspec.json.encode(make_population(relays, users, downloads, megabytes, speed, spread)))
+@click.argument("part", type=float)
+@click.option("--network-part", default=1.0, help="Has only this part of the relays and users, to rehearse.")
+def population(part: float, network_part: float) -> None:
+    """Print a workload: the target network, carrying PART of its peak, such as 0.2."""
+    click.echo(msgspec.json.encode(make_population(part, network_part)))
 
 
 @lab.command()

@@ -1,62 +1,78 @@
-"""Workloads shaped like the target network, at any size: uneven relays, uneven popularity, and churn."""
+"""The target network's peak as a workload: the whole relay list, carrying a part of the traffic.
+
+The relays' speeds and the number of downloads are both multiplied by that part. Users keep their real speeds.
+Popularity has a long tail, and only the most wanted twentieth of the collections have public seeders.
+"""
 
 import math
 
 from lab.workload import Collection, Fault, Files, Group, Links, Workload
 
-DOWNLOADS_A_COLLECTION = 20
-DOWNLOADS_A_SEEDER = 3
-MIN_SEEDERS = 4
-STAYING = 0.7  # of the downloaders
-CHURN_AN_HOUR = 0.05
-CHURN_EVERY = 60
-RETURN_AFTER = 120
-
-# Shares of the relays, with their uplinks and downlinks in Mbit/s, and their buffers in ms.
+# The number of relays of each kind, with their uplinks and downlinks in Mbit/s, and their buffers in ms.
 RELAY_KINDS = [
-    (0.1, (80, 150), (200, 400), 100),
-    (0.4, (20, 50), (80, 200), 250),
-    (0.5, (5, 15), (30, 80), 500),
+    (300, (80, 150), (200, 400), 100),
+    (1200, (20, 50), (80, 200), 250),
+    (1500, (5, 15), (30, 80), 500),
 ]
+USERS = 40_000
+PEAK_DOWNLOADS = 10_000
+DEADLINE_S = 3000
+ARRIVAL_WINDOW_S = 0, 120
+
+DOWNLOADS_PER_COLLECTION = 5
+ZIPF_EXPONENT = 0.9
+HIDDEN_SEEDERS_PER_DOWNLOAD = 0.3
+PUBLIC_SEEDERS_PER_DOWNLOAD = 0.02
+MIRRORED_FRACTION = 1 / 20  # of the collections, which have public seeders
+STAYING_FRACTION = 0.7  # of the downloaders, who seed while they download and afterwards
+
+CHURN_PER_HOUR = 0.05
+CHURN_INTERVAL_S = 60
+RETURN_AFTER_S = 120
 
 
-def population(
-    relays: int, users: int, downloads: int, megabytes: float, speed: float, spread_s: float
-) -> Workload:
-    """`speed` scales the users' links, and so the machines' load. Relays keep the target's speeds."""
-
-    def user(count: int, up: tuple[float, float], down: tuple[float, float], **fields: object) -> Group:
-        scaled = [(low * speed, high * speed) for low, high in (up, down)]
-        return Group(count, *scaled, **fields)  # type: ignore[arg-type]
-
-    names = [f"collection{rank}" for rank in range(math.ceil(downloads / DOWNLOADS_A_COLLECTION))]
-    zipf = {name: 1 / (rank + 1) for rank, name in enumerate(names)}
+def population(part: float, network_part: float = 1) -> Workload:
+    """`part` of the peak. A `network_part` below 1 also has fewer relays and users, for a rehearsal."""
+    downloads = round(PEAK_DOWNLOADS * part * network_part)
+    weights = [(rank + 1) ** -ZIPF_EXPONENT for rank in range(max(1, downloads // DOWNLOADS_PER_COLLECTION))]
+    wants = {f"c{rank}": round(weight / sum(weights), 6) for rank, weight in enumerate(weights)}
     seeders = []
-    for name, weight in zipf.items():
-        count = max(MIN_SEEDERS, round(downloads / DOWNLOADS_A_SEEDER * weight / sum(zipf.values())))
-        public = count // 4
-        seeders += [user(count - public, (15, 30), (100, 100), collections=[name])]
-        seeders += [user(public, (30, 60), (100, 100), collections=[name], public=True)]
-    size = round(megabytes * 1e6)
-    staying = round(downloads * STAYING)
-    deadline_s = 3600
-    leaving = math.ceil(relays * CHURN_AN_HOUR * CHURN_EVERY / 3600)
+    for rank, (name, share) in enumerate(wants.items()):
+        hidden = max(2, round(HIDDEN_SEEDERS_PER_DOWNLOAD * downloads * share))
+        seeders.append(Group(hidden, (15, 30), (100, 100), collections=[name]))
+        if rank < len(wants) * MIRRORED_FRACTION:
+            public = max(1, round(PUBLIC_SEEDERS_PER_DOWNLOAD * downloads * share))
+            seeders.append(Group(public, (30, 60), (100, 100), collections=[name], public=True))
+    relays = [
+        Group(round(count * network_part), _scaled(up, part), _scaled(down, part), buffer_ms)
+        for count, up, down, buffer_ms in RELAY_KINDS
+    ]
+    staying = round(STAYING_FRACTION * downloads)
+    idlers = round(USERS * network_part) - downloads - sum(group.count for group in seeders)
+    relay_count = sum(group.count for group in relays)
+    leaving = math.ceil(relay_count * CHURN_PER_HOUR * CHURN_INTERVAL_S / 3600)
+    files = [Files(1, (200_000_000, 230_000_000)), Files(20, (0, 200_000))]
     return Workload(
-        name="population",
-        about=f"{relays} relays and {users} users, of whom {downloads} download {megabytes:g} MB each.",
+        name=f"peak-times-{part:g}",
+        about=f"{relay_count:,} relays at {part:g} of their speed, "
+        f"and {downloads} downloads of 200 MB or more.",
         seed=1,
-        deadline_s=deadline_s,
+        deadline_s=DEADLINE_S,
         links=Links(),
-        relays=[Group(round(relays * share), up, down, buffer) for share, up, down, buffer in RELAY_KINDS],
-        collections=[Collection(name, [Files(1, (size, size)), Files(20, (0, 200_000))]) for name in names],
+        relays=relays,
+        collections=[Collection(name, files) for name in wants],
         seeders=seeders,
         downloaders=[
-            user(staying, (5, 30), (30, 150), wants=zipf, start_s=(0, spread_s), stay=True),
-            user(downloads - staying, (2, 5), (15, 30), wants=zipf, start_s=(0, spread_s), buffer_ms=800),
+            Group(staying, (5, 30), (30, 150), wants=wants, start_s=ARRIVAL_WINDOW_S, stay=True),
+            Group(downloads - staying, (2, 5), (15, 30), 800, wants=wants, start_s=ARRIVAL_WINDOW_S),
         ],
-        idlers=[Group(max(0, users - downloads - sum(group.count for group in seeders)), (5, 30), (30, 150))],
+        idlers=[Group(idlers, (5, 30), (30, 150))],
         faults=[
-            Fault(at_s, "wipe", "relay", leaving, "random", RETURN_AFTER)
-            for at_s in range(CHURN_EVERY, deadline_s, CHURN_EVERY)
+            Fault(at_s, "wipe", "relay", leaving, "random", RETURN_AFTER_S)
+            for at_s in range(CHURN_INTERVAL_S, DEADLINE_S, CHURN_INTERVAL_S)
         ],
     )
+
+
+def _scaled(mbit: tuple[float, float], part: float) -> tuple[float, float]:
+    return mbit[0] * part, mbit[1] * part

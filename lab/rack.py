@@ -74,7 +74,13 @@ class Rack:
         self._sampled_s = -math.inf
         self.recorder.write(RACK, event="started", index=index)
         for member in members:
-            self.recorder.write(member.name, event="cast", role=member.role, collections=member.collections)
+            self.recorder.write(
+                member.name,
+                event="cast",
+                role=member.role,
+                collections=member.collections,
+                public=member.public,
+            )
 
     def run(self, until: Callable[[], object]) -> None:
         while not until():

@@ -46,6 +46,7 @@ class Life:
     """One member's part in a run."""
 
     role: str
+    public: bool = False
     starts: list[float] = field(default_factory=list)
     ready_s: float | None = None  # when it was listed, or its collection could be found
     online_s: float | None = None  # when a user first had the relay list
@@ -116,7 +117,7 @@ class _Summary:
             self._hear_rack(event)
             return
         if kind == "cast":
-            self.digest.lives.setdefault(who, Life(event["role"]))
+            self.digest.lives.setdefault(who, Life(event["role"], event.get("public", False)))
             if event["role"] == "downloader":
                 self.wanted[who] = event["collections"][0]
         life = self.digest.lives[who]
@@ -161,6 +162,8 @@ class _Summary:
         life.peak_mib = max(life.peak_mib, round(event["peak_mib"], 1))
         if life.role == "relay":
             life.most_circuits = max(life.most_circuits, event["status"]["circuits"])
+        if uploaded := _content_sent(event) - _content_sent(before):
+            self._add("public content" if life.public else "hidden content", event["t"], max(0, uploaded))
 
     def _progress(self, life: Life, event: Event) -> None:
         who, t, verified = event["who"], event["t"], event["verified_bytes"]
@@ -179,3 +182,10 @@ class _Summary:
 
     def _add(self, series: str, t: float, amount: float) -> None:
         self.series[series][math.floor(t / SAMPLE_INTERVAL) * SAMPLE_INTERVAL] += amount
+
+
+def _content_sent(sample: Event) -> int:
+    """The bytes of content that a user had uploaded when this sample was taken."""
+    status = sample.get("status", {})
+    seedings = status.get("shares", []) + [download["seeding"] for download in status.get("downloads", [])]
+    return sum(seeding["sent_bytes"] for seeding in seedings if seeding)

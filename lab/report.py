@@ -4,10 +4,12 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
+from lab.internet import MBIT
 from lab.layout import Layout
-from lab.records import Digest, Life
+from lab.records import SAMPLE_INTERVAL, Digest, Life
 from lab.workload import Member, Outage, percentile, rounded
 
 RELAY_MEMORY_MIB = 256
@@ -121,6 +123,10 @@ class Report:
             "directory_peak_mib": max((life.peak_mib for life in self._lives("directory")), default=0),
             "all_relays_cpu_s_per_gb": self._since_zero("relay cpu_s") / gigabytes,
             "relay_bytes_per_verified_byte": self._since_zero("relay sent") / 1e9 / gigabytes,
+            "public_share": self._since_zero("public content")
+            / max(1, self._since_zero("public content", "hidden content")),
+            "relays_busy": self._relays_busy(),
+            "machines_busy": 1 - self._at_peak("idle_ticks") / max(1, self._at_peak("ticks")),
             "lateness": self._since_zero(*(f"{role} late" for role in roles))
             / max(1, self._since_zero(*(f"{role} released" for role in roles))),
             "violation_count": len(violations),
@@ -138,6 +144,24 @@ class Report:
         if large := sum(life.peak_mib > RELAY_MEMORY_MIB for life in self._lives("relay")):
             found.insert(0, f"{large} relays used more than {RELAY_MEMORY_MIB} MiB")
         return found
+
+    def _relays_busy(self) -> float:
+        """The part of the live relays' uplinks that was used at the peak."""
+        relays = [relay for relay in self.cast.of("relay") if relay.name in self.lives]
+        mbit = sum(relay.capacity(t)[0] for t in self._peak_intervals for relay in relays)
+        return self._at_peak("relay sent") / max(1, mbit * MBIT * SAMPLE_INTERVAL)
+
+    @cached_property
+    def _peak_intervals(self) -> range:
+        """The starts of the sample intervals in which at least half of the most downloads were under way."""
+        counts = self.under_way()
+        most = max((count for _, count in counts), default=0)
+        times = [t for t, count in counts if 2 * count >= most] or [0]
+        first, last = (round(t / SAMPLE_INTERVAL) * SAMPLE_INTERVAL for t in (times[0], times[-1]))
+        return range(first, last, SAMPLE_INTERVAL)
+
+    def _at_peak(self, name: str) -> float:
+        return sum(amount for t, amount in self.series(name).items() if t in self._peak_intervals)
 
     def _lives(self, *roles: str) -> list[Life]:
         return [life for life in self.lives.values() if life.role in roles]

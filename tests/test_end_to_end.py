@@ -94,9 +94,13 @@ def test_two_machines_shares_merge_into_one_report(tmp_path):
     def lab(*argv):
         return [sys.executable, "-m", "lab", *map(str, argv)]
 
-    sizes = "--relays=10", "--users=12", "--downloads=3", "--megabytes=1", "--spread=1"
+    small = json.loads(subprocess.check_output(lab("population", 1, f"--network-part={1 / 300}")))
+    small["collections"] = [{"name": "c0", "files": [{"count": 10, "bytes": [0, 200_000]}]}]
+    small["seeders"] = [group for group in small["seeders"] if group["collections"] == ["c0"]]
+    small["downloaders"] = [small["downloaders"][0] | {"count": 3, "wants": {"c0": 1}, "start_s": [0, 1]}]
+    small["idlers"][0]["count"] = 5
     workload = tmp_path / "workload.json"
-    workload.write_bytes(subprocess.check_output(lab("population", *sizes)))
+    workload.write_text(json.dumps(small))
     subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
     shared = workload, f"--hosts={subnet}.1,{subnet}.2", f"--epoch={time.time() + 25}", "--warmup=20"
     places = [[f"--folder={tmp_path / str(n)}", f"--homes={tmp_path / str(n) / 'homes'}"] for n in range(2)]
@@ -117,4 +121,5 @@ def test_two_machines_shares_merge_into_one_report(tmp_path):
     )
     figures = json.loads(output.splitlines()[-1])
     assert (figures["downloads_checked"], figures["relays_listed"], figures["violations"]) == (3, 10, [])
+    assert 0 <= figures["public_share"] <= 1
     assert (tmp_path / "a.png").stat().st_size

@@ -1,6 +1,6 @@
 """What a delivered gigabyte costs each role in processor time, with many links and few cells on each.
 
-    python -m lab.benchmarks.cell_cost thin     one machine's part of `lab population --speed 0.2`, halved
+    python -m lab.benchmarks.cell_cost thin     one machine's part of `lab population 0.2`
     python -m lab.benchmarks.cell_cost swarm    a third of the users and relays of swarm.json, without faults
 
 Every node is a process on the lab's emulated links, whose cost is included. Needs Linux, but not root.
@@ -31,7 +31,9 @@ SAMPLE_INTERVAL = 3
 
 
 def thin() -> Workload:
-    return replace(population(20, 200, 14, megabytes=200, speed=0.2, spread_s=STARTS[1]), faults=[])
+    part = population(0.2, network_part=20 / 3000)
+    downloaders = [replace(group, start_s=STARTS) for group in part.downloaders]
+    return replace(part, downloaders=downloaders, faults=[])
 
 
 def swarm() -> Workload:

@@ -25,7 +25,7 @@ def test_the_ideal_of_one_download_is_its_size_over_the_seeders_goodput():
 
 def test_every_machine_works_out_the_same_even_layout():
     def layout():
-        return Layout(Cast(population(100, 1000, 60, 1, 1, 10), 3), machines=7, warmup_s=50)
+        return Layout(Cast(population(0.2, network_part=1 / 30), 3), machines=7, warmup_s=50)
 
     def plan(layout):
         return [[(each.name, each.start_s, each.outages) for each in members] for members in layout.machines]
@@ -35,7 +35,7 @@ def test_every_machine_works_out_the_same_even_layout():
     assert sorted(each.name for members in one.machines for each in members) == sorted(
         each.name for each in one.cast.members
     )
-    assert sum(map(len, one.machines)) == 3 + 100 + 1000
+    assert sum(map(len, one.machines)) == 3 + 100 + 1333
     assert {sum(each.role == "relay" for each in members) for members in one.machines} == {14, 15}
     assert all(-50 <= each.start_s <= 0 for each in one.cast.members if each.role != "downloader")
     assert any(each.outages and each.outages[0].end_s < math.inf for each in one.cast.of("relay"))
