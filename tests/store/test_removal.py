@@ -158,5 +158,5 @@ def test_nothing_is_moved_aside_through_a_symbolic_link(tmp_path):
 
 @pytest.mark.parametrize("path", [OUT / "tape", OUT / STAGING, ASIDE.parent, ASIDE])
 def test_only_working_files_can_be_discarded(path):
-    with pytest.raises(ValueError, match="may be a person's"):
+    with pytest.raises(ValueError, match="may be a user's"):
         discard(MemoryDisk(), path)

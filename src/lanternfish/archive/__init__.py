@@ -1,11 +1,12 @@
-"""What archives need beyond moving files: bags, fixity checks, and catalogues.
+"""Preservation and publishing features for archives: BagIt bags, fixity checks and catalogues.
 
-`bags`, `fixity` and `repair` look after a collection on disk. A `catalogue` lists collections, and is itself
-shared as a small collection, an edition. A signed `pointer` names the newest edition. A `signer` holds the
-key, and `publisher` signs with it. A mirror follows the `mirror_policy`, and keeps `copies` and `editions`.
-A catalogue describes each collection in `dublin_core`, with one of the `covers`. An `invitation` leads to it.
+- `bags`, `fixity` and `repair` export, verify and repair a collection on disk.
+- A `catalogue` lists collections. Each version of it, called an edition, is shared as a small collection.
+- A signed `pointer` names a catalogue's newest edition. `signer` holds the keys, and `publisher` signs.
+- A mirror chooses collections with `mirror_policy`, and stores them through `copies` and `editions`.
+- A catalogue describes each collection with `dublin_core` metadata and a thumbnail from `covers`.
+- An `invitation` is a link that introduces a new user to a federation's network and catalogues.
 
-These are formats and disk work only. The tasks that use the network are in `client`.
-
-Each command uses few of these, so they are imported from their own modules.
+This package contains only formats and disk operations. The tasks that use the network are in `client`. Each
+command needs only a few of these modules, so the package does not re-export them.
 """

@@ -1,7 +1,7 @@
-"""BagIt (RFC 8493): bags are validated before they are shared, and any download can be copied into one.
+"""Supports BagIt (RFC 8493): validates a bag before it is shared, and exports a download as a bag.
 
-`bagit` is slow to import and most collections are not bags, so it is imported where it is needed.
-Every call blocks.
+The `bagit` library is slow to import and most collections are not bags, so it is imported only where it is
+needed. Every function here blocks.
 """
 
 import contextlib
@@ -23,17 +23,18 @@ from lanternfish.store.selection import Selection, some
 
 DECLARATION = "bagit.txt"
 INFO = "bag-info.txt"
-MAX_INFO = 1 << 20  # bytes; a larger one describes nothing
+MAX_INFO = 1 << 20  # A `bag-info.txt` larger than this many bytes is ignored.
 CHECKSUMS = ["sha256", "sha512"]
 
-logging.getLogger("bagit").setLevel(logging.CRITICAL)  # it would name every file, and we report its errors
+# The `bagit` library would log the name of every file. Its errors are reported through exceptions instead.
+logging.getLogger("bagit").setLevel(logging.CRITICAL)
 
 
 def open_shared_path(path: Path, cache: Path, rules: Rules | None = None) -> SharedPath:
-    """Like `SharedPath.open`, but refuses a bag that is not valid.
+    """Like `SharedPath.open`, but raises StoreError if the path is a BagIt bag that is not valid.
 
-    Each bag is validated once. After that the shared path's own hashes guard it, so a restart is quick, and
-    rot costs the damaged pieces and not the whole collection.
+    Each bag is validated only once. After that the collection's own piece hashes protect it, so a restart is
+    quick, and corruption takes only the damaged pieces offline rather than the whole collection.
     """
     shared_path = SharedPath.open(path, cache, rules=rules)
     mark = cache / f"valid-bag-{staging_name(shared_path.manifest.uri)}"
@@ -46,12 +47,12 @@ def open_shared_path(path: Path, cache: Path, rules: Rules | None = None) -> Sha
 
 
 def require_whole(path: Path, selection: Selection) -> None:
-    """A bag's checksums cover its whole payload, so readers must get all of it."""
+    """Refuses to share a bag with files left out, since downloaders would receive an invalid bag."""
     left_out = [*selection.hidden, *selection.excluded, *selection.unacceptable]
     if is_bag(path) and (needed := [shown("/".join(p)) for p in left_out if _is_of_the_bag(p[0])]):
         raise StoreError(
-            f"{shown(path)} is a bag, and would not be valid without {some(needed, 3)};"
-            " share it whole, with --hidden if need be, or bag it again"
+            f"{shown(path)} is a bag, and would not be valid without {some(needed, 3)}, which would be left"
+            " out; share the whole bag, with --hidden if necessary, or make a new bag without those files"
         )
 
 
@@ -69,7 +70,10 @@ def validate(path: Path) -> None:
 
 
 def _read(path: Path) -> Any:
-    """The RFC writes `%` in a name as `%25`. `bagit` does not know that, and nor do all who write bags."""
+    """Opens a bag, accepting both escaped and unescaped percent signs in file names.
+
+    RFC 8493 writes `%` in a name as `%25`, but neither the `bagit` library nor some other bag writers do.
+    """
     import bagit
 
     bag = bagit.Bag(str(path))
@@ -80,7 +84,10 @@ def _read(path: Path) -> Any:
 
 
 def about(read: Callable[[str, int], bytes]) -> About:
-    """What a collection's `bag-info.txt` says about it. `read` takes a name and a limit in bytes."""
+    """Returns the Dublin Core metadata in a collection's `bag-info.txt`.
+
+    `read` takes a file name and a size limit in bytes, and returns the file's content.
+    """
     content = read(INFO, MAX_INFO)
     try:
         declared = re.search(rb"Encoding: *([\w-]+)", read(DECLARATION, MAX_INFO))
@@ -89,18 +96,21 @@ def about(read: Callable[[str, int], bytes]) -> About:
         text = content.decode(errors="replace")
     lines = re.split(
         r"[\r\n]+(?![ \t\r\n])", text.removeprefix("\N{BYTE ORDER MARK}")
-    )  # indented ones continue
+    )  # An indented line continues the previous tag.
     tags = (line.partition(":") for line in lines)
     return About.from_labels((label, " ".join(value.split())) for label, _, value in tags)
 
 
 def save(holding: Holding, target: Path) -> None:
-    """Copies the files into a new bag, which appears whole or not at all. A whole valid bag is copied as is.
+    """Copies a collection into a new BagIt bag, which appears at `target` atomically.
 
-    It changes the working folder meanwhile, as `bagit` does, so no other thread may depend on that.
+    A collection that is already a complete, valid bag is copied unchanged. The `bagit` library changes the
+    process's working directory during this call, so no other thread may depend on the working directory.
     """
     if LOCAL.stat(target):
-        raise StoreError(f"{shown(target)} exists already; name another place with --to")
+        raise StoreError(
+            f"cannot create the bag, because {shown(target)} exists already; name another place with --to"
+        )
     if target.is_relative_to(holding.path):
         raise StoreError("a bag cannot go inside its own collection; name another place with --to")
     manifest = holding.manifest
@@ -111,9 +121,13 @@ def save(holding: Holding, target: Path) -> None:
             copy.path_of(file).parent.mkdir(parents=True, exist_ok=True)
             with contextlib.suppress(FileNotFoundError):
                 shutil.copyfile(system.native(holding.path_of(file)), copy.path_of(file))
-        # The bag's checksums will vouch for the copy, so it is the copy that must be right.
+        # Verify the copy rather than the original, because the bag's checksums will be computed from the
+        # copy.
         if check(copy).unsound:
-            raise StoreError(f"{shown(holding.path)} is damaged; mend it first with `lanternfish verify`")
+            raise StoreError(
+                f"{shown(holding.path)} is damaged, so no bag was made; repair it first with"
+                " `lanternfish verify`"
+            )
         if not _is_valid_bag(draft):
             _wrap(draft, holding)
         for parts, _ in walk(LOCAL, draft):
@@ -139,8 +153,9 @@ def _wrap(folder: Path, holding: Holding) -> None:
     }
     with _refusing(f"{shown(holding.path)} has a name that a bag cannot hold"):
         bag = bagit.make_bag(str(folder), info, checksums=CHECKSUMS)
-        # It declares the last draft before the RFC. What it writes meets both, unless a name has a `%`.
-        # Escaped, as the RFC wants, that name would fail in every archive that validates with `bagit`.
+        # The `bagit` library declares version 0.97, the last draft before the RFC. Its output also meets
+        # version 1.0 unless a file name contains `%`. Escaping such a name as the RFC requires would make the
+        # bag fail in every archive that validates with `bagit`, so those bags stay at 0.97.
         if not any("%" in name for name in bag.entries):
             (folder / DECLARATION).write_text(
                 "BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n", newline=""
@@ -151,10 +166,12 @@ def _wrap(folder: Path, holding: Holding) -> None:
 
 @contextlib.contextmanager
 def _refusing(what: str) -> Iterator[None]:
+    """Converts errors from the `bagit` library into a StoreError whose message begins with `what`."""
     try:
         yield
     except OSError:
         raise
-    except Exception as error:  # `bagit` trusts the text that it parses, and can stumble in any way
+    # The `bagit` library does not validate the text that it parses, and can raise any exception.
+    except Exception as error:
         details = getattr(error, "details", None)
         raise StoreError(f"{what}: {shown(details[0] if details else error)[:300]}") from None

@@ -1,4 +1,4 @@
-"""The document that an edition holds. Its text is the publisher's, and may be anything."""
+"""The JSON format of a catalogue. All text in a catalogue comes from its publisher, and is untrusted."""
 
 from typing import Annotated
 
@@ -9,38 +9,50 @@ from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed
 
 FILE_NAME = "catalogue.json"
-MAX_CATALOGUE = 16 << 20  # some 40,000 collections with a few lines about each
-MAX_NAMES = 8 << 20  # bytes of that for the names of files, which are listed only so that they can be found
+# The largest catalogue, in bytes. That fits about 40,000 collections with a short description of each.
+MAX_CATALOGUE = 16 << 20
+# The most bytes that lists of file names may take in a whole catalogue, and for one collection. The names are
+# included only so that users can search for files.
+MAX_NAMES = 8 << 20
 MAX_NAMES_EACH = 256 << 10
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
-Jpeg = bytes  # inside `Item`, the name `bytes` is one of its fields
+# An alias is needed because the catalogue entry has a field named `bytes`, which hides the built-in type.
+Jpeg = bytes
 
 
 class Item(msgspec.Struct, frozen=True):
+    """One collection's entry in a catalogue: its name, link, size and descriptive metadata."""
+
     name: str
     link: str
     files: Count
     bytes: Count
     description: str = ""
-    # The paths of its first files. An edition from before there were any must encode as it was signed.
+    # The paths of the collection's first files. The field is unset, rather than empty, in older editions, so
+    # that they still encode to the bytes that were signed.
     names: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
-    about: About | msgspec.UnsetType = msgspec.UNSET  # without the description
+    # The Dublin Core metadata, except for the description, which has its own field.
+    about: About | msgspec.UnsetType = msgspec.UNSET
     cover: Jpeg | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         ShareUri.parse(self.link)
 
     def dublin_core(self) -> About:
-        """All that is said about the collection, within the limits that a publisher should have kept to."""
+        """Returns the collection's metadata, truncated to the limits in case the publisher exceeded them."""
         return About(description=self.description).over(self.about or About()).bounded()
 
 
 class News(msgspec.Struct, frozen=True):
-    """How an edition differs from an earlier one. A collection is given by its place in the later edition."""
+    """The differences between two editions of a catalogue.
+
+    Collections are identified by their index in the later edition.
+    """
 
     new: tuple[int, ...]
-    changed: tuple[int, ...]  # these have the name of an earlier collection, and other files or descriptions
+    # Collections with the same name as in the earlier edition, but with different files or metadata.
+    changed: tuple[int, ...]
     removed: int
 
     def counts(self) -> dict[str, int]:
@@ -48,8 +60,10 @@ class News(msgspec.Struct, frozen=True):
 
 
 class Catalogue(msgspec.Struct, frozen=True):
+    """A publisher's list of collections, as stored in one edition's `catalogue.json`."""
+
     title: str
-    publisher: str  # only a claim; the key is what is known
+    publisher: str  # The publisher's self-declared name. Only the catalogue's key is authenticated.
     collections: tuple[Item, ...]
 
     def encode(self) -> bytes:
@@ -74,4 +88,4 @@ class Catalogue(msgspec.Struct, frozen=True):
         try:
             return msgspec.json.decode(document, type=cls)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            raise Malformed("it is not a catalogue") from None
+            raise Malformed("the file is not a valid catalogue") from None

@@ -1,16 +1,18 @@
-"""The collections in a mirror's folder, and which of them the mirror may delete. Every call blocks.
+"""Manages the collections in a mirror's folder, and tracks which of them the mirror may delete.
 
-    DIR/ID/NAME                        a copy, which is a download like any other
+    DIR/ID/NAME                        a mirrored collection, stored as an ordinary download
     DIR/ID.withdrawn/NAME              the same copy, while the mirror looks for another seeder that has it
     DIR/.mirror/CATALOGUE-ID           this mirror made DIR/ID, and may delete it
     DIR/.mirror/CATALOGUE-ID.keep      this mirror serves DIR/ID and may not delete it, so no other may either
-    DIR/.mirror/CATALOGUE-ID.leaving   another seeder has proved the collection, and deleting has begun
+    DIR/.mirror/CATALOGUE-ID.leaving   another seeder has served every piece, and deletion has begun
 
-The mark is made before the folder and removed after it, so no crash loses track of a copy.
+A marker file is created before its collection's folder and removed after it, so a crash never leaves a copy
+unaccounted for.
 
-A copy changes its name before another seeder is sought. Any program that was serving those very files then
-fails to read them, and so cannot pass for a second copy. A bind mount or a network export follows a folder
-that is renamed, so one file also moves out of the folder, to DIR/ID.withdrawn/.lanternfish/apart.
+Before deleting a copy, the mirror checks that another seeder has the collection. The copy's folder is renamed
+before that check, so that a program serving the same files fails to read them, and cannot be mistaken for an
+independent copy. A bind mount or a network export follows a renamed folder, so one file is also moved out of
+the folder, to DIR/ID.withdrawn/.lanternfish/apart. Every function here blocks.
 """
 
 import hashlib
@@ -31,22 +33,28 @@ _KEEP = ".keep"
 _LEAVING = ".leaving"
 _APART = Path(STAGING, "apart")
 
-BLOCK = 4096  # what a file system may waste on each file or folder
-RECORDS = 64 << 10  # a download's folders and its empty ledger
+BLOCK = 4096  # The allowance in bytes for the file system's overhead on each file or folder.
+RECORDS = 64 << 10  # The allowance in bytes for a download's staging folders and its empty ledger.
 
 
 def place_for(uri: ShareUri, folder: Path) -> Path:
-    """Each collection has a folder of its own, since a revised collection keeps its name."""
+    """Returns the folder that holds a mirror's copy of a collection.
+
+    The folder is named after the link, because different editions of a collection have the same name.
+    """
     return folder / staging_name(uri)[:12]
 
 
 def footprint(uri: ShareUri, files: int, size: int) -> int:
-    """What a copy takes on disk, with the hashes in its ledger."""
+    """Estimates the bytes of disk space that a copy needs, including the hashes in its ledger."""
     return size + size // 256 + files * BLOCK + uri.manifest_size + RECORDS
 
 
 def _measure(manifest: Manifest) -> int:
-    """A copy's true footprint. A catalogue may understate its files, and says nothing of its folders."""
+    """Computes a copy's disk usage from its manifest.
+
+    The catalogue's figures are not enough: they may understate the files, and do not count folders.
+    """
     parents = {file.path[:-1] for file in manifest.files}
     folders = {path[: depth + 1] for path in parents for depth in range(len(path))}
     return footprint(manifest.uri, len(manifest.files) + len(folders), manifest.total_bytes)
@@ -56,16 +64,16 @@ def _measure(manifest: Manifest) -> int:
 class Copy:
     """One collection in a mirror's folder."""
 
-    size: int  # once it is whole
+    size: int  # The disk space in bytes that the copy uses when it is complete.
     whole: bool
-    ours: bool  # whether this mirror may delete it
+    ours: bool  # Whether this mirror created the copy, and so may delete it.
 
 
 class Copies:
-    """One catalogue's view of a mirror's folder, which it may share with the mirrors of other catalogues."""
+    """The collections that one catalogue's mirror keeps, in a folder that other mirrors may also use."""
 
     def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri, limit: int | None = None) -> None:
-        """A download that would take the copies together beyond `limit` bytes is refused."""
+        """A download is refused if it would take the total size of the copies above `limit` bytes."""
         self._disk = disk
         self._folder = folder
         self._marks = folder / _MARKS
@@ -78,7 +86,7 @@ class Copies:
     def claim(
         self, uri: ShareUri, earlier: Callable[[str], Holding | None] | None = None, *, keep: bool = False
     ) -> Destination:
-        """Opens a copy for fetching and seeding. With `keep`, a new copy is one that no mirror may delete."""
+        """Opens a copy for downloading and seeding. With `keep`, no mirror may ever delete a new copy."""
         disk, place = self._disk, self.place(uri)
         self._recover(place)
         if not disk.stat(self._mark(place)):
@@ -94,12 +102,16 @@ class Copies:
 
     def _admit(self, manifest: Manifest) -> None:
         if not self._quota.reserve(manifest.uri, _measure(manifest)):
-            raise StoreError(f"{manifest.name} needs more room than its catalogue says, and does not fit")
+            raise StoreError(
+                f"{manifest.name} needs more room than its catalogue says, and does not fit within the"
+                " mirror's disk limit; raise the limit to mirror it"
+            )
 
     def scan(self, offered: Mapping[ShareUri, int]) -> dict[ShareUri, Copy]:
-        """Finds our copies, and anybody's of what is offered, unless they are empty.
+        """Returns the non-empty copies that this mirror created, or that the catalogue lists in `offered`.
 
-        It also finishes deletions, and puts back copies that were withdrawn when the mirror last stopped.
+        The scan also finishes interrupted deletions, and restores copies that were withdrawn when the mirror
+        last stopped.
         """
         disk, found = self._disk, {}
         listed = {self.place(uri): uri for uri in offered}
@@ -126,14 +138,17 @@ class Copies:
         return found
 
     def withdraw(self, uri: ShareUri) -> Manifest:
-        """Puts a copy out of every seeder's reach, until `put_back` or `erase`. Returns its manifest.
+        """Renames a copy so that no seeder can read it until `put_back` or `erase`. Returns its manifest.
 
-        Raises, having changed nothing, if the copy is not ours or another command is using it.
+        Raises StoreError, without changing anything, if this mirror may not delete the copy or if another
+        command is using it.
         """
         disk, place = self._disk, self.place(uri)
         self._require_ours(place)
         if not (manifest := self._manifest(place)):
-            raise StoreError("it has no list of files to check another copy against")
+            raise StoreError(
+                "the copy's list of files is missing, so another seeder's copy cannot be checked against it"
+            )
         Destination(uri, place, disk=disk, begin=False).close()
         disk.rename(place, _withdrawn(place))
         disk.sync(disk.resolve(self._folder))
@@ -149,18 +164,21 @@ class Copies:
         self._recover(self.place(uri))
 
     def erase(self, uri: ShareUri) -> None:
-        """Deletes a withdrawn copy. The caller must have had every piece of it from another seeder since."""
+        """Deletes a withdrawn copy.
+
+        The caller must have received every piece of the collection from another seeder since `withdraw`.
+        """
         disk, place = self._disk, self.place(uri)
         self._require_ours(place)
         if not disk.stat(_withdrawn(place)):
-            raise StoreError("another command has begun to use it")
+            raise StoreError("another command has begun to use the copy")
         disk.rename(self._mark(place), self._mark(place, _LEAVING))
         disk.sync(self._marks)
         self._recover(place)
         self._quota.release(uri)
 
     def _recover(self, place: Path) -> None:
-        """Finishes deleting a withdrawn copy if that has begun, and gives what is left its name back."""
+        """Finishes an interrupted deletion of a withdrawn copy, and renames any remaining files back."""
         disk, withdrawn, leaving = self._disk, _withdrawn(place), self._mark(place, _LEAVING)
         manifest = self._manifest(withdrawn) if disk.stat(withdrawn / _APART) else None
         if manifest and (first := _first_file(withdrawn, manifest)) and not disk.stat(first):
@@ -179,7 +197,8 @@ class Copies:
         if disk.stat(withdrawn):
             if not disk.stat(place):
                 disk.rename(withdrawn, place)
-            else:  # somebody else has made a new copy under that name
+            # Another program has created a new copy under the same name, which this mirror must not delete.
+            else:
                 discard(disk, self._mark(place), within=_MARKS)
             disk.sync(disk.resolve(self._folder))
         if disk.stat(leaving):
@@ -188,9 +207,9 @@ class Copies:
             disk.sync(self._marks)
 
     def _remove_files(self, holding: Holding) -> None:
-        """Removes a copy's files, but not what a person has added or changed.
+        """Deletes a copy's files, except those that a user has added or changed.
 
-        No symbolic link is followed.
+        Symbolic links are never followed.
         """
         files = {holding.path_of(file): holding.manifest.files[file] for file in holding.files}
         for parts, entry in reversed(list(walk(self._disk, holding.path))):
@@ -210,7 +229,7 @@ class Copies:
         return self._marks / f"{self.name}-{place.name}{suffix}"
 
     def _marks_by_place(self) -> dict[str, list[Path]]:
-        """Every mirror's marks, by the name of the copy's folder."""
+        """Returns the marker files of all mirrors that use this folder, by the name of the copy's folder."""
         marks: dict[str, list[Path]] = {}
         for name in self._disk.names(self._marks) if self._disk.stat(self._marks) else []:
             marks.setdefault(Path(name).stem.partition("-")[2], []).append(self._marks / name)
@@ -218,7 +237,7 @@ class Copies:
 
     def _require_ours(self, place: Path) -> None:
         if self._marks_by_place().get(place.name) != [self._mark(place)]:
-            raise StoreError("this mirror did not make it, or another mirror serves it too")
+            raise StoreError("this mirror did not create the copy, or another mirror serves it too")
 
 
 def _withdrawn(place: Path) -> Path:
@@ -226,6 +245,6 @@ def _withdrawn(place: Path) -> Path:
 
 
 def _first_file(place: Path, manifest: Manifest) -> Path | None:
-    """The first file that has content, without which no seeder can serve every piece."""
+    """Returns the collection's first non-empty file. A seeder without it cannot serve every piece."""
     holding = Holding(below(place, manifest.name), manifest, ())
     return next((holding.path_of(index) for index, file in enumerate(manifest.files) if file.size), None)

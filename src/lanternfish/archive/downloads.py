@@ -1,7 +1,8 @@
-"""Which download a path is, or is near.
+"""Finds the download record that owns a path, so that the path can be verified against its manifest.
 
-A download that is not recognised would be taken for somebody's own work, recorded as it stands, and called
-intact. So any doubt is a refusal. Every call blocks.
+A download that went unrecognised would be treated as the user's own folder: its present contents would become
+the baseline, and be reported as intact. So these functions raise StoreError whenever they are unsure. Every
+function here blocks.
 """
 
 import contextlib
@@ -16,7 +17,10 @@ from lanternfish.store.source import read_or_nothing
 
 
 def spelled(path: Path) -> Path:
-    """A path as its folders spell it. A disk that ignores case or accents accepts other spellings."""
+    """Returns a path with the case and accents that its folders list.
+
+    A file system that ignores case or accents also accepts other spellings of the same path.
+    """
     found = Path(path.anchor)
     for part in path.parts[1:]:
         listed = part
@@ -32,7 +36,7 @@ def _folded(name: str) -> str:
 
 
 def download_at(path: Path, *, since: int = 0) -> Holding | None:
-    """The download that was last saved under this path, unless that was before `since` (in ns)."""
+    """Returns the download most recently saved at this path, ignoring any saved before `since` (in ns)."""
     damaged = []
     for record in records_in(path.parent):
         manifest = record.manifest() if (record.saved or 1) > since else None
@@ -40,7 +44,8 @@ def download_at(path: Path, *, since: int = 0) -> Holding | None:
             damaged.append(record)
         if not (manifest and _is_same(below(path.parent, manifest.name), path)):
             continue
-        # With no note that it was saved, a crash may have come just before that, or the note is lost.
+        # A download can be complete without its `saved` marker, if the marker was lost or the process crashed
+        # just before writing it.
         if record.saved or _was_shown(record, path):
             for later in damaged:
                 _refuse_unless_elsewhere(later)
@@ -49,15 +54,19 @@ def download_at(path: Path, *, since: int = 0) -> Holding | None:
 
 
 def _refuse_unless_elsewhere(damaged: Record) -> None:
-    """It may be of a newer edition, unless it still names something that no other record accounts for."""
+    """Refuses to verify while a more recent download record is damaged, since it may be a newer edition.
+
+    The damaged record is ignored only if it still names an existing path that no other record accounts for.
+    """
     check_format(LOCAL, damaged.path)
     folder = damaged.path.parent.parent
     name = recover_name(read_or_nothing(LOCAL, damaged.path / "manifest", 0, MAX_MANIFEST))
     others = (manifest.name for record in records_in(folder) if (manifest := record.manifest()))
     if not (name and LOCAL.stat(below(folder, name)) and _folded(name) not in map(_folded, others)):
         raise StoreError(
-            f"the record of a later download, {shown(damaged.path)}, is damaged, and that may be a newer"
-            " edition of this one, so it cannot be checked; run `lanternfish get` with its link again"
+            f"the record of a later download, {shown(damaged.path)}, is damaged. That download may be a"
+            " newer edition of this collection, so this collection cannot be checked; run `lanternfish get`"
+            " with its link again"
         )
 
 
@@ -70,7 +79,7 @@ def _was_shown(record: Record, path: Path) -> bool:
 
 
 def _holding(path: Path, record: Record, manifest: Manifest) -> Holding:
-    """The files to check: all that are there, and those that were saved and are now missing."""
+    """Returns the download with the files to verify: those present, and those saved but now missing."""
     check_format(LOCAL, record.path)
     every, marks = Holding(path, manifest, range(len(manifest.files))), record.marks(manifest)
     files = [f for f in every.files if any(marks[f : f + 1]) or LOCAL.stat(every.path_of(f))]
@@ -82,20 +91,21 @@ def _holding(path: Path, record: Record, manifest: Manifest) -> Holding:
 
 
 def refuse_near_downloads(path: Path) -> None:
-    """Refuses a path that is not itself known as a download, but may be part of one or hold one."""
+    """Raises StoreError if an unrecognised path is inside a download, contains one or resembles one."""
     for place in path, *path.parents:
         with contextlib.suppress(PermissionError):
             if saved_at(place):
                 raise StoreError(
-                    f"it belongs to a download; to check that against its link, name {shown(place)}"
+                    "this path belongs to a download; to check that download against its link, name"
+                    f" {shown(place)}"
                 )
             _refuse_beside_damage(place)
     with contextlib.suppress(PermissionError):
         for holding in saved_in(path.parent):
             if not LOCAL.stat(holding.path) and _looks_like(path, holding.manifest):
                 raise StoreError(
-                    f"it looks like the download {holding.manifest.name}, renamed; to check that against"
-                    " its link, give it that name again"
+                    f"this path looks like the download {holding.manifest.name}, renamed; to check that"
+                    " download against its link, give it its original name again"
                 )
     for parts, entry in walk(LOCAL, path, STAGING):
         if entry.kind is Kind.FOLDER:
@@ -108,8 +118,9 @@ def _refuse_beside_damage(place: Path) -> None:
             check_format(LOCAL, record.path)
         if record.saved and not record.manifest():
             raise StoreError(
-                f"it may be a download whose record, {shown(record.path)}, is damaged, so it cannot be"
-                " checked; run `lanternfish get` with its link again, or if it is your own, use --accept"
+                f"this path may be a download whose record, {shown(record.path)}, is damaged, so it cannot"
+                " be checked; run `lanternfish get` with its link again, or if these are your own files,"
+                " use --accept"
             )
 
 
@@ -118,10 +129,13 @@ def _refuse_to_hold(folder: Path) -> None:
         manifest = record.manifest()
         if LOCAL.stat(below(folder, manifest.name)) if manifest else record.saved:
             example = f", as in {shown(below(folder, manifest.name))}" if manifest else ""
-            raise StoreError(f"it holds downloads; to check those against their links, name each{example}")
+            raise StoreError(
+                f"this folder holds downloads; to check those against their links, name each{example}"
+            )
 
 
 def _looks_like(path: Path, manifest: Manifest) -> bool:
+    """Whether most of the manifest's files exist under `path` with the right sizes."""
     renamed = Holding(path, manifest, ())
     entries = ((LOCAL.stat(renamed.path_of(index)), file) for index, file in enumerate(manifest.files))
     alike = sum(entry is not None and entry[:2] == (Kind.FILE, file.size) for entry, file in entries)

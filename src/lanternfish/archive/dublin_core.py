@@ -1,4 +1,4 @@
-"""What a catalogue says about a collection: the fifteen elements of Dublin Core."""
+"""Descriptive metadata for a collection in a catalogue: the fifteen elements of Dublin Core."""
 
 import re
 from collections.abc import Iterable, Iterator
@@ -7,9 +7,9 @@ from typing import Any, Self
 import msgspec
 from msgspec.structs import replace
 
-# A publisher's own text that exceeds these limits is refused, and a stranger's is cut.
-MAX_DESCRIPTION = 10_000  # characters
-MAX_VALUE = 500  # characters of any other element, and of each subject
+# When publishing, text that exceeds these limits is refused. In a downloaded catalogue, it is truncated.
+MAX_DESCRIPTION = 10_000  # The most characters in a description.
+MAX_VALUE = 500  # The most characters in any other element, and in each subject.
 MAX_SUBJECTS = 32
 
 FILTERS = ("creator", "subject", "language", "rights", "decade")
@@ -18,18 +18,23 @@ _ALIASES = {
     "subjects": "subject",
     "licence": "rights",
     "license": "rights",
-    "external-description": "description",  # this and the next are BagIt's own labels
+    # The last two aliases are the labels that BagIt uses in `bag-info.txt`.
+    "external-description": "description",
     "source-organization": "publisher",
 }
 _YEAR = re.compile(r"(?<![0-9])([12][0-9]{2})[0-9](?![0-9])")
 
 
 class About(msgspec.Struct, frozen=True, omit_defaults=True):
-    """An element that is None has not been stated. One that is empty has been stated to be absent."""
+    """A collection's Dublin Core metadata.
+
+    An element that is None was not specified. An empty element was explicitly cleared.
+    """
 
     title: str | None = None
     creator: str | None = None
-    date: str | None = None  # any text, since archives often know only "c. 1920"
+    # Free text, because archives often know only an approximate date such as "c. 1920".
+    date: str | None = None
     rights: str | None = None
     language: str | None = None
     subject: tuple[str, ...] | None = None
@@ -45,7 +50,7 @@ class About(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @classmethod
     def from_labels(cls, labelled: Iterable[tuple[str, str]]) -> Self:
-        """Takes the values whose labels name an element, and joins those of a repeated label."""
+        """Builds metadata from (label, value) pairs. Unknown labels are ignored, and repeats are joined."""
         values: dict[str, list[str]] = {}
         for label, value in labelled:
             if (element := element_of(label)) and value.strip():
@@ -56,20 +61,22 @@ class About(msgspec.Struct, frozen=True, omit_defaults=True):
         return cls(**found)
 
     def stated(self) -> dict[str, Any]:
+        """Returns the elements that were specified, by name."""
         return {name: value for name in self.__struct_fields__ if (value := getattr(self, name)) is not None}
 
     def over(self, earlier: "About") -> Self:
+        """Returns this metadata with its unspecified elements filled in from `earlier`."""
         return replace(self, **earlier.stated() | self.stated())
 
     def bounded(self) -> "About":
-        """The elements that are not empty, cut to the limits."""
+        """Returns a copy without empty elements, and with each element truncated to its limit."""
         found = {name: value[: _limit(name)] for name in ELEMENTS if (value := getattr(self, name))}
         if "subject" in found:
             found["subject"] = tuple(subject[:MAX_VALUE] for subject in found["subject"])
         return About(**found)
 
     def objection(self) -> str | None:
-        """Why a publisher may not state this, if there is a reason."""
+        """Returns the reason why this metadata cannot be published, or None if it is acceptable."""
         for name, value in self.stated().items():
             if len(value) > _limit(name):
                 unit = "entries" if name == "subject" else "characters"
@@ -81,7 +88,10 @@ class About(msgspec.Struct, frozen=True, omit_defaults=True):
         return None
 
     def facets(self) -> Iterator[tuple[str, str]]:
-        """Each filter with each value that it matches. A date gives every decade that it spans."""
+        """Yields the (filter, value) pairs under which a search lists this collection.
+
+        A date range yields every decade that it spans.
+        """
         creators = (self.creator or "").split(";")[:MAX_SUBJECTS]
         languages = (self.language or "").split(";")[:MAX_SUBJECTS]
         spanned = [*map(int, _YEAR.findall(self.date or ""))]
@@ -95,7 +105,7 @@ ELEMENTS = About.__struct_fields__
 
 
 def element_of(label: str) -> str | None:
-    """The element that a column or a bag's tag stands for, such as `Title`, `dc.title` or `DC-Title`."""
+    """Maps a CSV column or BagIt tag, such as `Title`, `dc.title` or `DC-Title`, to a Dublin Core element."""
     name = re.sub("^(dc|dcterms)[-.:_]", "", label.strip().lower())
     return name if name in ELEMENTS else _ALIASES.get(name)
 

@@ -1,9 +1,10 @@
-"""Where a mirror keeps the editions of the catalogue itself, in order to seed them. Every call blocks.
+"""Stores the editions of the catalogue file itself, so that a mirror can seed them.
 
     DIR/.catalogues/CATALOGUE/ID/catalogue.json
 
-A publisher can sign any number of editions, each of up to `MAX_CATALOGUE` bytes. They are kept apart from the
-collections, so that the superseded ones can be removed whole, finished or not, without touching a collection.
+A publisher can sign any number of editions, each of up to `MAX_CATALOGUE` bytes. They are stored apart from
+the collections, so that superseded editions, complete or not, can be deleted without touching a collection.
+Every function here blocks.
 """
 
 import contextlib
@@ -30,14 +31,15 @@ class EditionCache:
         self._cache = folder / CACHE / hashlib.sha256(catalogue.key).hexdigest()[:12]
 
     def claim(self, edition: ShareUri) -> Destination:
-        # Earlier releases kept editions among the collections, and such a copy may be the only one left.
+        # Earlier releases stored catalogue editions among the collections. Use such a copy if it exists,
+        # because it may be the only one left.
         place = place_for(edition, self._folder)
         if not self._disk.stat(place):
             place = place_for(edition, self._cache)
         return Destination(edition, place, disk=self._disk)
 
     def keep_only(self, editions: Collection[ShareUri]) -> None:
-        """Removes every other edition. Raises OSError at one that a download has not let go of yet."""
+        """Deletes all stored editions except these. Raises OSError if a download still has one locked."""
         disk = self._disk
         kept = {place_for(edition, self._cache).name for edition in editions}
         for name in disk.names(self._cache) if disk.stat(self._cache) else []:

@@ -1,12 +1,13 @@
-"""Ties a mirror's copy of a collection to the edition before it. Every call blocks.
+"""Connects a mirror's copy of a collection with its previous edition, so that they share unchanged files.
 
-    DIR/.editions/HASH    for one name in one catalogue, the folder of the copy that was saved last
+    DIR/.editions/HASH    names the folder of the latest saved edition of one collection in one catalogue
 
-So a new edition draws only on what the same catalogue listed under the same name, which is no secret.
+A new edition reuses data only from the collection that the same catalogue listed under the same name. That
+relationship is public, so the reuse reveals nothing to a seeder.
 
-Files that two editions have in common become hard links, and read-only. Damage to one then reaches both, but
-neither takes that on trust: each checks what it reads against its own manifest, and mends a file by replacing
-it, never by writing to it.
+Files that two editions have in common become read-only hard links. Damage to such a file affects both
+editions, but each edition verifies what it reads against its own manifest, and repairs a file by replacing
+it, never by writing to it. Every function here blocks.
 """
 
 import contextlib
@@ -23,6 +24,8 @@ _MAX_NOTE = 64
 
 
 class Editions:
+    """Remembers the latest saved edition of each collection in a mirror, and deduplicates their files."""
+
     def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri) -> None:
         self._disk = disk
         self._folder = folder
@@ -35,9 +38,9 @@ class Editions:
         return saved_at(below(self._disk.resolve(self._folder / place.decode()), name), self._disk)
 
     def add(self, path: Path) -> None:
-        """Records a copy that has been saved.
+        """Records a newly saved copy as the latest edition, and hard-links its unchanged files.
 
-        On a disk without hard links, each edition keeps its own files.
+        On a file system without hard links, each edition keeps its own files.
         """
         disk = self._disk
         if not (new := saved_at(path, disk)):
@@ -57,7 +60,8 @@ class Editions:
     def _store_once(self, earlier: Holding, new: Holding) -> None:
         disk, scratch = self._disk, new.path.parent / STAGING / "link"
         originals = {earlier.manifest.files[file][1:]: earlier.path_of(file) for file in earlier.files}
-        linked = {}  # a hard link has the earlier file's date
+        # A hard link has the earlier file's modification time, which must be recorded for the new edition.
+        linked = {}
         for file in new.files:
             _, size, root = new.manifest.files[file]
             if size and (original := originals.get((size, root))):

@@ -1,6 +1,7 @@
-"""Checks that a collection on disk is still what it was, and keeps a log of the checks.
+"""Fixity checks: verifies that a collection on disk is unchanged, and keeps a log of the checks.
 
-A check only reads, and takes no lock, so it can run beside a seeder. Every call blocks.
+A check only reads and takes no lock, so it can run while the collection is being seeded. Every function here
+blocks.
 """
 
 import contextlib
@@ -33,14 +34,16 @@ from lanternfish.store.hashes import Hashes, looks_untouched, recall
 from lanternfish.store.selection import some
 from lanternfish.store.source import DAMAGE, hash_pieces, read_or_nothing
 
-MAX_NOTE = 4096  # bytes, which hold the names of all of a path's links
+MAX_NOTE = 4096  # The most bytes read from the file that lists which of a path's links its baseline covers.
 
 
 @dataclass(frozen=True, slots=True)
 class Findings:
+    """A fixity check's result: the indexes of damaged and missing files, and the paths of extra files."""
+
     damaged: list[int]
     missing: list[int]
-    added: list[str]  # not part of the collection, and left alone
+    added: list[str]  # Files that are present but not part of the collection. They are never touched.
 
     @property
     def unsound(self) -> list[int]:
@@ -57,24 +60,30 @@ def expected_at(
     earlier: Iterable[Manifest] = (),
     rules: Rules | None = None,
 ) -> Holding:
-    """A download is held to its manifest. Anything else is held to a baseline, made at its first check.
+    """Returns the manifest and files against which a path should be verified.
 
-    The baseline is the manifest under which it was last `shared`, or failing that, what is there. The files
-    that a later link adds join the baseline, so sharing again hides no change to an earlier file.
-    `earlier` has the links before the last, the latest first. With `accept`, files that were edited, added or
-    removed since then make a new baseline. It takes in no new file that the `rules` leave out.
+    A download is verified against its own manifest. Any other path is verified against a baseline manifest,
+    which is recorded at its first check. The baseline is the manifest under which the path was last `shared`,
+    or else describes the present contents. Later links only add new files to the baseline, so sharing a
+    folder again does not hide a change to an existing file. `earlier` has the manifests of the previous
+    links, most recent first.
+
+    With `accept`, a new baseline is recorded that includes all edits, additions and removals. New files that
+    the `rules` exclude are not added to it.
     """
     record, path = _baseline(path, baselines), spelled(path)
     baseline, vetted = LOCAL.stat(record), record.with_suffix(".own")
     if not accept and (download := download_at(path, since=baseline.modified if baseline else 0)):
         return download
     if not system.native(path).exists():
-        raise StoreError("it is not there; check the path, and that its disk is connected")
-    # Early versions made baselines of downloads that they failed to recognise, so those are vetted too.
+        raise StoreError("this path is not there; check its spelling, and that its disk is connected")
+    # Early releases recorded baselines for downloads that they failed to recognise, so a path with such a
+    # baseline is also checked for being a download.
     if not (accept or (baseline and (LOCAL.stat(vetted) or saved_at(path)))):
         refuse_near_downloads(spelled(LOCAL.resolve(path)))
     old = _expected_before_accepting(path, record, cache, rules) if accept else None
-    # The note names the links that the baseline takes account of. Earlier releases left it empty.
+    # The `.own` file lists the links whose files the baseline already includes. Earlier releases left it
+    # empty.
     noted = read_or_nothing(LOCAL, vetted, 0, MAX_NOTE)
     links = {staging_name(one.uri).encode(): one for one in [shared, *earlier] if one}
     note = b" ".join([b"links", *links])
@@ -98,9 +107,10 @@ def expected_at(
     ):
         LOCAL.write(real.with_suffix(".alias"), 0, record.name.encode(), len(record.name))
     holding = Holding(LOCAL.resolve(path), manifest, range(len(manifest.files)))
-    # It may be a bare mount point, and a repair would fill the disk underneath.
+    # A folder with none of its files may be the mount point of a disconnected disk. A repair would then fill
+    # the disk underneath.
     if not any(LOCAL.stat(holding.path_of(file)) for file in holding.files):
-        raise StoreError("none of its files is there; check that its disk is connected")
+        raise StoreError("none of the collection's files is there; check that its disk is connected")
     return holding
 
 
@@ -115,12 +125,14 @@ def _save_baseline(record: Path, manifest: Manifest) -> None:
 def _load_baseline(record: Path) -> Manifest:
     stored = LOCAL.read(record, 0, HASH + MAX_MANIFEST)
     if hashlib.sha256(stored[HASH:]).digest() != stored[:HASH]:
-        raise StoreError("its record is itself damaged; make a new one with --accept")
+        raise StoreError(
+            "the record of this path's checksums is itself damaged; make a new one with --accept"
+        )
     return Manifest(stored[HASH:])
 
 
 def _extended(baseline: Manifest, more: Iterable[File]) -> Manifest:
-    """The baseline with the first file of each new name, if those names fit beside its own."""
+    """Returns the baseline plus the files whose paths it lacks, or unchanged if those paths conflict."""
     files = {file.path: file for file in baseline.files}
     for file in more:
         files.setdefault(file.path, file)
@@ -131,6 +143,7 @@ def _extended(baseline: Manifest, more: Iterable[File]) -> Manifest:
 
 
 def _left_out_as_they_are(old: Holding, rules: Rules) -> Iterator[File]:
+    """Yields the baseline's excluded files that still exist, with their present sizes and hashes."""
     for index, file in enumerate(old.manifest.files):
         entry = LOCAL.stat(path := old.path_of(index)) if rules.leaves_out(file.path) else None
         if entry and entry.kind is Kind.FILE:
@@ -138,9 +151,14 @@ def _left_out_as_they_are(old: Holding, rules: Rules) -> Iterator[File]:
 
 
 def _expected_before_accepting(path: Path, record: Path, cache: Path, rules: Rules | None) -> Holding | None:
-    """Refuses if a file has rotted that the cache of hashes would not keep out of a new baseline."""
+    """Returns the previous baseline, after checking that accepting would not record corruption as valid.
+
+    The hash cache protects most corrupted files, by keeping their old hashes. This function reads the files
+    that the cache does not cover, and raises StoreError if one is corrupted.
+    """
     baseline, old, suspects = LOCAL.stat(record), None, []
-    with contextlib.suppress(StoreError):  # accepting is the way out of a damaged record
+    # Ignore a damaged record, because `--accept` is how the user replaces one.
+    with contextlib.suppress(StoreError):
         if old := download_at(path, since=baseline.modified if baseline else 0):
             dates = Dates(LOCAL, path.parent / STAGING / staging_name(old.manifest.uri), old.manifest)
             entries = ((file, LOCAL.stat(old.path_of(file))) for file in old.files)
@@ -148,7 +166,7 @@ def _expected_before_accepting(path: Path, record: Path, cache: Path, rules: Rul
         elif baseline:
             old = Holding(LOCAL.resolve(path), _load_baseline(record), ())
             known = recall(LOCAL, cache, old.path)
-            if rules:  # what they leave out does not pass through the cache
+            if rules:  # Excluded files are not hashed through the cache, so the cache does not protect them.
                 known = {
                     key: one for key, one in known.items() if not rules.leaves_out(tuple(key.split("/")))
                 }
@@ -156,14 +174,18 @@ def _expected_before_accepting(path: Path, record: Path, cache: Path, rules: Rul
     if suspects and old and (rotten := check(replace(old, files=suspects)).damaged):
         names = some([shown("/".join(old.manifest.files[file].path)) for file in rotten], 3)
         raise StoreError(
-            f"{names} changed while its size and date did not, as with rot, so nothing was accepted; `touch`"
-            " it and accept again, or first mend it by verifying without --accept"
+            f"the contents of {names} changed although the size and date did not, which usually means"
+            " corruption, so nothing was accepted. To repair the damage, verify without --accept. If the"
+            " change was deliberate, update the date with `touch` and accept again"
         )
     return old
 
 
 def _unchanged_but_unknown(old: Holding, known: Hashes, made_at: int) -> Iterator[int]:
-    """A baseline's files with their old sizes and dates, which the cache lacks or knows by another inode."""
+    """Yields the baseline's files that look unedited, but that the hash cache cannot vouch for.
+
+    These files are either missing from the cache, or cached under another inode.
+    """
     for index, file in enumerate(old.manifest.files):
         entry = LOCAL.stat(path := old.path_of(index))
         hashed = known.get("/".join(file.path) if old.manifest.is_folder else "")
@@ -179,15 +201,16 @@ def _unchanged_but_unknown(old: Holding, known: Hashes, made_at: int) -> Iterato
 
 
 def is_known(path: Path, baselines: Path) -> bool:
-    """Whether a path has been checked or downloaded. If not, a first check has at most its link to go by."""
+    """Whether a path has been verified or downloaded before, and so has a record to be checked against."""
     return bool(LOCAL.stat(_baseline(path, baselines)) or download_at(spelled(path)))
 
 
 def _baseline(path: Path, baselines: Path) -> Path:
-    """Where a path's baseline is kept. Early versions went by the path as it was typed.
+    """Returns the file that stores a path's baseline manifest.
 
-    It goes by the path's name, so that it outlasts a move behind a symbolic link. An alias under the real
-    path leads other names of the same folder to it.
+    The file is named after the path without resolving symbolic links, so the baseline survives if the folder
+    is moved and replaced by a link. An alias file, named after the resolved path, lets other paths to the
+    same folder find the baseline. Early releases used the path exactly as it was typed.
     """
     proper, typed = _key(spelled(path), baselines), _key(path, baselines)
     if LOCAL.stat(proper) or saved_at(spelled(path)):
@@ -203,9 +226,10 @@ def _key(path: Path, baselines: Path) -> Path:
 
 
 def check(holding: Holding) -> Findings:
-    """Checks a collection, reading every byte."""
+    """Reads every byte of a collection, and reports which files are damaged, missing or extra."""
     manifest = holding.manifest
-    # We would not share a folder of that name, but another program might.
+    # Lanternfish never shares a folder named `.lanternfish`, but a manifest made by another program might
+    # contain one.
     entries = walk(LOCAL, holding.path, None if any(STAGING in f.path for f in manifest.files) else STAGING)
     found = {
         named(parts) or (manifest.name,): entry for parts, entry in entries if entry.kind is not Kind.FOLDER
@@ -218,7 +242,8 @@ def check(holding: Holding) -> Findings:
         file = manifest.files[index]
         listed = file.path
         if listed not in found and LOCAL.stat(holding.path_of(index)):
-            # A disk that ignores case or the form of accents may list it under another spelling.
+            # A file system that ignores case or Unicode normalisation may list the file under another
+            # spelling.
             listed = spellings.get(tuple(map(collision_key, listed)), listed)
         if not (entry := found.pop(listed, None)):
             missing.append(index)
@@ -237,7 +262,7 @@ def _root(path: Path, size: int) -> bytes | None:
 
 
 class Log:
-    """One JSON object a line, only ever added to. It names files, but holds no links."""
+    """The append-only log of fixity checks, with one JSON object per line. It has paths, but no links."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -245,7 +270,7 @@ class Log:
     def add(self, entry: dict[str, Any]) -> None:
         system.touch_private(self.path)
         with open(self.path, "ab") as log:
-            # A line that a crash cut short must not swallow this one.
+            # If a crash left the last line unfinished, start a new line so that this entry stays readable.
             torn = log.tell() and LOCAL.read(LOCAL.resolve(self.path), log.tell() - 1, 1) != b"\n"
             log.write(b"\n" * torn + json.dumps(entry).encode() + b"\n")
         LOCAL.sync(LOCAL.resolve(self.path))
@@ -259,5 +284,5 @@ class Log:
                         yield entry
 
     def last_checks(self) -> dict[str, str]:
-        """When each path was last read through."""
+        """Returns the time of the most recent complete check of each path."""
         return {entry["path"]: entry["time"] for entry in self.entries() if entry["event"] == "checked"}

@@ -1,7 +1,7 @@
-"""An invitation: one link that names a federation, its network and its catalogues (docs/protocol.md).
+"""Invitations: links that name a federation, its network and its catalogues (see docs/protocol.md).
 
-An invitation comes from a stranger. Its name and titles are only claims, and its fingerprint, which covers
-every byte, is what a person compares with the one that the federation has made known.
+An invitation is untrusted input, and its name and titles are not authenticated. The user compares its
+fingerprint, which covers every byte, with the fingerprint that the federation has published.
 """
 
 import base64
@@ -17,34 +17,37 @@ from lanternfish.manifest.share_uri import CHECKSUM, read_uri, write_uri
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import sized
 
-# It shares the scheme of a collection's link, so that the same handler opens both.
+# Invitations use the same URI scheme as collection links, so that one URI handler opens both.
 PREFIX = "lanternfish:invitation-"
 
 # An invitation that exceeds any of these limits is refused.
-MAX_TEXT = 16 << 10  # characters of a file or a message that holds the link
-MAX_BODY = 4096  # bytes
+MAX_TEXT = 16 << 10  # The most characters in a file or message that contains an invitation link.
+MAX_BODY = 4096  # The most bytes in an encoded invitation.
 MAX_CATALOGUES = 16
-MAX_NAME = 150  # bytes of the federation's name, and of each title
+MAX_NAME = 150  # The most bytes in the federation's name, and in each catalogue's title.
 
 _CONTEXT = b"lanternfish invitation"
 
 
 @dataclass(frozen=True, repr=False)
 class Invitation:
-    """Make one with `create` or `parse`. Both raise ValueError, with a message for a person."""
+    """A federation's name, network settings and catalogues, which can be written as one link.
+
+    Use `create` or `parse` to make one. Both raise ValueError with a message for the user.
+    """
 
     name: str
     network: Network
-    catalogues: Mapping[CatalogueUri, str]  # each with its title, which may be empty
+    catalogues: Mapping[CatalogueUri, str]  # Maps each catalogue's link to its title, which may be empty.
     _encoded: bytes
 
     @classmethod
     def create(cls, name: str, network: Network, catalogues: Mapping[CatalogueUri, str]) -> "Invitation":
-        """Titles that are too long are shortened."""
+        """Builds an invitation. Catalogue titles that are too long are truncated."""
         if len(catalogues) > MAX_CATALOGUES:
             raise ValueError(f"an invitation can name {MAX_CATALOGUES} catalogues at most")
         if len(encoded_name := shown(name).encode()) > MAX_NAME:
-            raise ValueError(f"the name may have {MAX_NAME} bytes at most")
+            raise ValueError(f"the federation's name may have {MAX_NAME} bytes at most; choose a shorter one")
         body = sized(encoded_name) + sized(network.encode()) + bytes([len(catalogues)])
         for uri, title in catalogues.items():
             body += uri.key + sized(shown(title).encode()[:MAX_NAME].decode(errors="ignore").encode())
@@ -52,7 +55,10 @@ class Invitation:
 
     @classmethod
     def parse(cls, text: str) -> "Invitation":
-        """Finds the link in a text. It states its own length, so it survives being wrapped in an e-mail."""
+        """Finds an invitation link in a text and decodes it.
+
+        The link encodes its own length, so it can be recovered after an e-mail program has wrapped it.
+        """
         if len(text) > MAX_TEXT:
             raise ValueError("this is too long to be an invitation; give only the link, or its file")
         _, found, letters = re.sub(r"[\s>]", "", text).lower().partition(PREFIX)
@@ -72,7 +78,10 @@ class Invitation:
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Invitation":
-        """Bytes after the last catalogue are left for later releases to use."""
+        """Decodes an invitation.
+
+        Bytes after the last catalogue are ignored, as later releases may add fields.
+        """
         if len(encoded) > MAX_BODY:
             raise Malformed("it is too long")
         reader = Reader(Reader(encoded).sized())
@@ -80,7 +89,8 @@ class Invitation:
         if (count := reader.uint(1)) > MAX_CATALOGUES:
             raise Malformed("it names too many catalogues")
         catalogues = {CatalogueUri(reader.take(KEY_SIZE)): _read_text(reader) for _ in range(count)}
-        # A network file has more rules than the encoding, such as that real networks have public addresses.
+        # Pass the network through the network file's parser, which enforces further rules, such as that a
+        # real network has public addresses.
         return cls(name, Network.parse(network.to_toml()), catalogues, encoded)
 
     @property

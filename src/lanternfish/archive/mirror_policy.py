@@ -1,10 +1,12 @@
-"""Which collections a mirror with a limited disk should hold. Nothing here does I/O or reads a clock.
+"""Decides which collections a mirror with limited disk space should hold. It does no I/O and reads no clock.
 
-A copy's worth is how often the collection is downloaded, which is also the bytes wanted for each byte of
-disk. It falls steeply for each other public seeder, so mirrors divide the work without coordinating. A mirror
-wishes first for what has too few seeders, up to a part of its disk; then for what is worth most, until its
-disk or its uplink would be full; then for the rest of what has too few seeders. It deletes only to make room
-for a wish, and only so much a period, whatever anybody tells it.
+A collection's value is its download rate, which is also the number of bytes requested per byte of disk. The
+value falls steeply with each other public seeder, so mirrors divide the work without coordinating.
+
+A mirror first selects collections that have too few seeders, up to a fraction of its disk. Next it selects
+the most valuable collections, until its disk or its uplink would be full, and then the remaining collections
+with too few seeders. It deletes a copy only to make room for a selected collection, and deletes only a
+limited amount per period, whatever statistics other nodes report.
 """
 
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
@@ -16,35 +18,50 @@ from typing import Generic, TypeVar
 
 from lanternfish.rendezvous.messages import Tally
 
-# journal/mirrors.md has the figures behind these.
+# journal/mirrors.md has the measurements behind these constants.
 ENOUGH_SEEDERS = 2
-RESCUE_SHARE = 0.2  # of the disk. Most of a large catalogue has one seeder, and would leave room for no other
-MEMORY = 24  # periods: four days
-MIN_DEMAND = 0.5  # downloads a period. Less is lost in the ring's noise; one reader adds a sixteenth of it
-MAX_SURPRISE = 32  # a tally counts for at most twice what we expect and this, so one lie is soon forgotten
-RIVALRY = 6.0  # what each other public seeder divides a copy's worth by
-MAX_RIVALS = 3  # more are not counted, since anybody can claim to be one
-LOYALTY = 2.0  # a newcomer must be worth this many times the copy that it displaces, and the noise besides
-TURNOVER = 0.01  # the part of the disk that may be deleted in a period
+# The fraction of the disk reserved for collections with too few seeders. Most of a large catalogue has only
+# one seeder, so without a limit those collections would leave no room for popular ones.
+RESCUE_SHARE = 0.2
+MEMORY = 24  # Demand is a moving average over this many periods, which is four days.
+# Demand below this many downloads per period is indistinguishable from the noise in the relays' counts. One
+# download adds about a sixteenth of this to the average.
+MIN_DEMAND = 0.5
+# A reported download count is capped at twice the current estimate plus this number, so that one false report
+# has little effect.
+MAX_SURPRISE = 32
+RIVALRY = 6.0  # Each other public seeder divides the value of holding a copy by this factor.
+MAX_RIVALS = 3  # At most this many other public seeders are counted, since anybody can claim to be one.
+# A new collection must be this many times as valuable as the copy that it would displace, plus a margin for
+# noise.
+LOYALTY = 2.0
+# The fraction of the disk that may be deleted per period, and the most unused allowance that can accumulate.
+TURNOVER = 0.01
 MAX_SAVED_TURNOVER = 0.1
 
-# A download that verifies less than MIN_RATE for a whole turn makes way for a waiting one, and resumes later.
+# A mirror's download that stays below the minimum rate, in verified bytes per second, for a whole time slice
+# gives up its slot to a waiting download, and resumes later.
 TURN = 600.0
 MIN_RATE = 50_000
-MIN_MANIFEST_RATE = 2000  # half a manifest cannot be resumed, so the first turn allows for a very slow line
+# A partly fetched manifest cannot be resumed, so the first time slice is extended as if the manifest arrived
+# at this many bytes per second.
+MIN_MANIFEST_RATE = 2000
 
 K = TypeVar("K")
 
 
 class Turn:
-    """One download's hold on one of a mirror's few slots, which a trickling seeder must not keep for ever."""
+    """Limits how long a slow download may occupy one of a mirror's few download slots."""
 
     def __init__(self, manifest_size: int, now: float) -> None:
         self._ends_at = now + TURN + manifest_size / MIN_MANIFEST_RATE
         self._verified_bytes = 0
 
     def is_over(self, verified_bytes: int, now: float) -> bool:
-        """Each time the download has verified a turn's worth of bytes, it gets a new turn."""
+        """Whether the time slice has expired.
+
+        It is renewed whenever the download has made enough progress.
+        """
         if verified_bytes >= self._verified_bytes + MIN_RATE * TURN:
             self._verified_bytes = verified_bytes
             self._ends_at = now + TURN
@@ -53,15 +70,18 @@ class Turn:
 
 @dataclass(slots=True)
 class Estimate:
-    """What the ring has said of one collection. The mirror itself is left out of the seeders."""
+    """One collection's demand and number of seeders, estimated from the counts that ring relays report.
 
-    demand: float = 0.0  # downloads a period, as one ring relay sees them
+    The seeder counts exclude this mirror.
+    """
+
+    demand: float = 0.0  # The average number of downloads per period, as seen by one ring relay.
     seeders: int = 0
     public: int = 0
     usual_seeders: float | None = None
 
     def update(self, tallies: Sequence[Tally], *, seeding: bool, public: bool) -> None:
-        """Takes what each replica said. It is called once a period."""
+        """Updates the estimate with the counts from each ring replica. Call this once per period."""
         if not tallies:
             return
         limit = 2 * max(0.0, self.demand) + MAX_SURPRISE
@@ -73,37 +93,45 @@ class Estimate:
         self.usual_seeders = usual + (self.seeders - usual) / MEMORY
 
     def is_scarce(self, held: bool) -> bool:
-        """Whether it has too few seeders.
+        """Whether the collection has too few seeders.
 
-        They come and go, so the last count and the usual one must agree on a change.
+        Seeders come and go, so the answer changes only when the latest count and the average count agree.
         """
         few = self.seeders < ENOUGH_SEEDERS, round(self.usual_seeders or 0) < ENOUGH_SEEDERS
         return any(few) if held else all(few)
 
     def worth(self, held: bool) -> float:
+        """Returns the value of holding a copy. A copy that is already `held` gets a bonus."""
         demand = LOYALTY * self.demand + MIN_DEMAND if held else self.demand
         return max(0.0, demand) / RIVALRY ** min(self.public, MAX_RIVALS)
 
 
 @dataclass(frozen=True, slots=True)
 class Plan(Generic[K]):
-    take: list[K]  # they fit once the others are dropped
+    """The collections that a mirror should start to download, and those that it should delete."""
+
+    take: list[K]  # These fit on the disk once the collections in `drop` have been deleted.
     drop: list[K]
 
 
 class Policy(Generic[K]):
+    """Chooses, once per period, which collections a mirror downloads and which it deletes."""
+
     def __init__(self, disk: int, random: Random) -> None:
         self.disk = disk
         self._random = random
         self.estimates: dict[K, Estimate] = {}
-        self._turnover = 0.0  # bytes that may be deleted. One large collection may run it into debt
+        # The bytes that may still be deleted. Deleting one large collection can make this negative.
+        self._turnover = 0.0
 
     def plan(
         self, offered: Mapping[K, int], held: Mapping[K, int], kept: Collection[K], upload: float
     ) -> Plan[K]:
-        """Once a period. `offered` and `held` give sizes, and `kept` are those that must not be dropped.
+        """Plans the next period's downloads and deletions.
 
-        `upload` is the bytes that can be sent in a period.
+        `offered` and `held` map the catalogue's collections and the mirror's copies to their sizes in bytes.
+        Copies in `kept` must not be deleted. `upload` is the number of bytes that the mirror can send in a
+        period.
         """
         self._turnover = min(self._turnover + TURNOVER * self.disk, MAX_SAVED_TURNOVER * self.disk)
         kept = {key for key in held if key in kept or not self.estimates[key].seeders}
@@ -112,15 +140,16 @@ class Policy(Generic[K]):
         spare.sort(key=lambda key: (key in offered, self.estimates[key].worth(True)), reverse=True)
         plan: Plan[K] = Plan([], [])
         free = self.disk - sum(held.values())
-        while free < 0 and spare:  # the operator has given us less than before
+        while free < 0 and spare:  # The operator has lowered the disk limit below the space in use.
             plan.drop.append(spare.pop())
             free += held[plan.drop[-1]]
-        # Mirrors that see the same figures have the same wishes. In this way they begin with different ones.
+        # Mirrors that see the same statistics select the same collections. Shuffling makes them start with
+        # different ones.
         new = [key for key in wishes if key not in held]
         self._random.shuffle(new)
         for key in new:
             if offered[key] > free and self._turnover <= 0:
-                break  # what room there is must be saved for it
+                break  # Stop here, so that the free space is saved for this collection.
             while offered[key] > free:
                 plan.drop.append(spare.pop())
                 free += held[plan.drop[-1]]
@@ -132,6 +161,7 @@ class Policy(Generic[K]):
     def _wishes(
         self, offered: Mapping[K, int], held: Mapping[K, int], kept: Collection[K], upload: float
     ) -> dict[K, int]:
+        """Returns the collections that the mirror would ideally hold, with their sizes."""
         estimates = self.estimates
         wishes = {key: size for key, size in held.items() if key in kept}
 
@@ -139,7 +169,8 @@ class Policy(Generic[K]):
             room, crowded = limit - sum(wishes.values()), False
             for key in (key for key in keys if key not in wishes):
                 size = held.get(key, offered[key])
-                # A copy that does not fit must not be deleted for a lesser one that happens to.
+                # When a held copy no longer fits, add no new collections of lower value, which would displace
+                # it merely by being smaller.
                 crowded |= key in held and size > room
                 if size <= room and (key in held or not crowded):
                     wishes[key] = size
@@ -155,7 +186,9 @@ class Policy(Generic[K]):
         ranked = [key for key in offered if key in held or estimates[key].seeders]
         ranked.sort(key=lambda key: estimates[key].worth(key in held), reverse=True)
         scarce = [key for key in ranked if estimates[key].is_scarce(key in held)]
-        # One rescue is not given up for another, nor for a copy that would be kept for its worth anyway.
+        # Scarce collections that are already held come first, least valuable first. One scarce collection
+        # then never displaces another, and the reserved space is not spent on copies that are popular enough
+        # to be kept anyway.
         scarce = [key for key in reversed(scarce) if key in held] + [key for key in scarce if key not in held]
         fill(scarce, RESCUE_SHARE * self.disk)
         fill(chain(wanted(upload), scarce), self.disk)

@@ -1,4 +1,4 @@
-"""A catalogue's lasting link, and the signed record that says which edition is the newest."""
+"""A catalogue's permanent link, and the signed pointer that identifies its newest edition."""
 
 import base64
 import hashlib
@@ -13,7 +13,8 @@ from lanternfish.wire import Malformed, Reader
 
 SCHEME = "lanternfish-catalogue:"
 
-# A version is the generation of the key that signed it, and then the time. Both last beyond the year 2500.
+# An edition's version has the signing key's generation in its high bits, and the Unix time in seconds in its
+# low bits. Neither field overflows before the year 2500.
 TIME_BITS = 34
 LATEST_VERSION = 2**63 - 1
 
@@ -36,18 +37,21 @@ def time_of(version: int) -> int:
 
 
 def fingerprint_of(content: bytes) -> str:
-    """Short enough to read out on the telephone, and too long to forge."""
+    """Returns a 120-bit hash as text: short enough to read aloud on the telephone, but too long to forge."""
     letters = base64.b32encode(hashlib.sha256(content).digest()[:15]).decode().lower()
     return "-".join(letters[at : at + 4] for at in range(0, len(letters), 4))
 
 
 def deed_statement(generation: int, working_key: bytes) -> bytes:
+    """Returns the bytes that a catalogue's master key signs to authorise a working key."""
     return b"lanternfish deed" + generation.to_bytes(VERSION_SIZE) + working_key
 
 
 @dataclass(frozen=True, slots=True)
 class CatalogueUri:
-    key: bytes = field(repr=False)  # Ed25519
+    """A catalogue's permanent link, which consists of its publisher's public key."""
+
+    key: bytes = field(repr=False)  # An Ed25519 public key.
 
     @classmethod
     def parse(cls, text: str) -> "CatalogueUri":
@@ -66,14 +70,17 @@ class CatalogueUri:
 
     @property
     def topic(self) -> ShareUri:
-        """The made-up collection under whose topic the catalogue's pointers are announced."""
+        """A synthetic share URI, derived from the key, under which the catalogue's pointers are announced."""
         return ShareUri(derive(self.key, _CONTEXT), 0)
 
 
 @dataclass(frozen=True, slots=True)
 class Pointer:
+    """A signed statement that a given edition is the newest version of a catalogue."""
+
     key: bytes = field(repr=False)
-    version: int  # it follows the time, so that it rises even after the publisher restores an old backup
+    # Based on the clock, so that versions keep increasing even after the publisher restores an old backup.
+    version: int
     edition: ShareUri
     _signed: bytes = field(repr=False)
 
@@ -85,7 +92,7 @@ class Pointer:
 
     @classmethod
     def decode(cls, uri: CatalogueUri, record: bytes) -> "Pointer":
-        """Raises `Malformed` unless that catalogue's publisher signed it."""
+        """Decodes a pointer. Raises `Malformed` unless the catalogue's publisher signed it."""
         reader = Reader(record)
         version, edition = reader.uint(VERSION_SIZE), ShareUri.decode(reader.take(ShareUri.SIZE))
         signature, signer = reader.take(SIGNATURE_SIZE), uri.key
@@ -100,12 +107,12 @@ class Pointer:
         return cls(uri.key, version, edition, record[: len(record) - reader.remaining])
 
     def with_deed(self, uri: CatalogueUri, deed: bytes) -> "Pointer":
-        """Adds the deed to a pointer that a working key signed.
+        """Attaches the deed, which certifies the working key, to a pointer that the working key signed.
 
-        Raises `Malformed` unless the deed allows that.
+        Raises `Malformed` unless the deed authorises that key.
         """
         return self.decode(uri, self._signed + deed)
 
     def encode(self) -> bytes:
-        """Encodes it at a descriptor's length, so that a ring relay cannot tell the two apart."""
+        """Encodes the pointer, padded so that ring relays cannot tell it from a seeder's descriptor."""
         return self._signed.ljust(DESCRIPTOR_SIZE, b"\0")

@@ -8,7 +8,7 @@ from lanternfish.store import Damaged, StoreError
 
 
 class EditionFile:
-    """An edition as a collection that can be seeded. It is on no disk, so no damage takes it offline."""
+    """Serves a catalogue edition to downloaders from memory, so that disk damage cannot take it offline."""
 
     def __init__(self, document: bytes) -> None:
         size = len(document)
@@ -29,7 +29,7 @@ class EditionFile:
 
 
 def issue(signer: Signer, document: bytes, last: Pointer | None, unix_time: float) -> Pointer:
-    """The pointer to an edition, which is the `last` one again if nothing has changed."""
+    """Signs and returns a pointer to this edition, or returns `last` if the edition is unchanged."""
     if len(document) > MAX_CATALOGUE:
         raise StoreError(f"a catalogue may have {MAX_CATALOGUE >> 20} MiB at most; split this one in two")
     edition = EditionFile(document).manifest.uri
@@ -37,5 +37,8 @@ def issue(signer: Signer, document: bytes, last: Pointer | None, unix_time: floa
         return last
     version = max(signer.first_version + int(unix_time), last.version + 1 if last else 0)
     if generation_of(version) != signer.generation:
-        raise StoreError("this home's key can sign no newer edition; run `lanternfish catalogue rekey`")
+        raise StoreError(
+            "the signing key on this computer cannot sign a newer edition of the catalogue; replace it"
+            " by running `lanternfish catalogue rekey`"
+        )
     return signer.sign(version, edition)

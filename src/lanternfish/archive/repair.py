@@ -1,8 +1,8 @@
-"""Replaces a collection's damaged files with copies from the swarm.
+"""Replaces a collection's damaged files with copies downloaded from other seeders.
 
-Nothing is mended in place. The files are downloaded on the side, starting from whatever pieces are still
-good, and exchanged by renaming. What they replace is kept, and what looks like an edit is replaced only on
-request. Every call blocks.
+No file is modified in place. Replacements are downloaded into a scratch folder, starting from the pieces that
+are still intact, and are swapped in by renaming. The replaced files are kept. A file that appears to have
+been edited is replaced only on request. Every function here blocks.
 """
 
 import contextlib
@@ -37,19 +37,22 @@ from lanternfish.store.removal import discard, displace, make_folders
 from lanternfish.store.source import has_root
 from lanternfish.store.update import SWAP_LOCK
 
-SALVAGE_BATCH = 64  # pieces in memory at once
+# The most intact pieces that are held in memory at once while being copied out of damaged files.
+SALVAGE_BATCH = 64
 
 
 def deliberate_changes(holding: Holding, unsound: Sequence[int], cache: Path) -> list[int]:
-    """The unsound files that a person may have edited or removed. A repair must not undo those unasked.
+    """Returns the damaged or missing files that the user may have edited or deleted on purpose.
 
-    Rot leaves a file's size and date as they were. If the `cache` has lost the dates of a person's own
-    files, every change counts.
+    A repair must not undo such changes without being asked. Corruption leaves a file's size and modification
+    time unchanged. If the hash `cache` has lost the times of the user's own files, every change is treated as
+    deliberate.
     """
     manifest = holding.manifest
     known = {} if holding.downloaded else recall(LOCAL, cache, holding.path)
     dates = Dates(LOCAL, _record_of(holding), manifest)
-    # A file is also missing while its download mends it, or if a repair was killed between two renames.
+    # A missing file was not deleted on purpose if it has a draft: either its download is repairing it, or a
+    # repair was killed between two renames.
     drafts = _record_of(holding) / "draft", below(_scratch_of(holding), manifest.name)
 
     def is_accident(index: int) -> bool:
@@ -67,12 +70,15 @@ def deliberate_changes(holding: Holding, unsound: Sequence[int], cache: Path) ->
 
 
 class Repair:
-    """One repair of some files: `prepare`, then a download into `claim`, then `finish`."""
+    """One repair of a set of files.
+
+    Call `prepare`, download into the result of `claim`, then call `finish`.
+    """
 
     def __init__(
         self, holding: Holding, files: Sequence[int], cache: Path, rules: Rules | None = None
     ) -> None:
-        """`rules` are those by which a person's own folder is shared."""
+        """`rules` are the exclusion rules with which the folder is shared, if it is the user's own folder."""
         self._holding = holding
         self._was_there = bool(LOCAL.stat(holding.path))
         self._last_saved = _uri_of(saved_at(holding.path))
@@ -85,7 +91,7 @@ class Repair:
         self.scratch = _scratch_of(holding)
 
     def prepare(self) -> None:
-        """Copies the good pieces of the damaged files to the side."""
+        """Copies the intact pieces of the damaged files into the scratch folder."""
         self._refuse_if_replaced()
         with contextlib.closing(Destination(self._uri, self.scratch)) as destination:
             store = destination.open(self._holding.manifest, self.files)
@@ -94,37 +100,44 @@ class Repair:
                     _salvage(source, store)
 
     def claim(self) -> Destination:
-        """Where to download the files to."""
+        """Locks the scratch folder, and returns it as the destination for the download."""
         return Destination(self._uri, self.scratch)
 
     def finish(self, label: str) -> Path:
-        """Swaps in the downloaded files.
+        """Swaps the downloaded files into the collection.
 
-        Returns the folder, named by `label`, that holds what was replaced.
+        Returns the folder, named by `label`, that keeps the replaced files.
         """
         with contextlib.ExitStack() as stack:
-            # Fetching may have taken hours, and an update must not come between this look and the renames.
+            # The download may have taken hours, so check again that the edition is unchanged. The lock stops
+            # an update from running between that check and the renames.
             try:
                 stack.callback(LOCAL.lock(_record_of(self._holding) / SWAP_LOCK))
             except BlockingIOError:
-                raise StoreError("another command is replacing its files; verify again") from None
+                raise StoreError(
+                    "another command is replacing this collection's files; verify again when it has finished"
+                ) from None
             except FileNotFoundError:
-                pass  # it is no download, or no longer
+                pass  # The collection has no download record, so there is no lock to take.
             self._refuse_if_replaced()
             return self._swap(label)
 
     def _refuse_if_replaced(self) -> None:
-        """The files of one edition must never go into another, nor into the gap between the two."""
+        """Refuses to continue if the collection has been updated to another edition, moved or removed."""
         holding = self._holding
         if holding.downloaded:
             replaced = _uri_of(download_at(holding.path)) != self._uri
-        else:  # a baseline may have been accepted for a download, which can be updated like any other
+        else:  # A download with an accepted baseline is not marked as downloaded, but can still be updated.
             replaced = _uri_of(saved_at(holding.path)) != self._last_saved
         if replaced:
             discard(LOCAL, self.scratch)
-            raise StoreError("it was updated or removed meanwhile, so nothing was repaired; verify again")
+            raise StoreError(
+                "the collection was updated or removed meanwhile, so nothing was repaired; verify again"
+            )
         if self._was_there and holding.manifest.is_folder and not LOCAL.stat(holding.path):
-            raise StoreError("it was moved meanwhile, so nothing was repaired; verify again")
+            raise StoreError(
+                "the collection was moved meanwhile, so nothing was repaired; verify it at its new location"
+            )
 
     def _swap(self, label: str) -> Path:
         manifest, kept = self._holding.manifest, self._staging / REPLACED / label
@@ -151,9 +164,9 @@ class Repair:
         return kept
 
     def _still_needs_repair(self, file: int) -> bool:
-        """Refuses if a person has written to the file since the repair was decided on."""
+        """Whether the file is still damaged. Raises StoreError if it was edited after the repair began."""
         path, (_, size, root) = self._holding.path_of(file), self._holding.manifest.files[file]
-        # A download that finds the same damage takes the file away, and later puts a sound one back.
+        # A running download that finds the same damage removes the file, and later puts back an intact one.
         if LOCAL.stat(path) in (self._as_found[file], None):
             return True
         if has_root(LOCAL, path, size, root):
@@ -161,7 +174,10 @@ class Repair:
         raise StoreError(f"{shown(path)} was changed meanwhile, so nothing was repaired; verify again")
 
     def _source(self, stack: contextlib.ExitStack) -> Source | None:
-        """Whatever has the proofs that tell good pieces from bad. Without it, whole files are fetched."""
+        """Opens the collection with the Merkle proofs that identify its intact pieces.
+
+        Returns None if the proofs are unavailable, in which case the damaged files are downloaded in full.
+        """
         holding, source = self._holding, None
         with contextlib.suppress(StoreError, OSError):
             if saved_at(holding.path):

@@ -14,31 +14,39 @@ from typing import NamedTuple
 from lanternfish.archive.catalogue import MAX_NAMES_EACH, Catalogue, Item
 from lanternfish.archive.dublin_core import FILTERS
 
-MAX_WORDS = 16  # of a query; the rest are ignored
-MAX_FACET_VALUES = 30  # that are offered for each filter; rarer ones can still be asked for
+MAX_WORDS = 16  # Only this many words of a search query are used.
+# Only this many of the commonest values are suggested for each search filter. Rarer values still work.
+MAX_FACET_VALUES = 30
 
-# A catalogue's text comes from a stranger. Text beyond these limits cannot be searched for.
-MAX_TEXT = MAX_NAMES_EACH  # characters of one collection's title, description or list of names
-MAX_NAMES_SEARCHED = MAX_NAMES_EACH // 8  # in one collection; our own publisher lists fewer
-MAX_FACETS = 300_000  # values that filters can match, in one catalogue; a short date can stand for 32
-# Normalisation can turn one character into eighteen. A text may come out with as many characters as it had
-# bytes in UTF-8, and this many more.
+# A catalogue's text is untrusted, so the index ignores text beyond these limits.
+MAX_TEXT = MAX_NAMES_EACH
+# The most file names searched in one collection. Lanternfish itself publishes fewer.
+MAX_NAMES_SEARCHED = MAX_NAMES_EACH // 8
+# The most filter values indexed for one catalogue. One short date range can expand to 32 values.
+MAX_FACETS = 300_000
+# Unicode normalisation can expand one character into eighteen. Normalised text is truncated to the original's
+# length in UTF-8 bytes plus this many characters.
 MAX_GROWTH = 32
-_SLICE = 1024  # characters that are normalised at a time
+_SLICE = 1024  # Text is normalised in slices of this many characters.
 
-# Scripts that are written without spaces are indexed by the character, and searched for as phrases.
+# Scripts that are written without spaces, such as Chinese and Thai, are indexed one character at a time and
+# searched for as phrases.
 _UNSPACED = re.compile("[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3400-\u9fff]")
 _WORD = re.compile(r"[^\W_]+")
 
 
 class Hit(NamedTuple):
-    catalogue: int  # its place among those that were indexed
+    """One collection in the results of a search."""
+
+    catalogue: int  # The catalogue's index in the list of indexed catalogues.
     item: Item
-    place: int  # the item's, in its catalogue
+    place: int  # The collection's index within its catalogue.
     facets: tuple[tuple[str, str], ...]
 
 
 class Index:
+    """An in-memory full-text index of the collections in several catalogues."""
+
     def __init__(self, catalogues: Sequence[Catalogue]) -> None:
         self.hits = [hit for at, one in enumerate(catalogues) for hit in _hits_of(one, at)]
         self._database = sqlite3.connect(":memory:", check_same_thread=False)
@@ -56,7 +64,10 @@ class Index:
         self._database.commit()
 
     def search(self, query: str) -> list[Hit]:
-        """The hits, best first. Each word of the query must begin a word, whatever its case and accents."""
+        """Returns the matching collections, best first.
+
+        Each word of the query must match the start of a word, ignoring case and accents.
+        """
         if not (words := _words(query)):
             return [] if query.strip() else self.hits
         rows = self._database.execute(
@@ -67,7 +78,7 @@ class Index:
 
 
 def filtered(hits: list[Hit], filters: Mapping[str, str]) -> list[Hit]:
-    """The hits that have each filter's value, in any case."""
+    """Returns the search results that match every filter, ignoring case."""
     for name, value in filters.items():
         wanted = value.casefold()
         hits = [
@@ -77,7 +88,7 @@ def filtered(hits: list[Hit], filters: Mapping[str, str]) -> list[Hit]:
 
 
 def count_facets(hits: Sequence[Hit]) -> dict[str, list[tuple[str, int]]]:
-    """For each filter, its commonest values among the hits, each with the number of hits that have it."""
+    """Returns each filter's commonest values among the search results, with a count for each."""
     counts: dict[str, dict[str, tuple[str, int]]] = {name: {} for name in FILTERS}
     for (name, text), count in Counter(facet for hit in hits for facet in hit.facets).most_common():
         commonest_spelling, others = counts[name].get(text.casefold(), (text, 0))
@@ -89,7 +100,7 @@ def count_facets(hits: Sequence[Hit]) -> dict[str, list[tuple[str, int]]]:
 
 
 def matching_names(item: Item, query: str) -> list[str]:
-    """Its files that have the most of the query's words. If none has any, that is all of them."""
+    """Returns the collection's file names that contain the most query words, or all names if none matches."""
     names = (item.names or ())[:MAX_NAMES_SEARCHED]
     words = _words(query)
     scores = [sum(word in name for word in words) for name in map(_plain, names)] if words else []
@@ -106,7 +117,7 @@ def _hits_of(catalogue: Catalogue, at: int) -> Iterator[Hit]:
 
 
 def _texts(item: Item) -> tuple[str, str, str]:
-    """What goes into each column of the index."""
+    """Returns a collection's text for the index's three columns: title, description and file names."""
     about = item.about.bounded().stated() if item.about else {}
     titles = item.name, about.pop("title", "")
     others = *about.pop("subject", ()), *about.values(), item.description

@@ -1,7 +1,9 @@
-"""A publisher's keys. The lasting one is the catalogue's link, and signs editions until it is first replaced.
+"""The keys with which a publisher signs the editions of a catalogue.
 
-From then on it is kept elsewhere, and signs only deeds. A deed lets a working key sign, and outranks all
-that any earlier key has signed or ever will. So a stolen or lost working key costs nobody the link.
+The master key defines the catalogue's link, and signs editions until the first key rotation. After that it is
+kept offline and signs only deeds. A deed is a certificate that authorises a working key, whose editions
+outrank everything signed by earlier keys. The catalogue's link therefore survives the theft or loss of a
+working key.
 """
 
 from dataclasses import dataclass
@@ -24,6 +26,8 @@ ENCODED_SIZE = 2 * KEY_SIZE + GENERATION_SIZE + DEED_SIZE
 
 @dataclass(frozen=True, slots=True, repr=False)
 class Signer:
+    """The secret key that signs a catalogue's editions, with its certificate if it is a working key."""
+
     uri: CatalogueUri
     secret: bytes
     generation: int = 0
@@ -31,13 +35,15 @@ class Signer:
 
     @classmethod
     def lasting(cls, secret: bytes) -> "Signer":
+        """Returns a signer that uses the catalogue's master key directly."""
         return cls(CatalogueUri.of(secret), secret)
 
     @classmethod
     def appoint(cls, lasting: bytes, secret: bytes, after: int, unix_time: float) -> "Signer":
-        """Makes a signer with a working key.
+        """Uses the master key to certify a new working key, and returns a signer for that key.
 
-        Generations count minutes, so that they rise even on a machine that knows of no earlier one.
+        The key's generation is the Unix time in minutes, so it increases even on a machine that has no record
+        of earlier keys.
         """
         generation, public = max(int(unix_time // 60), after + 1), SigningKey(secret).public
         deed = public + SigningKey(lasting).sign(deed_statement(generation, public))
@@ -45,7 +51,7 @@ class Signer:
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Signer":
-        """Raises `Malformed` unless readers would accept what it signs."""
+        """Decodes a signer. Raises `Malformed` unless subscribers would accept its signatures."""
         reader = Reader(encoded)
         uri, secret = CatalogueUri(reader.take(KEY_SIZE)), reader.take(KEY_SIZE)
         signer = cls(uri, secret, reader.uint(GENERATION_SIZE), reader.take(DEED_SIZE))

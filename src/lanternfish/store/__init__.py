@@ -1,7 +1,7 @@
-"""Collections on disk: those shared in place, and those being downloaded.
+"""Stores collections on disk: both folders that are shared in place and downloads in progress.
 
-Everything here blocks, so nodes call it only inside jobs. Trouble with the disk raises OSError, loses
-nothing, and the same call may be tried again.
+Every function here blocks, so nodes call them only from worker jobs. A disk failure raises OSError without
+losing data, and the failed call may be retried.
 """
 
 from lanternfish.store.destination import Destination

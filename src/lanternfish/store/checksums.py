@@ -1,7 +1,8 @@
-"""Checksums of the verified pieces that this run has written to large files, for reading them back quickly.
+"""CRC-32 checksums of the verified pieces that this process wrote to large files.
 
-Each call to hash or to read passes the GIL between threads, and for a fast download that costs more than the
-work. So one checksum covers the neighbouring pieces of a commit, and one read covers several such stretches.
+The checksums make it cheap to confirm that the pieces are still intact before a download is saved. Every hash
+or read call hands the GIL to another thread, which in a fast download costs more than the work itself. So one
+checksum covers a run of adjacent pieces that were written together, and one read covers several runs.
 """
 
 import zlib
@@ -13,20 +14,25 @@ from lanternfish.manifest import PIECE, Manifest, Span
 from lanternfish.store.disk import Disk
 from lanternfish.store.source import read_or_nothing
 
-MAX_STRETCH = 16  # pieces, which are in memory together
+MAX_STRETCH = 16  # The most pieces that one checksum covers. They are read into memory together.
 
 
 class Checksums:
+    """Remembers in memory a checksum for each run of adjacent pieces that was written to disk."""
+
     def __init__(self, disk: Disk, manifest: Manifest, path_of: Callable[[int], Path]) -> None:
         self._disk = disk
         self._manifest = manifest
         self._path_of = path_of
-        # By the first piece of a stretch.
+        # The length in pieces and the checksum of each run, indexed by the run's first piece.
         self._lengths = bytearray(manifest.piece_count)
         self._sums = array("I", bytes(4 * manifest.piece_count))
 
     def note(self, spans: Iterable[tuple[Span, memoryview]]) -> None:
-        """Records the checksums of these spans, which are of large files and in order."""
+        """Records checksums for spans that were just written.
+
+        The spans must be in order, and in large files.
+        """
         stretches: dict[int, list[memoryview]] = {}
         stretch: list[memoryview] = []
         following = None
@@ -39,7 +45,10 @@ class Checksums:
             self._lengths[first], self._sums[first] = len(stretch), zlib.crc32(b"".join(stretch))
 
     def confirm(self, first: int) -> range:
-        """Some pieces from this one on that are still as they were written. It is empty if we cannot tell."""
+        """Reads back pieces starting at `first`, and returns those whose checksums still match.
+
+        The range is empty if no checksum starts at that piece, or if the first checksum does not match.
+        """
         if not self._lengths[first]:
             return range(0)
         [(file, offset, _)] = self._manifest.spans(first)
@@ -48,7 +57,8 @@ class Checksums:
             starts.append(end)
             end += self._lengths[end]
         size = sum(map(self._manifest.piece_bytes, range(first, end)))
-        past_end = offset + size == self._manifest.files[file].size  # to detect a file that has grown
+        # Reading one byte past the expected end detects a file that has grown.
+        past_end = offset + size == self._manifest.files[file].size
         content = memoryview(read_or_nothing(self._disk, self._path_of(file), offset, size + past_end))
         if len(content) != size:
             return range(0)

@@ -1,7 +1,8 @@
-"""The modification date that each saved file of a download had when it was last known to be sound.
+"""Records the modification time that each downloaded file had when it was last verified.
 
-Rot leaves a file's size and date as they were, and an edit does not. Damage to this record can only make rot
-look like an edit, and then the file's owner is asked before it is repaired.
+Disk corruption leaves a file's size and modification time unchanged, whereas an edit changes them. If this
+record is itself damaged, corruption can only be mistaken for an edit, in which case the user is asked before
+the file is repaired.
 """
 
 import struct
@@ -12,11 +13,11 @@ from lanternfish.manifest import Manifest
 from lanternfish.store.disk import Disk, Kind, Stat
 from lanternfish.store.source import read_or_nothing
 
-_DATE = struct.Struct("<Q")  # in nanoseconds. Zero means that none has been recorded
+_DATE = struct.Struct("<Q")  # A modification time in nanoseconds. Zero means that no time has been recorded.
 
 
 class Dates:
-    """The record in one staging folder, as it was when this object was made."""
+    """The modification times recorded in one download's staging folder, read once at construction."""
 
     def __init__(self, disk: Disk, staging: Path, manifest: Manifest) -> None:
         self._disk = disk
@@ -27,16 +28,18 @@ class Dates:
         self._saved = disk.stat(staging / "saved")
 
     def looks_edited(self, file: int, entry: Stat) -> bool:
+        """Whether the file's type, size or modification time has changed since it was last verified."""
         if entry[:2] != (Kind.FILE, self._manifest.files[file].size):
             return True
         recorded: int = _DATE.unpack_from(self._stored, _DATE.size * file)[0]
         if recorded:
             return recorded != _unsigned(entry)
-        # Earlier releases recorded no dates. Their files are no newer than the note that they were saved.
+        # Earlier releases recorded no modification times. An unedited file from such a release is no newer
+        # than the `saved` marker file.
         return self._saved is not None and entry.modified > self._saved.modified
 
     def record(self, sound: Mapping[int, Stat | None]) -> None:
-        """Records the dates of sound files. The caller must sync the staging folder."""
+        """Records the modification times of verified files. The caller must sync the staging folder."""
         dates = bytearray(self._stored)
         for file, entry in sound.items():
             if entry:

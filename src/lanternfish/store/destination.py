@@ -1,20 +1,20 @@
-"""One download's claim on a folder.
+"""Locks a download's staging folder, and opens the piece store inside it.
 
     DIR/NAME                           whole, verified files only
     DIR/.lanternfish/ID/format         the version of everything in this folder
     DIR/.lanternfish/ID/lock
     DIR/.lanternfish/ID/swapping       locked while a repair or an update exchanges files
     DIR/.lanternfish/ID/manifest
-    DIR/.lanternfish/ID/pieces.sqlite  the ledger
-    DIR/.lanternfish/ID/draft          becomes DIR/NAME
-    DIR/.lanternfish/ID/saved          which files have been published
-    DIR/.lanternfish/ID/dates          their modification dates, which tell rot from an edit
-    DIR/.lanternfish/ID/leaving-N      while file N is being taken out of view
-    DIR/.lanternfish/ID/updating-N     while it is replacing an earlier edition
-    DIR/.lanternfish/replaced/         saved files that had changed, as they were before being mended
+    DIR/.lanternfish/ID/pieces.sqlite  the ledger, which lists the stored pieces
+    DIR/.lanternfish/ID/draft          the unfinished download, which becomes DIR/NAME
+    DIR/.lanternfish/ID/saved          which files have reached their final paths
+    DIR/.lanternfish/ID/dates          their modification dates, which distinguish corruption from an edit
+    DIR/.lanternfish/ID/leaving-N      exists while damaged file N is being moved back to staging
+    DIR/.lanternfish/ID/updating-N     exists while this download is replacing an earlier edition
+    DIR/.lanternfish/replaced/         the old versions of files that were repaired or replaced
 
-The staging folder is beside the result because a rename is atomic only within one file system. It stays after
-saving, so that the collection can be verified and served without asking anyone for its manifest.
+The staging folder is beside the saved collection because a rename is atomic only within one file system. It
+is kept after saving, so that the collection can be verified and seeded without fetching its manifest again.
 """
 
 import contextlib
@@ -43,7 +43,8 @@ from lanternfish.store.source import STAGING, StoreError, read_or_nothing, requi
 from lanternfish.store.update import Update
 from lanternfish.wire.stamps import STAMP_FILE, write_stamp
 
-# Far above a destination there may be folders that cannot be read, or that are not on a disk at all.
+# Errors to ignore when syncing a destination's ancestor folders, which may be unreadable, read-only or on a
+# virtual file system.
 _NOT_OURS_TO_SYNC = errno.EACCES, errno.EINVAL, errno.EROFS
 
 
@@ -63,18 +64,20 @@ class Destination:
         earlier: Callable[[str], Holding | None] | None = None,
         admit: Callable[[Manifest], None] | None = None,
     ) -> None:
-        """With `repair`, a saved file is mended even if its size or date shows that somebody has edited it.
+        """Takes the lock on the staging folder. Raises StoreError if another download holds the lock.
 
-        Without `begin`, the download must be there already, and nothing is made in its absence.
-
-        Without `fetch_missing`, a chosen file that is not there is taken to have been removed on purpose.
-
-        `replace` names the download in this directory of which this is a new edition. `earlier` finds an
-        edition elsewhere, which is only read. Pieces are taken from no other collection.
-
-        `admit` sees the manifest before anything is stored, and refuses it by raising StoreError.
+        - With `repair`, a saved file is restored even if its size or date shows that somebody has edited it.
+        - Without `begin`, the staging folder must exist already, and is not created.
+        - Without `fetch_missing`, a selected file that is missing is assumed to have been deleted on purpose.
+        - `replace` names the collection in this directory of which this download is a new edition.
+        - `earlier` finds an earlier edition elsewhere, whose pieces are copied but which is never modified.
+          Pieces are copied from no other collection.
+        - `admit` is called with the manifest before anything is stored, and can refuse it by raising
+          StoreError.
         """
-        self.reuse: Reuse | None = None  # of an earlier edition, by the store that was last opened
+        # Copies pieces from an earlier edition into the most recently opened store, if there is such an
+        # edition.
+        self.reuse: Reuse | None = None
         self.replace = replace
         self._earlier = earlier
         self._admit = admit
@@ -85,7 +88,8 @@ class Destination:
         self._fetch_missing = fetch_missing
         self._staging = self.directory / STAGING / staging_name(uri)
         self._ledger = Ledger(disk, self._staging)
-        self._rested_with: int | None = None  # while at rest, a hash of what the ledger lists
+        # While the lock is released, a hash of the ledger's piece list, to detect changes by other processes.
+        self._rested_with: int | None = None
         self._patience = Patience(disk)
         if not begin:
             require(disk, self._staging)
@@ -96,16 +100,21 @@ class Destination:
             if not entry:
                 disk.make_folder(folder)
             elif entry.kind is not Kind.FOLDER:
-                raise StoreError(f"{shown(folder)} is not a folder; choose another place to save to")
+                raise StoreError(
+                    f"cannot save under {shown(folder)}, because it is not a folder; choose another"
+                    " place to save to"
+                )
         try:
             self._unlock = disk.lock(self._staging / "lock")
         except BlockingIOError:
             where = shown(self.directory)
             raise StoreError(
-                f"this collection is already being fetched to {where}; stop that first"
+                f"this collection is already being fetched to {where} by another Lanternfish command; wait"
+                " for that command to finish, or stop it first"
             ) from None
 
     def stored_manifest(self) -> Manifest | None:
+        """Returns the manifest kept in the staging folder, or None if it is missing or damaged."""
         encoded = self._stored()
         return Manifest(encoded) if ShareUri.of(encoded) == self.uri else None
 
@@ -114,15 +123,18 @@ class Destination:
         return read_or_nothing(self._patience, self._staging / "manifest", 0, self.uri.manifest_size + 1)
 
     def open(self, manifest: Manifest, files: Collection[int] | None = None) -> PieceStore:
-        """Opens the store.
+        """Opens the piece store for downloading `files`, or the whole collection if `files` is None.
 
-        Raises StoreError, having changed nothing, if other data has the collection's name.
+        Raises StoreError, without changing anything, if unrelated data already occupies the collection's
+        path.
         """
         assert manifest.uri == self.uri
         disk, path = self._disk, self._staging / "manifest"
         require(disk, self._staging)
         if files is not None and not all(0 <= file < len(manifest.files) for file in files):
-            raise StoreError(f"{manifest.name} has no such file; choose from its list")
+            raise StoreError(
+                f"{manifest.name} has no such file; choose from the files that the collection lists"
+            )
         if self.replace not in (None, manifest.name):
             raise StoreError(
                 f"this link is to {manifest.name}, and not to an edition of {shown(self.replace or '')};"
@@ -130,8 +142,8 @@ class Destination:
             )
         if self._admit:
             self._admit(manifest)
-        # We sync even folders that were there already: the run that made them may have been killed before its
-        # sync.
+        # Folders that already existed are synced too, because the process that created them may have been
+        # killed before it synced them.
         for folder in self._staging.parents:
             try:
                 disk.sync(folder)
@@ -161,9 +173,9 @@ class Destination:
         return store
 
     def _inherited_files(self, manifest: Manifest) -> list[int]:
-        """The files of this edition whose names were saved in the same place as part of another edition.
+        """Returns this edition's files whose paths were already saved here as part of another edition.
 
-        This download's record will take the place of that edition's, so it must answer for those files too.
+        This download's record will replace that edition's record, so it must cover those files too.
         """
         path = below(self.directory, manifest.name)
         earlier = saved_at(path, self._disk) if self._disk.stat(path) else None
@@ -173,9 +185,10 @@ class Destination:
         return [index for index, file in enumerate(manifest.files) if file.path in names]
 
     def rest(self) -> None:
-        """Gives up the lock and every open file, so that a process can seed any number of saved collections.
+        """Releases the lock and all open files, so that one process can seed any number of collections.
 
-        The store may still be read, since reads are checked. Anything else must wait for `wake`.
+        The store may still be read, because every read is verified. Call `reacquire` before any other
+        operation.
         """
         if self._rested_with is None:
             self._rested_with = hash(tuple(self._ledger.load()))
@@ -183,9 +196,10 @@ class Destination:
             self._unlock()
 
     def wake(self) -> None:
-        """Takes the lock again.
+        """Takes the staging folder's lock again after `release`.
 
-        Raises OSError if another command has it, and StoreError if the store is stale.
+        Raises OSError if another command holds the lock, and StoreError if the ledger changed in the
+        meantime.
         """
         if self._rested_with is None:
             return
@@ -199,12 +213,18 @@ class Destination:
             undo.callback(self._ledger.rest)
             if hash(tuple(self._ledger.load())) != self._rested_with:
                 where = shown(self.directory)
-                raise StoreError(f"the record of this collection in {where} has changed; get it again")
+                raise StoreError(
+                    f"the record of this collection in {where} has changed, because another command used"
+                    " it; run `lanternfish get` for it again"
+                )
             undo.pop_all()
         self._unlock, self._rested_with = unlock, None
 
     def close(self) -> None:
-        """Closes it, once no job is using the store. A download that never began leaves nothing behind."""
+        """Releases the staging folder, and deletes it if the download never stored anything.
+
+        Call this only when no job is using the store.
+        """
         self._ledger.close()
         with contextlib.suppress(OSError):
             if self._fresh and self._rested_with is None and not self._disk.stat(self._staging / "manifest"):
@@ -212,7 +232,7 @@ class Destination:
         self._unlock()
 
     def discard(self) -> None:
-        """Closes, and removes whatever is unfinished. Saved files stay, and so does the record of them."""
+        """Cancels the download and deletes its unfinished files. Saved files and their record are kept."""
         self.wake()
         try:
             manifest = self._disk.stat(self._staging / "saved") and self.stored_manifest()
@@ -234,7 +254,9 @@ class Destination:
         self._fresh = False
         for name in self._disk.names(self._staging) if self._disk.stat(self._staging) else []:
             discard(self._disk, self._staging / name)
-        self._unlock()  # some disks keep a removed file's name for as long as it is open
-        with contextlib.suppress(OSError):  # other downloads may be using them
+        # Some file systems keep a deleted file's name for as long as the file is open, so close the lock file
+        # first.
+        self._unlock()
+        with contextlib.suppress(OSError):  # Other downloads may still be using these folders.
             remove_if_empty(self._disk, self._staging)
             remove_if_empty(self._disk, self._staging.parent)

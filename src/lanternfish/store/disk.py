@@ -1,4 +1,4 @@
-"""The few things that the store asks of a disk, and how a real one does them."""
+"""The file-system operations that the store needs, and their implementation on a real disk."""
 
 import os
 import sqlite3
@@ -12,39 +12,53 @@ from lanternfish import system
 
 
 class Kind(Enum):
+    """The type of a directory entry."""
+
     FILE = auto()
     FOLDER = auto()
-    OTHER = auto()  # a symbolic link, device or pipe
+    OTHER = auto()  # A symbolic link, device or pipe.
 
 
 class Stat(NamedTuple):
+    """A directory entry's type, its size in bytes and its modification time in nanoseconds."""
+
     kind: Kind
     size: int
     modified: int
 
 
 class Disk(Protocol):
-    """A disk.
+    """The file-system interface of the store, which tests replace to simulate faults.
 
-    A power cut may undo or tear whatever was not synced. A file's name is synced with its folder.
+    A power cut may undo or partly apply any write that was not synced. A new file's name becomes durable only
+    when its parent folder is synced.
     """
 
     def resolve(self, path: Path) -> Path:
-        """The absolute path, with symbolic links followed. Nothing else follows a path's last link."""
+        """Returns the absolute path with symbolic links resolved.
+
+        No other method follows a symbolic link in the last component of a path.
+        """
 
     def stat(self, path: Path) -> Stat | None: ...
 
     def identity(self, path: Path) -> tuple[int, int]:
-        """A file's inode number, and when that inode last changed. Neither can be set, as a date can."""
+        """Returns a file's inode number and inode change time.
+
+        Unlike the mtime, programs cannot set these.
+        """
 
     def names(self, folder: Path) -> list[str]:
-        """The names in a folder, in order."""
+        """Returns the names of a folder's entries, sorted."""
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
-        """Returns less than `size` only at the end of the file."""
+        """Reads `size` bytes at `offset`. Returns fewer bytes only at the end of the file."""
 
     def write(self, path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
-        """Makes the file if need be. A write that ends at `length` cuts off whatever lies beyond."""
+        """Writes at `offset`, creating the file if necessary.
+
+        `length` is the file's final size. A write that ends at `length` truncates the file there.
+        """
 
     def sync(self, path: Path) -> None: ...
 
@@ -52,13 +66,13 @@ class Disk(Protocol):
         """Copies a file's permissions, except that the copy's owner may always write to it."""
 
     def make_folder(self, path: Path) -> None:
-        """Makes one level of folder, which may be there already."""
+        """Creates a folder if it does not exist. Its parent folder must exist."""
 
     def rename(self, old: Path, new: Path) -> None:
         """Renames atomically, and raises FileExistsError rather than replace anything."""
 
     def link_over(self, original: Path, copy: Path, scratch: Path) -> None:
-        """Atomically makes `copy` another name of the original, which becomes read-only."""
+        """Atomically replaces `copy` with a hard link to `original`, and makes the file read-only."""
 
     def is_same_file(self, one: Path, other: Path) -> bool: ...
 
@@ -69,30 +83,30 @@ class Disk(Protocol):
         """Removes a file or an empty folder."""
 
     def lock(self, path: Path) -> Callable[[], None]:
-        """Takes a lock until the result is called, or the process ends.
+        """Takes an exclusive file lock, and returns a function that releases it.
 
-        Raises BlockingIOError if it is held.
+        The lock is also released when the process ends. Raises BlockingIOError if the lock is already held.
         """
 
     def connect(self, path: Path) -> sqlite3.Connection:
         """Opens a database whose commits are durable."""
 
     def peek(self, path: Path) -> sqlite3.Connection:
-        """Opens a database as it was last closed, without locking or writing."""
+        """Opens a database read-only and without locking, seeing its contents as of its last clean close."""
 
 
 def below(root: Path, *names: str) -> Path:
-    """The path on disk for these names in a manifest. Names that the system cannot hold are escaped."""
+    """Joins file names from a manifest onto `root`, escaping names that this system does not allow."""
     return root.joinpath(*map(system.to_disk, names))
 
 
 def named(parts: Iterable[str]) -> tuple[str, ...]:
-    """The names in a manifest for these names on a disk. It undoes `below`."""
+    """Converts file names on disk to the names used in a manifest, by undoing the escaping."""
     return tuple(map(system.from_disk, parts))
 
 
 def walk(disk: Disk, root: Path, skip: str | None = None) -> Iterator[tuple[tuple[str, ...], Stat]]:
-    """The root, if it exists, and all below it. A folder comes before what it holds."""
+    """Yields the root and every entry below it, each folder before its contents."""
     waiting: list[tuple[tuple[str, ...], Path]] = [((), root)]
     while waiting:
         parts, path = waiting.pop()
@@ -103,6 +117,8 @@ def walk(disk: Disk, root: Path, skip: str | None = None) -> Iterator[tuple[tupl
 
 
 class LocalDisk:
+    """Implements `Disk` on the operating system's real file system."""
+
     def resolve(self, path: Path) -> Path:
         return Path(os.path.realpath(path))
 
@@ -117,7 +133,8 @@ class LocalDisk:
 
     def identity(self, path: Path) -> tuple[int, int]:
         found = os.lstat(system.native(path))
-        return found.st_ino % (1 << 64), found.st_ctime_ns  # ReFS has longer numbers than a record holds
+        # Inode numbers on Windows ReFS can exceed the 64 bits that the hash cache stores.
+        return found.st_ino % (1 << 64), found.st_ctime_ns
 
     def names(self, folder: Path) -> list[str]:
         return sorted(os.listdir(system.native(folder)))
@@ -165,12 +182,13 @@ class LocalDisk:
 
     def connect(self, path: Path) -> sqlite3.Connection:
         database = system.open_database(path, check_same_thread=False)
-        # One sync for each commit. With one owner the log needs no shared memory, which NFS lacks.
+        # These settings cost one sync per commit. With exclusive locking, SQLite's write-ahead log needs no
+        # shared memory, which NFS lacks.
         try:
             for setting in "locking_mode = EXCLUSIVE", "journal_mode = WAL", "synchronous = FULL":
                 database.execute(f"PRAGMA {setting}")
         except BaseException:
-            database.close()  # or it would keep its lock
+            database.close()  # An open connection would keep its lock on the database file.
             raise
         return database
 

@@ -1,8 +1,8 @@
-"""Turns what a person typed after `--exclude` into patterns for each folder that is to be shared.
+"""Converts the patterns typed after `--exclude` into patterns for each folder that is to be shared.
 
-A typed pattern has two readings: a name, path or wildcard inside a collection, and a path on this machine, as
-a shell completes it. Both apply. A pattern that matches nothing under either reading is refused, because its
-author believes that something is being kept private. Every call blocks.
+A typed pattern can be interpreted in two ways: as a name, path or wildcard inside a collection, or as a path
+on this machine, such as a shell completes. Both interpretations apply. A pattern that matches nothing either
+way is refused, because the user wrongly believes that it keeps something private. Every function here blocks.
 """
 
 import contextlib
@@ -21,10 +21,11 @@ from lanternfish.store.source import StoreError
 def resolve_exclusions(
     roots: Sequence[Path], typed: Sequence[str], *, cwd: Path | None = None, remembered: Collection[str] = ()
 ) -> dict[Path, tuple[str, ...]]:
-    """Returns the patterns for each root that has any. Raises StoreError for a pattern that will not do.
+    """Returns the exclusion patterns for each shared path that has any.
 
-    Without `cwd`, only absolute paths are read as paths on this machine. A `remembered` pattern was accepted
-    on an earlier occasion, so it may be repeated after its files have gone.
+    Raises StoreError for a pattern that matches nothing, or that matches a whole shared path. Without `cwd`,
+    only absolute patterns are interpreted as paths on this machine. A `remembered` pattern was accepted
+    earlier, so it may be repeated even after the files that it matched have been deleted.
     """
     resolved: dict[Path, list[str]] = {}
     for pattern in typed:
@@ -44,9 +45,10 @@ def resolve_exclusions(
 
 
 def _readings(roots: Sequence[Path], pattern: str, cwd: Path | None) -> dict[Path, list[str]]:
-    """The patterns that a typed one stands for, in each root to which it applies."""
+    """Returns the exclusion patterns that one typed pattern stands for, by shared path."""
     inner = {root: rests for root in roots if (rests := _relative_to(root, pattern, cwd))}
-    # A path that leads into one root is no rule for the others, unless it means something there too.
+    # A file path that points inside one shared folder does not apply to the other shared folders, unless it
+    # also matches something as a relative pattern.
     is_only_a_path = (
         bool(inner) and "/" in pattern.rstrip("/") and not any(_matches(root, [pattern]) for root in roots)
     )
@@ -58,7 +60,7 @@ def _readings(roots: Sequence[Path], pattern: str, cwd: Path | None) -> dict[Pat
 
 
 def _relative_to(root: Path, pattern: str, cwd: Path | None) -> list[Parts]:
-    """Reads a pattern as a path on this machine, and returns what may be left of it after `root`."""
+    """Interprets a pattern as a path on this machine, and returns its possible forms relative to `root`."""
     for path in _spellings(pattern, cwd):
         for top in root, LOCAL.resolve(root):
             if rests := _remainders(path.parts, top.parts):
@@ -67,7 +69,10 @@ def _relative_to(root: Path, pattern: str, cwd: Path | None) -> list[Parts]:
 
 
 def _remainders(pattern: Parts, names: Parts) -> list[Parts]:
-    """What may be left of a pattern after these names. Nothing is, if it has matched one of them already."""
+    """Matches the start of a wildcard pattern against a path, and returns each possible unmatched rest.
+
+    An empty rest means that the pattern matches the path itself or one of its ancestors.
+    """
     places, end = {0}, len(pattern)
     for name in names:
         for at in range(end):
@@ -95,7 +100,7 @@ def _fits(name: str, pattern: str) -> bool:
 
 
 def _refuse_whole_root(roots: Sequence[Path], pattern: str, cwd: Path | None) -> None:
-    """Refuses a pattern that names one of several roots, which would be shared in spite of it."""
+    """Refuses a pattern that matches an entire shared path, because that path would still be shared."""
     for root in roots:
         by_name = Rules(exclude=(pattern,)).excludes(named([root.name]))
         by_path = any(() in _remainders(path.parts, root.parts) for path in _spellings(pattern, cwd))

@@ -1,4 +1,4 @@
-"""What a home remembers of the files that it has shared, so that it need not read them all again."""
+"""Caches the hashes of shared files, so that unchanged files need not be read again at every start."""
 
 import contextlib
 import hashlib
@@ -14,24 +14,28 @@ from lanternfish.store.source import StoreError, hash_pieces, read_or_nothing
 
 
 class Hashed(NamedTuple):
+    """One file's piece hashes, with the size and modification time (ns) that it had when it was hashed."""
+
     size: int
     modified: int
-    tops: bytes  # the Merkle hash over each of its pieces
-    identity: tuple[int, int] | None = None  # early versions did not note it
+    tops: bytes  # The Merkle hash of each of the file's pieces, concatenated.
+    # The inode number and inode change time. Early releases did not record them.
+    identity: tuple[int, int] | None = None
 
 
-Hashes = dict[str, Hashed]  # by the file's path
+Hashes = dict[str, Hashed]  # Keyed by the file's path within the collection.
 
 
 def record_of(cache: Path, root: Path, suffix: str = "") -> Path:
-    """Where a shared path's hashes are kept.
+    """Returns the path of the cache file for a shared path.
 
-    Without a suffix it is early versions' place, which is only read.
+    Early releases used the path without a suffix. That file is still read, but never written.
     """
     return cache / (hashlib.sha256(bytes(root)).hexdigest()[:32] + suffix)
 
 
 def recall(disk: Disk, cache: Path, root: Path) -> Hashes:
+    """Returns the cached hashes of a shared path's files, or an empty mapping if there are none."""
     latest = load(disk, record_of(cache, root, ".files"), Hashes)
     return latest or load(disk, record_of(cache, root), Hashes) or {}
 
@@ -39,9 +43,10 @@ def recall(disk: Disk, cache: Path, root: Path) -> Hashes:
 def hash_files(
     disk: Disk, root: Path, entries: Mapping[tuple[str, ...], Stat], cache: Path | None
 ) -> tuple[Hashes, list[tuple[str, ...]]]:
-    """Hashes the files that are new, edited or replaced. Also returns those that it has found to have rotted.
+    """Hashes the files that are new, edited or replaced, and updates the cache.
 
-    They keep the hashes that they had.
+    Returns the hashes of all files, and the paths of files found to be corrupted. A corrupted file keeps its
+    earlier hashes.
     """
     known = recall(disk, cache, root) if cache else {}
     familiar = {old.tops for old in known.values()}
@@ -58,7 +63,8 @@ def hash_files(
         if old and looks_alike and new.tops not in familiar and not _is_another_file(old, identity):
             hashes[key] = old
             rotten.append(parts)
-    # A file that is left out may be shared again, and only its old hashes can show that it has rotted.
+    # Keep the hashes of files that are now excluded. If such a file is shared again, only its old hashes can
+    # reveal that it was corrupted in the meantime.
     left_out = {
         key: known[key]
         for key in known
@@ -70,16 +76,16 @@ def hash_files(
 
 
 def looks_untouched(disk: Disk, path: Path, old: Hashed) -> bool:
-    """Whether it is still the file that was hashed, with the same size and date."""
+    """Whether the path is still the same file that was hashed, with the same size and modification time."""
     same = disk.stat(path) == (Kind.FILE, old.size, old.modified)
     return same and not _is_another_file(old, disk.identity(path))
 
 
 def _is_another_file(old: Hashed, identity: tuple[int, int]) -> bool:
-    """Whether the file was replaced.
+    """Whether the file at a path was replaced by a different file since it was hashed.
 
-    Both numbers must differ: exFAT numbers its inodes afresh at each mount, and chmod changes an inode's
-    time.
+    Both the inode number and the inode change time must differ, because exFAT renumbers inodes at each mount,
+    and chmod alters the change time.
     """
     return old.identity is not None and old.identity[0] != identity[0] and old.identity[1] != identity[1]
 
@@ -92,17 +98,19 @@ def _hash(disk: Disk, path: Path, entry: Stat) -> bytes:
 
 
 def load(disk: Disk, path: Path, kind: Any) -> Any:
+    """Reads a checksummed cache file. Returns None if the file is missing or damaged."""
     entry = disk.stat(path)
     stored = read_or_nothing(disk, path, 0, entry.size) if entry else b""
-    # A torn or rotted record must not change the share URI, so it is ignored.
+    # A partly written or corrupted cache file is ignored, because wrong hashes would change the share URI.
     if stored[:HASH] != hashlib.sha256(stored[HASH:]).digest():
         return None
     return msgspec.msgpack.decode(stored[HASH:], type=kind)
 
 
 def save(disk: Disk, path: Path, record: object) -> None:
+    """Writes a cache file with a checksum in front. A failure to write is ignored."""
     body = msgspec.msgpack.encode(record)
-    # If the home's disk is full, we lose only the time to hash again at the next start.
+    # If the disk is full, the only cost is that the files are hashed again at the next start.
     with contextlib.suppress(OSError):
         for folder in reversed(path.parents):
             if not disk.stat(folder):

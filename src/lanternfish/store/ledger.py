@@ -1,4 +1,4 @@
-"""The record of which pieces are safely on disk, each with the proof that lets it be checked and served."""
+"""Records which pieces of a download are durably on disk, with the Merkle proof needed to serve each."""
 
 import contextlib
 import errno
@@ -18,6 +18,8 @@ _UNSOUND = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
 
 
 class Ledger:
+    """A SQLite table of one download's stored pieces and their Merkle proofs. Any thread may call it."""
+
     def __init__(self, disk: Disk, folder: Path) -> None:
         self._disk = disk
         self._path = folder / "pieces.sqlite"
@@ -28,7 +30,7 @@ class Ledger:
         self._resting = False
 
     def load(self) -> list[int]:
-        """The pieces of earlier runs. A ledger that has itself been damaged is begun again."""
+        """Returns the numbers of all recorded pieces. A corrupted ledger is replaced by an empty one."""
         with self._transaction() as database:
             return [piece for (piece,) in database.execute("SELECT piece FROM pieces")]
 
@@ -48,10 +50,7 @@ class Ledger:
             database.executemany("DELETE FROM pieces WHERE piece = ?", [(piece,) for piece in pieces])
 
     def rest(self) -> None:
-        """Closes the database until it is next loaded or changed.
-
-        Meanwhile proofs are read without a lock.
-        """
+        """Closes the database until the next load or write. Until then, proofs are read without locking."""
         with self._lock:
             self._resting = True
             self._disconnect()
@@ -62,9 +61,9 @@ class Ledger:
             self._disconnect()
 
     def _peek(self, piece: int) -> bytes:
-        """Reads a proof without the lock.
+        """Reads a piece's Merkle proof without locking the database.
 
-        If another command is writing, at worst the proof fails its check.
+        If another command is writing at the same time, the worst outcome is a proof that fails verification.
         """
         try:
             with contextlib.closing(self._disk.peek(self._path)) as database:
@@ -85,7 +84,8 @@ class Ledger:
                 yield self._database
                 self._database.commit()
             except (OSError, sqlite3.DatabaseError) as error:
-                # When the disk is back, an old file descriptor may lead nowhere.
+                # Reconnect next time, because a file descriptor may be invalid after a disk has been
+                # unplugged and returns.
                 self._disconnect()
                 if isinstance(error, OSError):
                     raise
@@ -94,8 +94,8 @@ class Ledger:
 
     def _connect(self) -> sqlite3.Connection:
         if self._disk.stat(self._path) and not self._sound():
-            # SQLite reports a read error as corruption. So we read the files ourselves, and then ask it
-            # again.
+            # SQLite reports a transient read error as corruption. Before discarding the database, read its
+            # files directly, which raises on a transient error, and then repeat the integrity check.
             for path in self._files():
                 offset = 0
                 while read_or_nothing(self._patience, path, offset, PIECE):

@@ -1,4 +1,4 @@
-"""Which disk a path is on. A mount point without its disk looks like any other empty folder."""
+"""Finds the mount point of a path, so that an unmounted disk is not mistaken for an empty folder."""
 
 import os
 import re
@@ -8,7 +8,7 @@ _MOUNTS = Path("/proc/self/mounts")
 
 
 def mount_point(path: Path) -> str:
-    """Where the file system is mounted that holds this path, or would hold it if it were made."""
+    """Returns the mount point of the file system that holds this path. The path need not exist yet."""
     path = Path(os.path.realpath(path))
     listed = _listed()
     return next(

@@ -1,7 +1,7 @@
-"""Tells a transient read error, such as a loose cable's, from a bad sector.
+"""Distinguishes a transient read error, such as one from a loose cable, from a bad sector.
 
-Taking the first for damage would drop good pieces, of which ours may be the last copy. Waiting for the second
-would hold a download up for ever.
+Treating a transient error as damage would discard good pieces, which may be the last copy anywhere. Treating
+a bad sector as transient would stall a download for ever.
 """
 
 import errno
@@ -9,20 +9,24 @@ from pathlib import Path
 
 from lanternfish.store.disk import Disk
 
-# Callers wait for some seconds between tries.
+# A read error counts as permanent after this many failures. Callers wait several seconds between attempts.
 TRIES = 3
 
 _UNREADABLE = errno.EIO, errno.EBADMSG
 
 
 class Patience:
-    """Reads like a disk, but says "try again" until one spot has failed repeatedly on a disk that answers."""
+    """Reads files, and reports an I/O error as retryable until the same read has failed repeatedly."""
 
     def __init__(self, disk: Disk, witness: Path | None = None) -> None:
-        """`witness` is another file on the same disk. While it fails too, no failure counts."""
+        """`reference_file` is another file on the same disk.
+
+        While that file is unreadable too, the whole disk is at fault, and failures are not counted.
+        """
         self._disk = disk
         self._witness = witness
-        self._failures: dict[Path, tuple[int, int]] = {}  # each file's first bad offset, and its failures
+        # For each file, the first offset that failed to read and the number of failures so far.
+        self._failures: dict[Path, tuple[int, int]] = {}
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
         spot, failures = self._failures.get(path, (offset, 0))

@@ -1,9 +1,10 @@
-"""The verified pieces of one download, on disk.
+"""Stores the verified pieces of one download on disk.
 
-Crash safety rests on the order of writes: a piece's bytes and its files' names are synced, then the ledger
-records it, and only then is it reported. So the ledger never claims too much, and a restart believes it at
-once. What it cannot know is what has happened to the disk since, so no piece is published until this run has
-audited it: read it back, and checked it again.
+Crash safety depends on the order of writes: a piece's bytes and its files' directory entries are synced, then
+the ledger records the piece, and only then is the piece reported as stored. The ledger therefore never lists
+a piece that was not written, and a restart can trust it immediately. The ledger cannot know whether the disk
+has changed since, so no file gets its final name until this process has audited its pieces: read them back
+and verified them again.
 """
 
 import itertools
@@ -33,9 +34,9 @@ from lanternfish.store.update import Update
 
 
 class PieceStore:
-    """A download's store, made by `Destination.open`.
+    """Writes, reads and audits the pieces of one download. `Destination.open` creates it.
 
-    `read` may run in any thread. The other calls run one at a time.
+    `read` may be called from any thread. The other methods must be called one at a time.
     """
 
     def __init__(
@@ -51,10 +52,14 @@ class PieceStore:
     ) -> None:
         self.manifest = manifest
         self.path = places.final
-        self.set_aside = places.set_aside  # the saved files that had changed, at their new places
-        self.replaced: Path | None = None  # what is left of an earlier edition, once this one is saved
-        self.part: Part | None = None  # how much of the collection is saved, unless all of it is
-        self.fetch_missing = fetch_missing  # if not, a chosen file that has gone counts as an edit
+        # The paths to which damaged or edited files were moved before being fetched again.
+        self.set_aside = places.set_aside
+        # After an update, the folder that keeps the earlier edition's remaining files.
+        self.replaced: Path | None = None
+        self.part: Part | None = None  # How much of the collection is saved, or None if all of it is.
+        # If false, a selected file that has been deleted is treated as a user's edit, and is not fetched
+        # again.
+        self.fetch_missing = fetch_missing
         self._update = update
         self._disk = disk
         self._ledger = ledger
@@ -62,8 +67,10 @@ class PieceStore:
         self._staging = places.draft.parent
         self._files = range(len(manifest.files)) if files is None else sorted(set(files))
         self._repair = repair
-        self._moving = threading.RLock()  # held while files change places
-        self._named: set[int] = set()  # large drafts whose names are known to be synced
+        # Held while files move between the staging folder and their final paths.
+        self._moving = threading.RLock()
+        # Large unfinished files whose directory entries are known to be synced.
+        self._named: set[int] = set()
         self._held = PieceSet(piece for piece in ledger.load() if 0 <= piece < manifest.piece_count)
         places.settle()
         if self._held and not disk.stat(places.draft) and (not disk.stat(places.final) or self._is_waiting()):
@@ -71,9 +78,12 @@ class PieceStore:
             self._held = PieceSet()
         self._unaudited = self._held.copy()
         self._checksums = Checksums(disk, manifest, places.path_of)
-        self._as_left: dict[int, Stat | None] = {}  # large files as we left them, to notice other writers
+        # The size and modification time of each large file after our last write, to detect writes by other
+        # programs.
+        self._as_left: dict[int, Stat | None] = {}
         drafts = self._take_stock()
-        if files is not None:  # one that was saved earlier may be found rotten, and must then come back
+        # Files saved earlier stay selected, so that they are fetched again if they turn out to be corrupted.
+        if files is not None:
             self._files = sorted(places.in_view.union(files))
         self._refuse_if_edited(sorted(places.in_view) if fetch_missing else self._files)
         self._note(file for file in [*drafts, *places.in_view] if manifest.files[file].size > PIECE)
@@ -83,17 +93,18 @@ class PieceStore:
 
     @property
     def chosen(self) -> Sequence[int]:
-        """The files that `publish` saves, which may be more than were asked for."""
+        """The indexes of the files that `publish` will save: those requested, and those saved earlier."""
         return self._files
 
     def wanted(self) -> PieceSet:
-        """The pieces of the chosen files, held or not."""
+        """Returns all pieces of the selected files, including pieces that are already stored."""
         return PieceSet(piece for file in self._files for piece in self.manifest.pieces_of(file))
 
     def read(self, piece: int) -> bytes:
+        """Returns a verified piece with its Merkle proof. Raises DamagedPieces if verification fails."""
         parcel = self._parcel(piece)
         if parcel is None:
-            # A file may have been renamed under us.
+            # Another thread may have renamed the file during the read, so read again while holding the lock.
             with self._moving:
                 parcel = self._parcel(piece)
         if parcel is None:
@@ -106,15 +117,15 @@ class PieceStore:
         return read_parcel(self._places.patience, self.manifest, piece, proof, self._places.path_of)
 
     def commit(self, parcels: Mapping[int, bytes]) -> None:
-        """Stores parcels that `verify_piece` has passed. They are durable when this returns."""
+        """Stores pieces that have passed `verify_piece`, with their proofs. They are durable on return."""
         require(self._disk, self._staging)
         places, files = self._places, self.manifest.files
         pieces = sorted(piece for piece in parcels if piece not in self._held)
         spans = [part for piece in pieces for part in self.manifest.unpack(piece, parcels[piece])]
         drafts = {s.file: places.path_of(s.file) for s, _ in spans if s.file not in places.in_view}
         large = [file for file in drafts if files[file].size > PIECE]
-        # If somebody deleted or truncated one, our write would hide that, by giving it the right size with
-        # holes.
+        # Check for deleted or truncated files before writing. The write would hide the loss, by restoring the
+        # file's size and leaving holes.
         self._doubt_changed(large)
         unnamed = [file for file in drafts if file not in self._named]
         folders = places.prepare(places.draft, unnamed) if unnamed else []
@@ -130,20 +141,26 @@ class PieceStore:
         self._doubt_large(pieces)
 
     def unaudited(self, most: int | None = None) -> list[int]:
+        """Returns up to `most` stored pieces that still have to be read back and verified."""
         return list(itertools.islice(self._unaudited, most))
 
     def doubt_everything(self) -> None:
+        """Marks every stored piece of a large file to be read back and verified again."""
         self._doubt_large(self._held)
 
     def _doubt_large(self, pieces: Iterable[int]) -> None:
-        """Marks pieces of large files for another audit.
+        """Marks pieces of large files to be read back and verified again.
 
-        Small files are left to `publish`, since they can be too many to watch for other writers until then.
+        Small files are verified in `publish` instead, because there can be too many of them to watch for
+        writes by other programs until then.
         """
         self._unaudited.update(filter(self.manifest.proof_size, pieces))
 
     def audit(self, pieces: Iterable[int]) -> list[int]:
-        """Reads pieces back, and forgets and returns those that are damaged."""
+        """Reads pieces back from disk and verifies them.
+
+        Drops the damaged ones, and returns their numbers.
+        """
         held, sound, damaged = self._held.among(pieces), PieceSet(), []
         for piece in held:
             if piece not in sound:
@@ -155,10 +172,13 @@ class PieceStore:
         return damaged
 
     def forget(self, *suspects: int) -> list[int]:
-        """Forgets and returns the pieces that fail a second reading. Their files go back to staging."""
+        """Reads suspect pieces again, drops those that still fail, and returns their numbers.
+
+        Saved files that contain those pieces move back to the staging folder.
+        """
         if not suspects:
             return []
-        # The disk may have been away for the first reading, and be back by now.
+        # The disk may have been disconnected during the first read and reconnected since.
         require(self._disk, self._staging)
         pieces = [piece for piece in self._held.among(suspects) if self._parcel(piece) is None]
         if not pieces:
@@ -170,9 +190,11 @@ class PieceStore:
             leaving = [f for f in sorted(files & self._places.in_view) if not self._small_and_sound(f)]
             self._places.require_plain(leaving)
             self._refuse_if_edited(leaving)
-            # The draft will be a copy, which nobody has read back.
+            # Each file's draft will be a new copy that has not been verified, so forget its recorded size and
+            # date.
             self._as_left.update(dict.fromkeys(f for f in leaving if self.manifest.files[f].size > PIECE))
-            # This comes first: a published file that the ledger does not list is taken for somebody else's.
+            # Move the files before changing the ledger. After a crash, a saved file whose pieces are missing
+            # from the ledger would be mistaken for unrelated data.
             self._places.take_back(leaving)
         self._places.sync(filter(self._disk.stat, self._places.folders(self._places.draft, files)))
         self._ledger.remove(pieces)
@@ -181,27 +203,28 @@ class PieceStore:
         return pieces
 
     def _is_waiting(self) -> bool:
-        """For its name, which an earlier edition has until this one is whole."""
+        """Whether an earlier edition still occupies the final path, as it does until this one is complete."""
         return bool(self._update and self._update.earlier())
 
     def _refuse_if_superseded(self) -> None:
-        """Refuses to mend files that differ because another edition was saved under the same name."""
+        """Refuses to repair files that differ only because another edition was saved at the same path."""
         latest = saved_at(self.path, self._disk) if self._disk.stat(self.path) else None
         if latest and latest.manifest.uri != self.manifest.uri and not self._update:
             raise self._places.occupied(self.path)
 
     def _refuse_if_edited(self, files: Iterable[int]) -> None:
-        """Refuses to go on with a saved file that a person has changed, since mending would undo the change.
+        """Raises StoreError if the user has edited a saved file, because a repair would undo the edit.
 
-        A file with a second hard link may be mended: the changed version stays in view under its other name.
+        A file with a second hard link may be repaired, since the edited version survives under its other
+        name.
         """
         disk, dates = self._disk, Dates(self._disk, self._staging, self.manifest)
         for file in () if self._repair else files:
             path, (_, size, root) = self._places.path_of(file), self.manifest.files[file]
             if not ((entry := disk.stat(path)) or self.fetch_missing):
                 raise StoreError(
-                    f"{shown(self._places.under(self.path, file))} has gone since it was saved. To fetch it"
-                    " again, run the same `lanternfish get`"
+                    f"{shown(self._places.under(self.path, file))} has gone since it was saved: it was"
+                    " deleted, moved or renamed. To fetch it again, run the same `lanternfish get`"
                 )
             if not (entry and file in self._places.in_view and dates.looks_edited(file, entry)):
                 continue
@@ -216,9 +239,10 @@ class PieceStore:
         )
 
     def _small_and_sound(self, index: int) -> bool:
-        """Whether a small file is intact.
+        """Whether a file fits in one piece and matches its hash.
 
-        One that merely shares a piece with a damaged file stays in place.
+        Small files are packed together into pieces. An intact file stays in place even if it shares a piece
+        with a damaged file.
         """
         _, size, root = self.manifest.files[index]
         if size > PIECE:
@@ -240,7 +264,10 @@ class PieceStore:
         self._unaudited.update(self._held.among(self.manifest.pieces_of(file)))
 
     def publish(self) -> Path:
-        """Gives the chosen files their final names. Raises Damaged if pieces must be fetched again."""
+        """Verifies the selected files and moves them from the staging folder to their final paths.
+
+        Raises DamagedPieces if some pieces must be fetched again.
+        """
         require(self._disk, self._staging)
         places, files = self._places, self.manifest.files
         with self._moving:
@@ -250,14 +277,15 @@ class PieceStore:
                 size = files[file].size
                 if size <= PIECE or (file not in places.in_view and drafts.get(file) != size):
                     self._doubt(file)
-            # These come before the audit, so that the date of an edit is never recorded as a sound file's.
+            # Read the modification times before the audit. Otherwise an edit made just after the audit would
+            # be recorded as the time of a verified file.
             entries = {file: self._disk.stat(places.path_of(file)) for file in self._files}
             self._doubt_changed(self._as_left)
             wanted = self.wanted()
             self.audit(wanted.among(self._unaudited))
             if missing := wanted - self._held:
                 raise Damaged(missing)
-            # Empty files are in no piece, so nothing has made them yet.
+            # Empty files belong to no piece, so they have not been created yet.
             if empty := [f for f in self._files if not files[f].size and f not in places.in_view]:
                 folders = places.prepare(places.draft, empty)
                 for file in empty:
@@ -277,14 +305,16 @@ class PieceStore:
         return self.path
 
     def _take_stock(self) -> dict[int, int]:
-        """Finds what is under the final name already, and refuses unless it is ours or is shown to be right.
+        """Scans the final path and the staging folder, and returns the sizes of the unfinished files.
 
-        Returns the sizes of the drafts.
+        Raises StoreError if the final path holds data that this download did not save and that does not match
+        the manifest.
         """
         places, files = self._places, self.manifest.files
         found, stranger = ({}, None) if self._is_waiting() else places.survey(places.final)
         drafts, _ = places.survey(places.draft)
-        # A recorded file that has left the staging folder is one that we published.
+        # A file whose pieces are all in the ledger, and which is no longer in the staging folder, was saved
+        # by this download.
         ours = {
             file
             for file in found
@@ -292,7 +322,8 @@ class PieceStore:
             and file not in drafts
             and all(piece in self._held for piece in self.manifest.pieces_of(file))
         }
-        # People and their file managers may add things to a folder that we saved.
+        # Extra files are tolerated in a folder that this download saved, since users and file managers add
+        # files.
         if stranger:
             if not ours:
                 raise places.occupied(stranger)
@@ -313,6 +344,7 @@ class PieceStore:
         return drafts
 
     def _adopt(self, files: list[int], found: Collection[int]) -> None:
+        """Verifies files that were already at the final path, and records their pieces as stored."""
         manifest, places = self.manifest, self._places
         proofs = {}
         for file in files:

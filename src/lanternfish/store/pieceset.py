@@ -1,6 +1,6 @@
-"""A set of a collection's pieces, in one byte for each.
+"""A compact set of piece numbers, which takes one byte per piece.
 
-A stranger's manifest of 150 bytes can claim a million pieces, and a built-in set of those weighs 60 MiB.
+A hostile manifest of 150 bytes can claim a million pieces, and a built-in set of that size takes 60 MiB.
 """
 
 import itertools
@@ -8,6 +8,8 @@ from collections.abc import Iterable, Iterator, Set
 
 
 class PieceSet(Set[int]):
+    """A mutable set of piece numbers, stored as a byte array."""
+
     __slots__ = ("_count", "_marks")
 
     def __init__(self, pieces: Iterable[int] = ()) -> None:
@@ -19,7 +21,7 @@ class PieceSet(Set[int]):
         return isinstance(piece, int) and 0 <= piece < len(self._marks) and self._marks[piece] == 1
 
     def __iter__(self) -> Iterator[int]:
-        """In order."""
+        """Iterates over the piece numbers in ascending order."""
         return itertools.compress(itertools.count(), self._marks)
 
     def __len__(self) -> int:
@@ -36,7 +38,7 @@ class PieceSet(Set[int]):
         return twin
 
     def among(self, pieces: Iterable[int]) -> list[int]:
-        """Those of these pieces that are in this set."""
+        """Returns the given pieces that are members of this set, in the order given."""
         return [piece for piece in pieces if piece in self]
 
     def update(self, pieces: Iterable[int]) -> None:

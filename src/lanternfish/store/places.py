@@ -1,8 +1,8 @@
-"""Where each file of a download is: in the staging folder while it is unfinished, or under its own name.
+"""Tracks where each file of a download is: in the staging folder while unfinished, or at its final path.
 
-A file under its own name is "in view". One that has been in view is never written to again: it may be open in
-an editor, or have another name elsewhere. It gets there by a rename once it is whole and synced. If it is
-found damaged, the file itself is set aside, and a copy of it becomes the draft.
+A file reaches its final path by a rename, once it is complete and synced. From then on it is never written
+to, because it may be open in an editor or have another hard link. If a saved file is found to be damaged, it
+is moved to `.lanternfish/replaced`, and a copy of it becomes the draft that the download repairs.
 """
 
 import contextlib
@@ -18,18 +18,21 @@ from lanternfish.store.removal import discard, displace
 from lanternfish.store.saved import saved_at
 from lanternfish.store.source import REPLACED, StoreError, read_or_nothing
 
-# The prefix of a marker's name. While the marked file is still in view, its draft is only a copy.
+# The prefix of the marker file that exists while a damaged file is being moved back to staging. While the
+# marked file is still at its final path, its draft is only a copy and can be discarded.
 _LEAVING = "leaving-"
 
 
 class Places:
+    """Maps a download's files to paths, and moves them between the staging folder and their final paths."""
+
     def __init__(self, disk: Disk, manifest: Manifest, draft: Path, final: Path) -> None:
         self._disk = disk
         self._manifest = manifest
         self.draft = draft
         self.final = final
         self.in_view: set[int] = set()
-        self.set_aside: list[Path] = []  # where `take_back` has put files, in order
+        self.set_aside: list[Path] = []  # The paths to which damaged files have been moved, oldest first.
         self.patience = Patience(disk, draft.with_name("manifest"))
 
     def path_of(self, file: int) -> Path:
@@ -39,7 +42,7 @@ class Places:
         return root.joinpath(*self._parts(file))
 
     def survey(self, root: Path) -> tuple[dict[int, int], Path | None]:
-        """The sizes of the collection's files under a root, and the first thing there that is not one."""
+        """Returns the sizes of the collection's files under `root`, and the first unrelated file there."""
         if not self._disk.stat(root):
             return {}, None
         files = {self._parts(file): file for file in range(len(self._manifest.files))}
@@ -49,12 +52,14 @@ class Places:
             if parts in files and entry.kind is Kind.FILE:
                 sizes[files[parts]] = entry.size
             elif parts in files or (parts in folders and entry.kind is not Kind.FOLDER):
-                # It is in the way, and if it is a symbolic link it could lead out of the destination.
+                # The entry occupies a path that the collection needs. If it is a symbolic link, it could also
+                # redirect writes outside the destination.
                 raise self.occupied(root.joinpath(*parts))
             elif entry.kind is not Kind.FOLDER:
                 stranger = stranger or root.joinpath(*parts)
         if stranger:
-            # A disk that ignores case or accents may list one of ours under another spelling.
+            # A file system that ignores case or accents may list one of the collection's files under another
+            # spelling.
             for parts in sorted(folders):
                 self._expect(root.joinpath(*parts), Kind.FOLDER)
             for parts, file in files.items():
@@ -68,11 +73,15 @@ class Places:
         return found
 
     def occupied(self, path: Path) -> StoreError:
+        """Returns the error for a path that the collection needs but that holds unrelated data."""
         advice = "; if it is an earlier edition, use --update" if saved_at(self.final, self._disk) else ""
-        return StoreError(f"{shown(path)} holds other data; move it away, or choose another folder{advice}")
+        return StoreError(
+            f"{shown(path)} holds other data, which this download will not overwrite; move it away, or"
+            f" choose another folder{advice}"
+        )
 
     def prepare(self, root: Path, files: Iterable[int]) -> list[Path]:
-        """Makes the folders that these files need. Returns those to sync to make their names durable."""
+        """Creates the parent folders of these files. Returns the folders that the caller must sync."""
         folders = self.folders(root, files)
         for folder in folders[1:]:
             self._disk.make_folder(folder)
@@ -87,7 +96,7 @@ class Places:
             self._disk.sync(path)
 
     def show(self, files: Sequence[int]) -> None:
-        """Brings whole files into view, and returns once they would still be there after a power cut."""
+        """Durably moves complete files from the staging folder to their final paths."""
         everything = len(files) == len(self._manifest.files)
         if everything and not self._disk.stat(self.final):
             self._disk.rename(self.draft, self.final)
@@ -101,13 +110,14 @@ class Places:
             discard(self._disk, self.draft)
 
     def require_plain(self, files: Sequence[int]) -> None:
-        """Refuses if something else, such as a symbolic link, has replaced one of the files or folders."""
+        """Raises StoreError if one of these files or its folders was replaced, say by a symbolic link."""
         for folder in self.folders(self.final, files)[1:]:
             self._expect(folder, Kind.FOLDER)
         for file in files:
             self._expect(self.under(self.final, file), Kind.FILE)
 
     def take_back(self, files: Iterable[int]) -> None:
+        """Copies damaged files back to the staging folder for repair, and moves the originals aside."""
         disk = self._disk
         self.settle()
         for file in [file for file in files if file in self.in_view]:
@@ -123,9 +133,9 @@ class Places:
             self.settle()
 
     def settle(self) -> None:
-        """Finishes an interrupted `take_back`.
+        """Recovers from a crash during `return_to_staging`.
 
-        It is undone if the file is still in view, and otherwise made durable.
+        If the file is still at its final path, the move is rolled back. Otherwise the move is made durable.
         """
         disk, staging = self._disk, self.draft.parent
         for name in disk.names(staging):
@@ -155,12 +165,13 @@ class Places:
             disk.copy_permissions(original, copy)
             self.sync([copy, *folders])
         except OSError:
-            with contextlib.suppress(OSError):  # half a copy must not keep the disk full
+            # Delete the partial copy, so that it does not keep the disk full.
+            with contextlib.suppress(OSError):
                 discard(disk, copy)
             raise
 
     def _roots_aside(self, file: int) -> list[Path]:
-        """The folders that hold earlier versions of this file, and then the first that is free."""
+        """Returns the folders that hold replaced versions of this file, followed by the first unused one."""
         staging = self.draft.parent
         roots: list[Path] = []
         while not roots or self._disk.stat(self.under(roots[-1], file)):
@@ -170,7 +181,8 @@ class Places:
         return roots
 
     def _move(self, files: Sequence[int]) -> None:
-        # A power cut could otherwise keep a rename, and lose the folder that it leads into.
+        # Sync the folders first. Otherwise a power cut could keep a rename but lose the folder that the file
+        # moved into.
         folders = self.prepare(self.final, files)
         self.sync(folders)
         for file in files:

@@ -1,4 +1,4 @@
-"""A limit on the room that several downloads take together."""
+"""A limit on the total disk space that several downloads use."""
 
 import threading
 from collections.abc import Mapping
@@ -7,19 +7,19 @@ from lanternfish.manifest import ShareUri
 
 
 class Quota:
-    """The room that each collection takes or has reserved. Any thread may call it."""
+    """Tracks the bytes that each collection uses or has reserved, against a limit. Thread-safe."""
 
     def __init__(self, limit: int | None) -> None:
         self._limit = limit
         self._lock = threading.Lock()
         self._sizes: dict[ShareUri, int] = {}
-        self._recent: set[ShareUri] = set()  # reserved since the last recount
+        self._recent: set[ShareUri] = set()  # The collections that reserved space since the last recount.
 
     def size_of(self, uri: ShareUri) -> int | None:
         return self._sizes.get(uri)
 
     def reserve(self, uri: ShareUri, size: int) -> bool:
-        """Returns False if the collection is new and does not fit."""
+        """Reserves `size` bytes. Returns False if the collection is new and would exceed the limit."""
         with self._lock:
             fits = self._limit is None or sum(self._sizes.values()) + size <= self._limit
             if not fits and uri not in self._sizes:
@@ -34,7 +34,10 @@ class Quota:
             self._recent.discard(uri)
 
     def recount(self, on_disk: Mapping[ShareUri, int]) -> None:
-        """Takes what was found on disk. A reservation that has stored nothing survives one recount."""
+        """Replaces the tracked sizes with those measured on disk.
+
+        A reservation that has not stored anything yet is kept until the following recount.
+        """
         with self._lock:
             self._sizes = {**on_disk, **{uri: self._sizes[uri] for uri in self._recent}}
             self._recent = set()

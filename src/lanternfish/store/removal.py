@@ -1,11 +1,11 @@
-"""The one place where a person's file is deleted or replaced.
+"""The only module that deletes or replaces a user's file.
 
-A person's file is any file that has been visible under a collection's name, since it may have been edited, or
-be the last copy anywhere. `displace` deletes such a file only with proof that the same bytes remain. Without
-proof it moves the file into `.lanternfish/replaced`, from where only a person removes it.
+A user's file is any file that has been at its final path in a collection, since it may have been edited, or
+be the last copy anywhere. `displace` deletes such a file only with proof that the same bytes exist elsewhere.
+Without proof it moves the file into `.lanternfish/replaced`, where the file stays until the user deletes it.
 
-Our own working files, such as drafts and records, go through `discard`, which refuses every other path.
-`tests/store/test_removal.py` fails if another module deletes or replaces a file by itself.
+The program's own working files, such as drafts and records, go through `discard`, which refuses every other
+path. `tests/store/test_removal.py` fails if another module deletes or replaces a file directly.
 """
 
 import itertools
@@ -19,10 +19,10 @@ from lanternfish.store.source import REPLACED, STAGING, StoreError, has_root
 
 @dataclass(frozen=True, slots=True)
 class Duplicate:
-    """The claim that another file, which stays, has the same content. `displace` reads both to check it.
+    """Evidence for deleting a file: another local file has the same content. `displace` verifies both.
 
-    A Merkle root identifies content only together with a size: the two hashes below any root, taken as a
-    file of 64 bytes, have that root too.
+    A Merkle root identifies content only together with a size, because a 64-byte file that consists of the
+    root's two child hashes has the same root.
     """
 
     size: int
@@ -32,7 +32,7 @@ class Duplicate:
 
 @dataclass(frozen=True, slots=True)
 class Witnessed:
-    """The fact that another seeder has just served every piece of a file with this size and root."""
+    """Evidence for deleting a file: another seeder has just served every piece with this size and root."""
 
     size: int
     root: bytes
@@ -46,11 +46,14 @@ def displace(
     aside: Path | None = None,
     link_via: Path | None = None,
 ) -> None:
-    """Deletes a file if the proof holds. Otherwise moves it to `aside`, or without that leaves it alone.
+    """Deletes a file if `proof` shows that its content exists elsewhere.
 
-    `aside` is an unused path in a `replaced` folder. A whole folder can be moved there, but never deleted.
-    With `link_via`, a scratch path, the file is atomically replaced by a hard link to its duplicate.
-    If this raises, the file is still in place. If it returns, the caller must sync the folders concerned.
+    Otherwise the file is moved to `aside`, or is left in place if `aside` is None. `aside` must be an unused
+    path in a `replaced` folder. A whole folder can be moved there, but is never deleted. With `link_via`, a
+    temporary path, the file is atomically replaced by a hard link to its duplicate.
+
+    If this function raises, the file is still in place. If it returns, the caller must sync the affected
+    folders.
     """
     if proof and _holds(disk, path, proof):
         if link_via and isinstance(proof, Duplicate):
@@ -64,19 +67,23 @@ def displace(
 
 
 def _holds(disk: Disk, path: Path, proof: Duplicate | Witnessed) -> bool:
-    # A disk that ignores case, or a symbolic link, can make one file look like two.
+    # On a case-insensitive file system, or through a symbolic link, the supposed duplicate may be the file
+    # itself.
     if isinstance(proof, Duplicate) and (
         disk.is_same_file(path, proof.path) or not has_root(disk, proof.path, proof.size, proof.root)
     ):
         return False
-    # The file itself is read last, which leaves the least time for an edit to go unnoticed.
+    # The file to be deleted is hashed last, which leaves the least time for an edit to go unnoticed.
     return has_root(disk, path, proof.size, proof.root)
 
 
 def discard(disk: Disk, path: Path, *, within: str = STAGING) -> None:
-    """Deletes a file or folder of our own, if it exists. It must be inside a folder named `within`."""
+    """Deletes one of the program's own working files or folders, if it exists.
+
+    As a safeguard, the path must be inside a folder named `within`.
+    """
     if not any(folder == within and name != REPLACED for folder, name in itertools.pairwise(path.parts)):
-        raise ValueError(f"only working files may be discarded, and {path.name} may be a person's")
+        raise ValueError(f"only working files may be discarded, and {path.name} may be a user's file")
     for parts, _ in reversed(list(walk(disk, path))):
         disk.remove(path.joinpath(*parts))
 
@@ -92,7 +99,12 @@ def make_folders(disk: Disk, folder: Path, *, inside: Path) -> None:
     for name in folder.relative_to(inside).parts:
         entry = disk.stat(parent / name)
         if entry and entry.kind is not Kind.FOLDER:
-            raise StoreError(f"{shown(parent / name)} is in the way of a folder; move it, and try again")
+            raise StoreError(
+                f"{shown(parent / name)} is in the way of a folder that Lanternfish must create; move"
+                " it, and try again"
+            )
         disk.make_folder(parent / name)
-        disk.sync(parent)  # even if the folder was there: its maker may have been killed before syncing
+        # Sync even if the folder existed, because the process that created it may have been killed before
+        # syncing.
+        disk.sync(parent)
         parent /= name

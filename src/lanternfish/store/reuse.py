@@ -1,12 +1,13 @@
-"""Takes from an earlier edition the pieces that a new one has in common with it.
+"""Copies the pieces that a new edition shares with an earlier edition on disk, instead of downloading them.
 
-A file is matched by its root, so it may have moved. A large file that has changed is compared with its
-namesake, tree against tree. The head of one parcel, which is a chunk or two, gives the hashes of all the
-subtrees beside that piece, and only those that differ are looked into further. So a seeder needs to know
-nothing of editions.
+Files are matched by Merkle root, so a file may have been renamed. A large file that has changed is compared
+with the earlier file of the same path, Merkle tree against Merkle tree. The head of a piece (its Merkle proof
+and leaf hashes, which take a chunk or two) gives the hashes of all the sibling subtrees of that piece, and
+only the subtrees that differ are examined further. The seeder therefore needs no knowledge of editions.
 
-A seeder sees which pieces are not asked for. So only files that the earlier manifest lists are looked at, and
-only while they still match it. Every piece is checked against the new manifest before it is stored.
+A seeder can see which pieces are not requested, and so learn what the downloader already has. For that reason
+only files that the earlier manifest lists are used, and only while they still match it. Every copied piece is
+verified against the new manifest before it is stored.
 """
 
 import errno
@@ -20,27 +21,33 @@ from lanternfish.store.pieces import PieceStore
 from lanternfish.store.saved import Holding
 from lanternfish.store.source import DAMAGE, hash_pieces, read_or_nothing
 
-BATCH = 64  # pieces in memory at once
+BATCH = 64  # The most pieces that are copied, and held in memory, at once.
 
 
 class Step(NamedTuple):
-    stored: list[int]  # pieces that are now durable
-    absent: list[int]  # pieces to fetch
-    probes: list[int]  # pieces whose heads are to be fetched, and passed to `hear`
+    """The outcome of one batch of comparing a new edition with an earlier one."""
+
+    stored: list[int]  # Pieces that were copied from the earlier edition and are now durable.
+    absent: list[int]  # Pieces that the earlier edition lacks, which must be downloaded.
+    # Pieces whose heads (Merkle proof and leaf hashes) the caller must fetch and pass to `add_head`.
+    probes: list[int]
 
 
 class _Subtree(NamedTuple):
-    """Of a large file in the new edition. Level 0 is one piece."""
+    """A subtree of the Merkle tree of a large file in the new edition. Level 0 covers one piece."""
 
     file: int
     level: int
     position: int
     hash: bytes
-    proof: bytes  # from here up to the root
+    proof: bytes  # The sibling hashes from this subtree up to the file's root.
 
 
 class Reuse:
-    """Each piece that the store lacks at the start is named by `step` once: as stored, or as one to fetch."""
+    """Fills a piece store from an earlier edition, one batch at a time.
+
+    `step` reports each missing piece exactly once: either as copied, or as having to be downloaded.
+    """
 
     def __init__(self, disk: Disk, store: PieceStore, earlier: Holding) -> None:
         self._disk = disk
@@ -50,15 +57,20 @@ class Reuse:
         self._by_root = {earlier.manifest.files[file].root: file for file in earlier.files}
         self._by_path = {earlier.manifest.files[file].path: file for file in earlier.files}
         self._lacking = store.wanted() - store.pieces()
-        self._trees: dict[int, Tree | None] = {}  # by earlier file
-        self._probes: dict[int, _Subtree] = {}  # by the piece whose head will show what differs inside
-        self._heads: deque[tuple[int, bytes]] = deque()  # no more than there are probes
+        # The Merkle trees of the earlier edition's files, by file index.
+        self._trees: dict[int, Tree | None] = {}
+        # Subtrees that differ between the editions, keyed by the piece whose proof will show which parts
+        # differ.
+        self._probes: dict[int, _Subtree] = {}
+        # Received proofs that await processing. There is at most one per probe.
+        self._heads: deque[tuple[int, bytes]] = deque()
         self._next = Step([], [], [])
         self._subtrees: deque[_Subtree] = deque()
         self._copies: deque[tuple[int, _Subtree | None]] = deque()
         for file, (_, size, root) in enumerate(manifest.files):
             if size > PIECE and self._lacking.among(pieces := manifest.pieces_of(file)):
-                # Changed files go first, so that the network is busy while the rest is copied.
+                # Changed files are compared first, so that their download proceeds while unchanged files are
+                # being copied.
                 add = self._subtrees.append if root in self._by_root else self._subtrees.appendleft
                 add(_Subtree(file, merkle.height(len(pieces)), 0, root, b""))
         self._copies += [(piece, None) for piece in self._lacking if not manifest.proof_size(piece)]
@@ -68,11 +80,11 @@ class Reuse:
         return bool(self._copies or self._subtrees or self._heads)
 
     def hear(self, piece: int, head: bytes) -> None:
-        """Takes a head that `verify_head` has passed. Safe while another thread is in `step`."""
+        """Queues a piece's head that has passed `verify_head`. Safe while another thread is in `step`."""
         self._heads.append((piece, head))
 
     def step(self) -> Step:
-        """Does the next batch of work. After a failure it may be tried again."""
+        """Compares and copies the next batch of pieces. The call may be retried after a failure."""
         while self._heads:
             self._subtrees.extendleft(self._split(*self._heads.popleft()))
         while self._subtrees and len(self._copies) < BATCH and not self._next.probes:
@@ -97,7 +109,7 @@ class Reuse:
             self._next.absent.extend(pieces)
 
     def _split(self, piece: int, head: bytes) -> list[_Subtree]:
-        """A probed subtree, as the piece itself and the sibling of each node on the way up from it."""
+        """Splits a differing subtree into the probed piece and the siblings along its Merkle proof."""
         manifest, subtree = self._manifest, self._probes.pop(piece)
         file, position = subtree.file, manifest.spans(piece)[0].offset // PIECE
         proof, leaves = head[: manifest.proof_size(piece)], head[manifest.proof_size(piece) :]

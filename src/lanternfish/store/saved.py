@@ -1,4 +1,4 @@
-"""What a download leaves behind for later checks: its manifest, and which of its files were saved.
+"""Reads and writes the record that a finished download keeps: its manifest, and which files were saved.
 
 Both can be read without the download's lock, so a collection can be verified while it is being seeded.
 """
@@ -17,26 +17,27 @@ from lanternfish.store.removal import discard
 from lanternfish.store.source import STAGING, StoreError, read_or_nothing
 from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, read_stamp
 
-FORMAT = 1  # of a staging folder
+FORMAT = 1  # The version of the staging folder's layout.
 _RECORD_NAME = re.compile("[0-9a-f]{32}")
-_NAME_TAIL = 512  # a manifest's name lies within this many bytes of its end
+_NAME_TAIL = 512  # The collection's name lies within this many bytes of the end of an encoded manifest.
 
 
 @dataclass(frozen=True, slots=True)
 class Holding:
-    """What ought to be at a path."""
+    """A collection on the local disk: its path, its manifest and the files that should be present."""
 
     path: Path
     manifest: Manifest
     files: Sequence[int]
-    downloaded: bool = field(default=False, compare=False)  # `download_at` found it
+    # True if the collection was found through a download's record, rather than as a shared folder.
+    downloaded: bool = field(default=False, compare=False)
 
     def path_of(self, file: int) -> Path:
         return below(self.path, *self.manifest.files[file].path) if self.manifest.is_folder else self.path
 
 
 class Part(TypedDict):
-    """How much of a collection a partial copy holds. It accompanies every report of such a copy."""
+    """The number of files and bytes in a partial copy of a collection, and in the whole collection."""
 
     files: int
     total_files: int
@@ -45,7 +46,7 @@ class Part(TypedDict):
 
 
 def part_of(manifest: Manifest, files: Collection[int]) -> Part | None:
-    """Measures a copy that holds these files. Returns None if they are the whole collection."""
+    """Counts the files and bytes of a partial copy. Returns None if `files` is the whole collection."""
     if len(files) == len(manifest.files):
         return None
     size = sum(manifest.files[file].size for file in files)
@@ -55,7 +56,8 @@ def part_of(manifest: Manifest, files: Collection[int]) -> Part | None:
 
 
 def staging_name(uri: ShareUri) -> str:
-    # Paths turn up in error messages, so this must not reveal the share URI.
+    """Returns the name of a download's staging folder."""
+    # Paths appear in error messages, so the folder's name must not reveal the share URI.
     return hashlib.sha256(b"lanternfish workshop" + uri.info_hash).hexdigest()[:32]
 
 
@@ -64,7 +66,7 @@ def stored_format(disk: Disk, staging: Path) -> int:
 
 
 def check_format(disk: Disk, staging: Path) -> None:
-    """Refuses a later release's staging folder, whose ledger we would mistake for a damaged one."""
+    """Refuses a staging folder written by a newer release, whose ledger would be mistaken for corrupt."""
     if stored_format(disk, staging) > FORMAT:
         raise StoreError(
             f"a download in {shown(staging.parent.parent)} was last used by a newer Lanternfish, and has been"
@@ -73,7 +75,10 @@ def check_format(disk: Disk, staging: Path) -> None:
 
 
 def note_saved(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[int]) -> None:
-    """Records the saved files, one byte each. They only turn from 0 to 1, so a torn write does no harm."""
+    """Records which files are saved, with one byte per file.
+
+    Bytes only ever change from 0 to 1, so a partly completed write is harmless.
+    """
     path, count = staging / "saved", len(manifest.files)
     marks = bytearray(map(bool, read_or_nothing(disk, path, 0, count).ljust(count, b"\0")))
     for file in files:
@@ -84,7 +89,11 @@ def note_saved(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[in
 
 
 def retire_others(disk: Disk, staging: Path, name: str) -> None:
-    """Ends other editions' claims to a name. Their dates tell the latest only until a copy is made."""
+    """Deletes the `saved` markers of other editions that were saved under the same name.
+
+    The markers' modification times also show which edition is the latest, but those times do not survive
+    copying the folder.
+    """
     for record in records_in(staging.parent.parent, disk):
         if record.saved and record.path != staging and (entry := disk.stat(record.path / "manifest")):
             tail = read_or_nothing(
@@ -96,12 +105,12 @@ def retire_others(disk: Disk, staging: Path, name: str) -> None:
 
 
 def saved_at(path: Path, disk: Disk = LOCAL, *, since: int = 0) -> Holding | None:
-    """The download that was last saved under this path, unless that was before `since` (in ns)."""
+    """Returns the download most recently saved at this path, ignoring any saved before `since` (in ns)."""
     return next((holding for holding in saved_in(path.parent, disk, since) if holding.path == path), None)
 
 
 def saved_in(folder: Path, disk: Disk = LOCAL, since: int = 0) -> Iterator[Holding]:
-    """The downloads that were saved in a folder, the latest first."""
+    """Yields the downloads that were saved in a folder, most recent first."""
     for record in records_in(folder, disk):
         if not record.saved or record.saved <= since or stored_format(disk, record.path) > FORMAT:
             continue
@@ -114,27 +123,29 @@ def saved_in(folder: Path, disk: Disk = LOCAL, since: int = 0) -> Iterator[Holdi
 
 @dataclass(frozen=True, slots=True)
 class Record:
-    """One download's staging folder, which may have been damaged like anything else."""
+    """Read-only access to one download's staging folder, whose files may be damaged."""
 
     disk: Disk
     path: Path
-    saved: int | None  # when, in ns
+    saved: int | None  # When the download was saved, in nanoseconds since the epoch, or None if it never was.
 
     def manifest(self) -> Manifest | None:
-        """The stored manifest, if it matches the folder's name, which comes from the share URI."""
+        """Returns the stored manifest, or None if its hash does not match the staging folder's name."""
         encoded = read_or_nothing(self.disk, self.path / "manifest", 0, MAX_MANIFEST)
         return Manifest(encoded) if staging_name(ShareUri.of(encoded)) == self.path.name else None
 
     def marks(self, manifest: Manifest) -> bytes:
+        """Returns one byte for each file of the manifest, which is non-zero if the file was saved."""
         return read_or_nothing(self.disk, self.path / "saved", 0, len(manifest.files))
 
 
 def records_in(folder: Path, disk: Disk = LOCAL) -> list[Record]:
-    """A folder's download records: the latest to be saved first, and last those that never were."""
+    """Returns a folder's download records, most recently saved first, and unfinished downloads last."""
     parent, records = folder / STAGING, []
     entry = disk.stat(parent)
     for name in disk.names(parent) if entry and entry.kind is not Kind.FILE else []:
-        if _RECORD_NAME.fullmatch(name):  # repairs and replaced files have folders here too
+        # Skip the folders used for repairs and for replaced files, which are not download records.
+        if _RECORD_NAME.fullmatch(name):
             saved = disk.stat(parent / name / "saved")
             records.append(Record(disk, parent / name, saved and max(1, saved.modified)))
     return sorted(records, key=lambda record: (record.saved or 0, record.path.name), reverse=True)

@@ -1,4 +1,4 @@
-"""Which of a folder's files go into its collection. Every call blocks."""
+"""Chooses which of a folder's files are included when it is shared. Every function here blocks."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
@@ -14,19 +14,25 @@ from lanternfish.store.source import STAGING, StoreError
 
 Parts = tuple[str, ...]
 
-# What systems and office programs leave behind without a leading dot. They often hold a user's name.
+# Files that operating systems and office programs create, and whose names have no leading dot. They are
+# treated as hidden, because they often contain a user's name.
 SYSTEM_NAMES = frozenset(
     {"thumbs.db", "ehthumbs.db", "desktop.ini", "$recycle.bin", "system volume information"}
     | {"__macosx", "icon\r", "lost+found"}
 )
-FROM_TOP = "//"  # begins a pattern that matches only from the top of the collection
-MAX_DOUBLE_STARS = 4  # in a pattern; any further one stands for at least one folder
-MAX_NAMED = 1000  # in a refusal; the rest are counted
+FROM_TOP = "//"  # The prefix of an exclusion pattern that matches only from the top folder of the collection.
+# Only this many `**/` in a pattern may match zero folders. Any further one must match at least one.
+MAX_DOUBLE_STARS = 4
+MAX_NAMED = 1000  # An error message lists at most this many unacceptable file names, and counts the rest.
 
 
 @dataclass(frozen=True, slots=True)
 class Rules:
-    """An owner's choices for one path. None keeps the last choice, so a forgotten flag leaks nothing."""
+    """The user's settings for which files of a shared folder are left out.
+
+    A field that is None keeps its previous value, so omitting a flag next time does not publish private
+    files.
+    """
 
     hidden: bool | None = None
     exclude: tuple[str, ...] | None = None
@@ -34,10 +40,14 @@ class Rules:
 
     @property
     def lifts_exclusions(self) -> bool:
-        """An empty pattern ends the earlier exclusions. Any other pattern is added to them."""
+        """Whether the patterns include the empty one, which clears all earlier exclusions.
+
+        Every other pattern is added to the earlier exclusions.
+        """
         return "" in (self.exclude or ())
 
     def over(self, earlier: "Rules") -> "Rules":
+        """Applies these rules on top of the rules that were stored earlier, and returns the result."""
         exclude = self.exclude
         if not self.lifts_exclusions:
             exclude = tuple(dict.fromkeys((*(earlier.exclude or ()), *(exclude or ())))) or None
@@ -46,11 +56,14 @@ class Rules:
         return Rules(hidden, exclude, skip_bad_names)
 
     def beside(self, general: "Rules") -> "Rules":
-        """Joins what one request says of one path to what it says of all. Both sets of patterns hold."""
+        """Combines a request's rules for one path with its rules for all paths, keeping both's exclusions."""
         return replace(self.over(general), exclude=(*(general.exclude or ()), *(self.exclude or ())) or None)
 
     def excludes(self, parts: Parts) -> bool:
-        """Whether a pattern matches, ignoring case, any name in the path or the path to any of them."""
+        """Whether an exclusion pattern matches the path, one of its ancestors or one of its components.
+
+        Case is ignored.
+        """
         if not self.exclude:
             return False
         paths = [collision_key("/".join(parts[: depth + 1])) for depth in range(len(parts))]
@@ -73,7 +86,7 @@ EVERYTHING = Rules(hidden=True)
 
 @lru_cache(maxsize=1024)
 def _variants(pattern: str) -> tuple[str, ...]:
-    """As in git and rsync, `**/` may also stand for no folder at all."""
+    """Expands a pattern into variants in which `**/` may also match zero folders, as in git and rsync."""
     first, *rest = pattern.split("**/", MAX_DOUBLE_STARS)
     return tuple(first + "".join(tail) for tail in product(*((f"**/{part}", part) for part in rest)))
 
@@ -84,14 +97,19 @@ def is_hidden(parts: Parts) -> bool:
 
 @dataclass(slots=True)
 class Selection:
-    """The files to share, and those left out. A folder that is left out is named once, and not entered."""
+    """The files of a folder that will be shared, and those left out, grouped by reason.
+
+    A folder that is left out is listed once, without its contents.
+    """
 
     files: dict[Parts, Stat] = field(default_factory=dict)
     hidden: list[Parts] = field(default_factory=list)
     excluded: list[Parts] = field(default_factory=list)
-    unacceptable: dict[Parts, str] = field(default_factory=dict)  # each with the reason
+    # Entries that cannot be shared, each with the reason.
+    unacceptable: dict[Parts, str] = field(default_factory=dict)
 
     def require_usable(self, root: Path, rules: Rules) -> None:
+        """Raises StoreError if there is nothing to share, or if there are unacceptable names."""
         if self.unacceptable and not rules.skip_bad_names:
             faults = [
                 f"{shown('/'.join(parts) or root.name)} {why}" for parts, why in self.unacceptable.items()
@@ -108,6 +126,7 @@ class Selection:
 
 
 def select(disk: Disk, root: Path, rules: Rules) -> Selection:
+    """Walks a folder, and sorts its entries into those to share and those to leave out."""
     if not (top := disk.stat(root)):
         raise StoreError(f"{shown(root)} does not exist; give the path of a file or folder")
     selection = Selection()
@@ -117,8 +136,8 @@ def select(disk: Disk, root: Path, rules: Rules) -> Selection:
         if entry.kind is Kind.FILE:
             selection.files[parts] = entry
         elif entry.kind is Kind.OTHER:
-            # Following a symbolic link could publish something private, and skipping it unasked would lose
-            # something.
+            # Following a symbolic link could publish private files, and skipping it silently would omit files
+            # that the user expects to share. So the link is reported.
             selection.unacceptable[parts] = "is a link or a device"
         else:
             taken: dict[str, str] = {}
@@ -140,4 +159,5 @@ def select(disk: Disk, root: Path, rules: Rules) -> Selection:
 
 
 def some(texts: Sequence[str], most: int, separator: str = ", ") -> str:
+    """Joins at most `most` texts, and adds a count of those that were omitted."""
     return separator.join(texts[:most]) + (f" and {len(texts) - most:,} more" if texts[most:] else "")

@@ -1,4 +1,4 @@
-"""A file or folder that is shared in place, and never written to."""
+"""Serves a file or folder that is shared in place. The shared files are never modified."""
 
 import errno
 import os
@@ -24,11 +24,12 @@ from lanternfish.store.source import (
 
 @dataclass(frozen=True, slots=True)
 class Changes:
-    """Files that are not what the manifest says, by index."""
+    """The indexes of the shared files that no longer match the manifest."""
 
     missing: tuple[int, ...] = ()
     edited: tuple[int, ...] = ()
-    damaged: tuple[int, ...] = ()  # with the same size and date
+    # Files whose content changed although their size and modification time did not.
+    damaged: tuple[int, ...] = ()
 
     @property
     def files(self) -> tuple[int, ...]:
@@ -36,13 +37,16 @@ class Changes:
 
 
 class SharedPath:
+    """A local file or folder that is being seeded, with the manifest and Merkle trees built from it."""
+
     def __init__(self, disk: Disk, root: Path, name: str, hashes: Hashes) -> None:
-        """Takes hashes that are known already, and reads nothing."""
+        """Builds the manifest from hashes that are already known, without reading any file."""
         self.path = root
         self.left_out = Selection()
-        self.rotten: list[tuple[str, ...]] = []  # the files that `open` has found damaged
+        self.rotten: list[tuple[str, ...]] = []  # The files that `open` found to be corrupted.
         self._disk = disk
-        self._trees: dict[bytes, Tree] = {}  # by root, for files of more than one piece
+        # The Merkle trees of files larger than one piece, keyed by root hash.
+        self._trees: dict[bytes, Tree] = {}
         files = []
         for key, hashed in hashes.items():
             tree = Tree(hashed.tops)
@@ -50,36 +54,39 @@ class SharedPath:
             if hashed.size > PIECE:
                 self._trees[tree.root] = tree
         self.manifest = _describe(root, name, files, "" not in hashes)
-        # When each file was last known to be sound, and the dates at which some were found not to be.
+        # `_dates` has each file's modification time when it was last known to match the manifest. `_edited`
+        # has the modification times at which files were found not to match.
         self._dates = array("q", (hashes[self._key(file)].modified for file in self.manifest.files))
         self._edited: dict[int, int] = {}
-        self._failing: dict[int, list[int]] = {}  # the files to blame, by each piece whose last read failed
+        # For each piece whose last read failed verification, the files that are damaged.
+        self._failing: dict[int, list[int]] = {}
 
     @classmethod
     def open(
         cls, path: Path, cache: Path | None = None, *, disk: Disk = LOCAL, rules: Rules | None = None
     ) -> "SharedPath":
-        """Hashes each file, unless the folder `cache` knows it.
+        """Hashes the files under `path`, using the hashes in the `cache` folder for unchanged files.
 
-        A file that was edited makes a new collection, while one that has rotted is found to be damaged.
-        Without `rules` it takes everything.
+        An edited file gets new hashes, and so produces a new collection. A corrupted file keeps its old
+        hashes, and is reported as damaged. Without `rules`, every file is included.
         """
         root, name = disk.resolve(path), system.from_disk(os.path.basename(os.path.abspath(path)))
         rules = rules or EVERYTHING
         selection = select(disk, root, rules)
         selection.require_usable(root, rules)
         entries, selection.files = selection.files, {}
-        # Bad names are refused now, and not after hours of hashing.
+        # Build a manifest without hashes first, so that invalid names are refused now rather than after hours
+        # of hashing.
         _describe(root, name, [File(parts or (name,), 0, b"") for parts in entries], () not in entries)
         hashes, rotten = hash_files(disk, root, entries, cache)
-        del entries  # with 100,000 files, keeping it would raise the peak of memory
+        del entries  # With 100,000 files, keeping this mapping would raise peak memory use.
         shared_path = cls(disk, root, name, hashes)
         shared_path.left_out = selection
         shared_path.rotten = [parts or (name,) for parts in rotten]
         return shared_path
 
     def hashes(self) -> Hashes:
-        """All that it takes to make this shared path again."""
+        """Returns the file hashes from which this object can be rebuilt without reading the files."""
         return {
             self._key(file): Hashed(
                 file.size, date, self._trees[file.root].piece_hashes if file.size > PIECE else file.root
@@ -104,7 +111,10 @@ class SharedPath:
         return parcel
 
     def content_of(self, name: str, most: int) -> bytes:
-        """One of the manifest's files, whole. It is empty if the file is larger, damaged or not listed."""
+        """Returns the verified content of one file of the collection.
+
+        Returns empty bytes if the file is larger than `most` bytes, is damaged, or is not in the manifest.
+        """
         for index, file in enumerate(self.manifest.files):
             if "/".join(file.path) == name and file.size <= most:
                 content = read_or_nothing(self._disk, self._path_of(index), 0, file.size)
@@ -114,9 +124,10 @@ class SharedPath:
         return b""
 
     def changes(self) -> Changes:
-        """Finds changed files, reading only those whose dates differ.
+        """Finds files that no longer match the manifest, reading only those with a new modification time.
 
-        Rot is found when a piece is asked for.
+        Corruption that leaves the time unchanged is noticed only when a downloader requests the affected
+        piece.
         """
         self._require_disk()
         missing, edited = [], []
@@ -151,9 +162,11 @@ class SharedPath:
     def _require_disk(self) -> None:
         require(self._disk, self.path)
         entry = self._disk.stat(self.path)
-        # A disk that is unmounted leaves an empty folder behind.
+        # An unmounted disk leaves its mount point behind as an empty folder.
         if entry and entry.kind is Kind.FOLDER and not self._disk.names(self.path):
-            raise OSError(errno.ENODEV, "the folder is empty, as if its disk has gone", str(self.path))
+            raise OSError(
+                errno.ENODEV, "the folder is empty, so its disk may be disconnected", str(self.path)
+            )
 
     def _key(self, file: File) -> str:
         return "/".join(file.path) if self.manifest.is_folder else ""

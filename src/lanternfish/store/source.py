@@ -1,4 +1,4 @@
-"""What a seeder needs of a collection, and the reading and hashing that all kinds of store share."""
+"""The interface through which a seeder reads pieces, and reading and hashing helpers for all stores."""
 
 import errno
 from collections.abc import Callable, Iterable, Set
@@ -11,18 +11,20 @@ from lanternfish.store.patience import Patience
 
 # Unfinished downloads and their records live in a folder of this name, beside the finished ones.
 STAGING = ".lanternfish"
-REPLACED = "replaced"  # inside it: saved files as they were found, before they were mended
+# The subfolder of the staging folder that keeps the old versions of files that were repaired or replaced.
+REPLACED = "replaced"
 
-# These say that one file is gone or unreadable. Any other error is the machine's, and may pass.
+# These errors mean that one file is missing or unreadable. Any other error concerns the whole machine, and
+# may be temporary.
 DAMAGE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.EIO, errno.EBADMSG})
 
 
 class StoreError(Exception):
-    """A refusal, in one line that tells a person what to do."""
+    """A storage operation was refused. The message is one line that tells the user what to do."""
 
 
 class Damaged(Exception):
-    """The disk no longer holds what the manifest says."""
+    """Raised when pieces on disk no longer match the manifest's hashes."""
 
     def __init__(self, pieces: Iterable[int]) -> None:
         self.pieces = sorted(pieces)
@@ -30,19 +32,22 @@ class Damaged(Exception):
 
 
 class Source(Protocol):
+    """A collection from which a seeder can read verified pieces."""
+
     @property
     def manifest(self) -> Manifest: ...
 
     def pieces(self) -> Set[int]:
-        """The pieces that are held."""
+        """Returns the numbers of the pieces that are available on disk."""
 
     def read(self, piece: int) -> bytes:
-        """Reads a parcel and checks it. Raises Damaged. Several threads may read at once."""
+        """Returns a verified piece with its Merkle proof, or raises DamagedPieces. Thread-safe."""
 
 
 def read_parcel(
     disk: Disk | Patience, manifest: Manifest, piece: int, proof: bytes, path_of: Callable[[int], Path]
 ) -> bytes | None:
+    """Reads a piece from its files, and returns it with its proof, or None if it fails verification."""
     contents = []
     for file, offset, size in manifest.spans(piece):
         # Asking for a byte past the end detects a file that has grown.
@@ -52,6 +57,7 @@ def read_parcel(
 
 
 def read_or_nothing(disk: Disk | Patience, path: Path, offset: int, size: int) -> bytes:
+    """Reads from a file, and returns empty bytes if the file is missing or has a bad sector."""
     try:
         return disk.read(path, offset, size)
     except OSError as error:
@@ -61,7 +67,7 @@ def read_or_nothing(disk: Disk | Patience, path: Path, offset: int, size: int) -
 
 
 def hash_pieces(disk: Disk, path: Path, size: int) -> bytes:
-    """The top of each of a file's pieces, from which `Tree` makes its root and proofs."""
+    """Returns the concatenated hashes of a file's pieces, from which `Tree` builds its root and proofs."""
     rows = (
         merkle.leaves(read_exactly(disk, path, at, min(PIECE, size - at))) for at in range(0, size, PIECE)
     )
@@ -69,7 +75,7 @@ def hash_pieces(disk: Disk, path: Path, size: int) -> bytes:
 
 
 def has_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:
-    """Whether it is a plain file with just those bytes, and nobody wrote to it while it was read."""
+    """Whether the path is a regular file with this size and Merkle root, and was unchanged while read."""
     if not (before := disk.stat(path)) or before[:2] != (Kind.FILE, size):
         return False
     try:
@@ -83,11 +89,14 @@ def has_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:
 def read_exactly(disk: Disk, path: Path, offset: int, size: int) -> bytes:
     content = disk.read(path, offset, size)
     if len(content) != size:
-        raise OSError(errno.EIO, "it shrank while it was being read", str(path))
+        raise OSError(errno.EIO, "the file shrank while it was being read", str(path))
     return content
 
 
 def require(disk: Disk, landmark: Path) -> None:
-    """Raises if the disk has gone. A missing disk is waited for, while missing files are damage."""
+    """Raises OSError if a path that must exist is missing, which suggests that its disk is disconnected.
+
+    Callers wait for a missing disk to return, whereas they treat missing files as damage.
+    """
     if not disk.stat(landmark):
         raise OSError(errno.ENODEV, "the folder or its disk has gone", str(landmark))

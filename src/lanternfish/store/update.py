@@ -1,11 +1,12 @@
-"""Puts a new edition in the place of an earlier one, so that no moment shows a mixture of the two.
+"""Replaces an earlier edition of a collection with a new one, without ever exposing a mixture of the two.
 
     DIR/.lanternfish/ID/updating-N              names the one edition that this download may replace
-    DIR/.lanternfish/replaced/ID-earlier-N/     the earlier edition and its record, once they have made way
+    DIR/.lanternfish/replaced/ID-earlier-N/     the earlier edition and its record, after being moved aside
 
-The earlier edition is not touched until the new one is whole in its draft. Then it leaves by one rename, and
-the draft takes its name by another. Only after that are the files that people added brought back, and those
-deleted of which the new edition has an exact copy. Each step can be repeated, so a restart runs them all.
+The earlier edition is not touched until the new one is complete in the staging folder. Then one rename moves
+the earlier edition aside, and another gives the new edition its name. Only after that are the files that
+users added moved back, and the earlier files deleted of which the new edition has an exact copy. Every step
+is idempotent, so recovery after a crash simply runs them all again.
 """
 
 import contextlib
@@ -23,12 +24,17 @@ from lanternfish.store.source import REPLACED, STAGING, StoreError, read_or_noth
 
 _MARKER = "updating-"
 
-# In a download's record. A repair cannot count on the download's own lock, which a `get` may hold for days.
+# The lock file, in a download's staging folder, that is held while a repair or an update exchanges files. The
+# download's main lock cannot be used for this, because a `get` may hold it for days.
 SWAP_LOCK = "swapping"
 
 
 def only_download_in(folder: Path, disk: Disk) -> str | None:
-    """The name of a folder's only download. With several the user must choose, or the link's author would."""
+    """Returns the name of the only collection saved in a folder, or None if there is none.
+
+    Raises StoreError if there are several. The user must then say which to replace, because otherwise the
+    author of the link could choose by naming the new collection.
+    """
     names = sorted({one.manifest.name for one in saved_in(folder, disk) if disk.stat(one.path)})
     if len(names) > 1:
         raise StoreError(
@@ -50,9 +56,10 @@ class Update:
 
     @classmethod
     def under_way(cls, disk: Disk, manifest: Manifest, staging: Path, *, wanted: bool) -> "Update | None":
-        """The update that an earlier run began, unless another edition has been saved in its place since.
+        """Returns the update that an earlier run began, unless another edition has been saved there since.
 
-        An update that is no longer `wanted` goes on only if the earlier edition has already made way.
+        If the update is no longer `wanted`, it continues only if the earlier edition has already been moved
+        aside.
         """
         for name in disk.names(staging):
             if marker := re.fullmatch(f"{_MARKER}([0-9]+)", name):
@@ -76,7 +83,7 @@ class Update:
         return update
 
     def earlier(self) -> Holding | None:
-        """The earlier edition, for as long as it still has the collection's name."""
+        """Returns the edition that is being replaced, or None once it has been moved aside."""
         occupant = self._occupant()
         if not self._may_replace(occupant):
             raise StoreError(
@@ -86,7 +93,7 @@ class Update:
         return occupant
 
     def _occupant(self) -> Holding | None:
-        """Whichever other edition has the collection's name now."""
+        """Returns the other edition that is currently saved at this collection's path, if there is one."""
         latest = saved_at(self._final, self._disk) if self._disk.stat(self._final) else None
         return latest if latest and latest.manifest.uri != self._manifest.uri else None
 
@@ -97,8 +104,10 @@ class Update:
         return read_or_nothing(self._disk, self._marker, 0, len(name)) == name
 
     def make_way(self) -> None:
+        """Moves the earlier edition and its download records into the `replaced` folder."""
         disk, staging, root = self._disk, self._marker.parent, self._aside.parent
-        # Their records go too, or a check would hold the new files to an old manifest.
+        # The earlier editions' records are moved too. Otherwise `verify` would check the new files against an
+        # old manifest.
         records = [
             record.path
             for record in records_in(self._final.parent, disk)
@@ -116,7 +125,10 @@ class Update:
                     raise OSError(errno.EBUSY, "another command is using the earlier edition") from None
             if self.earlier():
                 if disk.stat(self._aside):
-                    raise StoreError(f"{shown(self._aside)} is in the way of the earlier edition; move it")
+                    raise StoreError(
+                        f"the earlier edition cannot be moved aside, because {shown(self._aside)} is in"
+                        " the way; move that elsewhere, and try again"
+                    )
                 displace(disk, self._final, aside=self._aside)
         for folder in root, self._final.parent:
             disk.sync(folder)
@@ -126,7 +138,10 @@ class Update:
             disk.sync(folder)
 
     def finish(self, in_view: Collection[int]) -> Path | None:
-        """Ends the update once the new edition is saved. Returns where anything that it replaced is kept."""
+        """Cleans up after the new edition is saved.
+
+        Returns the folder that keeps the earlier edition's remaining files, or None if no files remain.
+        """
         disk, root = self._disk, self._aside.parent
         if earlier := saved_at(self._aside, disk):
             self._sort_out(earlier, in_view)
@@ -142,7 +157,7 @@ class Update:
         return self._aside if kept else None
 
     def _sort_out(self, earlier: Holding, in_view: Collection[int]) -> None:
-        """Moves a person's additions back, and deletes the earlier files that the new edition duplicates."""
+        """Moves the user's added files into the new edition, and deletes earlier files that it duplicates."""
         disk = self._disk
         listed = {earlier.path_of(index): file for index, file in enumerate(earlier.manifest.files)}
         new = Holding(self._final, self._manifest, range(len(self._manifest.files)))
@@ -159,12 +174,15 @@ class Update:
                 and twin.kind is entry.kind is not Kind.OTHER
                 and (path in listed or entry.kind is Kind.FOLDER)
             ):
-                disk.copy_permissions(path, home)  # a folder that was made private must stay so
+                # A file or folder that the user made private must stay private.
+                disk.copy_permissions(path, home)
             if entry.kind is Kind.FOLDER:
                 disk.sync(path)
                 if not disk.names(path):
                     if twin and twin.kind is Kind.FOLDER:
-                        disk.sync(home)  # what has moved out must not go with the folder, in a power cut
+                        # Sync the new folder before deleting the old one, so that a power cut cannot lose the
+                        # moved files.
+                        disk.sync(home)
                     remove_if_empty(disk, path)
             elif file := listed.get(path):
                 if duplicate := duplicates.get((file.size, file.root)):
