@@ -53,7 +53,7 @@ literals were compared: only quoted type names differ.
 **What went wrong.** The renaming was done by a script, token by token, which refused to give two names in one
 scope the same spelling. It could not see names that are also text. Click names a command after its function, so
 the first attempt turned `lanternfish directory` into `lanternfish authority`, and a test caught it. The fields
-of `ResumeData`, of a catalogue's `Item` and of the API's parameters are stored or sent by name, so they are still
+of `ResumeData`, of a `CatalogueEntry` and of the API's parameters are stored or sent by name, so they are still
 called `link`.
 
 **A second reader's test.** Somebody who had read none of it was given only the list of files, and asked for three places.

@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from random import Random
 
-from lanternfish.store.disk import Kind, Stat, walk
+from lanternfish.store.disk import EntryKind, Stat, walk
 
 SECTOR = 4096
 
@@ -29,7 +29,7 @@ class _Database(sqlite3.Connection):
 
 
 class _Inode:
-    def __init__(self, kind: Kind) -> None:
+    def __init__(self, kind: EntryKind) -> None:
         self.kind = kind
         self.content = bytearray()
         self.modified = 0
@@ -44,7 +44,7 @@ class MemoryDisk:
         self.full = False
         self.gone = False
         self.before: Callable[[str, Path], None] | None = None  # told of each change, and may raise instead
-        self._root = _Inode(Kind.FOLDER)
+        self._root = _Inode(EntryKind.FOLDER)
         self._moved: dict[_Inode, None] = {}
         self._written: dict[_Inode, None] = {}
         self._databases: list[_Database] = []
@@ -65,7 +65,7 @@ class MemoryDisk:
 
     def contents(self, root: Path) -> dict[str, bytes]:
         """The inverse of `put`."""
-        found = (parts for parts, entry in walk(self, root) if entry.kind is Kind.FILE)
+        found = (parts for parts, entry in walk(self, root) if entry.kind is EntryKind.FILE)
         return {"/".join(parts): bytes(self._get(root.joinpath(*parts)).content) for parts in found}
 
     def rot(self, path: Path, offset: int) -> None:
@@ -119,7 +119,7 @@ class MemoryDisk:
 
     def write(self, path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
         self._change("write", path, needs_room=True)
-        inode = self._find(path) or self._create(path, Kind.FILE)
+        inode = self._find(path) or self._create(path, EntryKind.FILE)
         end = offset + len(content)
         inode.undo.append((offset, end, bytes(inode.content[offset:end]), len(inode.content)))
         inode.content += bytes(max(0, offset - len(inode.content)))
@@ -132,7 +132,7 @@ class MemoryDisk:
         synced = self._get(path)
         synced.undo.clear()
         self._written.pop(synced, None)
-        if synced.kind is Kind.FOLDER:
+        if synced.kind is EntryKind.FOLDER:
             for inode in list(self._moved):
                 # A rename is secured by the folder that it leads into, and a removal by the one it left.
                 place = inode.places[-1] or inode.places[-2]
@@ -146,7 +146,7 @@ class MemoryDisk:
     def make_folder(self, path: Path) -> None:
         if not self._find(path):
             self._change("make_folder", path, needs_room=True)
-            self._create(path, Kind.FOLDER)
+            self._create(path, EntryKind.FOLDER)
 
     def rename(self, old: Path, new: Path) -> None:
         self._change("rename", old)
@@ -184,7 +184,7 @@ class MemoryDisk:
         return unlock
 
     def connect(self, path: Path) -> sqlite3.Connection:
-        inode = self._find(path) or self._create(path, Kind.FILE)
+        inode = self._find(path) or self._create(path, EntryKind.FILE)
         if not inode.database:
             inode.database = _Database(":memory:", check_same_thread=False)
             inode.database.before_commit = lambda: self._change("commit", path, needs_room=True)
@@ -213,7 +213,7 @@ class MemoryDisk:
             raise _error(errno.ENOENT, path)
         return inode
 
-    def _create(self, path: Path, kind: Kind) -> _Inode:
+    def _create(self, path: Path, kind: EntryKind) -> _Inode:
         inode = _Inode(kind)
         self._move(inode, (self._get(path.parent), path.name))
         return inode

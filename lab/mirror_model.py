@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lab import MBIT
-from lanternfish.archive.mirror_policy import Estimate, Policy
+from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
 from lanternfish.client.tasks.mirror import AT_ONCE
 from lanternfish.directory.periods import DAY, REAL
 from lanternfish.rendezvous.messages import Tally
@@ -68,8 +68,8 @@ class Outcome:
 
 class _Mirror:
     def __init__(self, scenario: Scenario, random: Random) -> None:
-        self.policy: Policy[int] = Policy(scenario.disk, random)
-        self.policy.estimates = {key: Estimate() for key in range(scenario.collections)}
+        self.policy: MirrorPolicy[int] = MirrorPolicy(scenario.disk, random)
+        self.policy.estimates = {key: DemandEstimate() for key in range(scenario.collections)}
         self.held: dict[int, int] = {}
         self.missing: dict[int, float] = {}  # bytes, of those that it is fetching
         self.waiting: list[int] = []

@@ -18,7 +18,7 @@ from statistics import median
 from string import ascii_lowercase
 from urllib.parse import urlsplit
 
-from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.pointer import Pointer
 from lanternfish.library.database import Database
 from lanternfish.library.subscriptions import Subscriptions
@@ -49,7 +49,7 @@ def text(words):
 
 def item(files):
     names = tuple(f"{text(1)}/{text(2)}.wav" for _ in range(files))
-    return Item(text(4), str(ShareUri(random.randbytes(32), 100)), files, 1 << 30, text(50), names)
+    return CatalogueEntry(text(4), str(ShareUri(random.randbytes(32), 100)), files, 1 << 30, text(50), names)
 
 
 def subscribe(home, collections, files):

@@ -12,10 +12,10 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.archive import catalogue as documents
 from lanternfish.archive import publisher as signing
-from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.copies import place_for
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.copies import copy_folder
 from lanternfish.archive.pointer import LATEST_VERSION, TIME_BITS, CatalogueUri, Pointer
-from lanternfish.archive.signer import Signer
+from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.client.events import to_json
 from lanternfish.client.tasks import subscriber as subscribers
 from lanternfish.client.tasks.announcing import PointerAnnouncer
@@ -39,7 +39,9 @@ LOST = [Original.make(f"lost {n}", [1]) for n in range(AT_ONCE)]
 
 
 def listing(*originals: Original) -> Catalogue:
-    return Catalogue("Harbour", "The Trust", tuple(Item(o.name, str(o.uri), 1, 1) for o in originals))
+    return Catalogue(
+        "Harbour", "The Trust", tuple(CatalogueEntry(o.name, str(o.uri), 1, 1) for o in originals)
+    )
 
 
 def new_subscriptions() -> Subscriptions:
@@ -52,13 +54,13 @@ def new_subscriptions() -> Subscriptions:
 
 def issue(signer, catalogue, subscriptions, unix_time) -> tuple[Pointer, signing.EditionFile]:
     known = subscriptions.get(signer.uri)
-    pointer = signing.issue(signer, catalogue.encode(), known and known.newest, unix_time)
+    pointer = signing.sign_edition(signer, catalogue.encode(), known and known.newest, unix_time)
     subscriptions.see(pointer, catalogue)
     return pointer, signing.EditionFile(catalogue.encode())
 
 
 def signed(version: int, catalogue: Catalogue, secret: bytes = SECRET) -> tuple[Pointer, signing.EditionFile]:
-    return issue(Signer.lasting(secret), catalogue, new_subscriptions(), version)
+    return issue(CatalogueSigner.from_master_key(secret), catalogue, new_subscriptions(), version)
 
 
 class Person:
@@ -115,7 +117,7 @@ class Person:
         return role
 
     def has(self, original: Original) -> bool:
-        return self.disk.contents(place_for(original.uri, HOME) / original.name) == original.files
+        return self.disk.contents(copy_folder(original.uri, HOME) / original.name) == original.files
 
 
 @pytest.fixture
@@ -162,7 +164,7 @@ def test_an_edition_signed_by_another_key_is_ignored(world):
 
 
 def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
-    stolen, new = (Signer.appoint(SECRET, bytes([n]) * 32, 0, 6000 * n) for n in (1, 2))
+    stolen, new = (CatalogueSigner.certify_working_key(SECRET, bytes([n]) * 32, 0, 6000 * n) for n in (1, 2))
     latest = (1 << TIME_BITS) - 1
     forged, shared_path = issue(stolen, listing(TALK), new_subscriptions(), latest)
     Person(world).announce(forged, shared_path)
@@ -188,7 +190,9 @@ def test_an_edition_in_memory_is_the_collection_that_its_file_would_be(size):
 
 
 def test_every_byte_of_a_deed_is_signed():
-    signer = Signer.decode(Signer.appoint(SECRET, bytes(32), 0, 1_800_000_000).encode())
+    signer = CatalogueSigner.decode(
+        CatalogueSigner.certify_working_key(SECRET, bytes(32), 0, 1_800_000_000).encode()
+    )
     record = signer.sign(signer.first_version + 5, MAPS.uri).encode()
     assert len(record) == len(Pointer.sign(SECRET, 5, MAPS.uri).encode())
     for at in range(108 + len(signer.deed)):
@@ -254,7 +258,7 @@ def test_a_mirror_fetches_and_stores_only_what_a_new_edition_has_changed(world):
     world.sim.run_until(lambda: mirror.has(new), 150)
     world.sim.run(1)
     assert mirror.has(old) and 0 < sum(received) * CHUNK < 1_500_000
-    large = (place_for(one.uri, HOME) / "tapes" / next(iter(one.files)) for one in (old, new))
+    large = (copy_folder(one.uri, HOME) / "tapes" / next(iter(one.files)) for one in (old, new))
     assert mirror.disk.is_same_file(*large)
 
 
@@ -278,7 +282,7 @@ def test_a_slow_mirror_waits_for_long_manifests(world, monkeypatch, thin):
 
 @pytest.mark.parametrize("content", [b"not JSON", b" " * 100_000 + listing(MAPS).encode()], ids=len)
 def test_a_publisher_cannot_pass_off_junk_or_bulk_as_an_edition(world, monkeypatch, content):
-    monkeypatch.setattr(subscribers, "MAX_CATALOGUE", 50_000)
+    monkeypatch.setattr(subscribers, "MAX_CATALOGUE_BYTES", 50_000)
     disk = MemoryDisk()
     disk.put(HOME, {documents.FILE_NAME: content})
     shared_path = SharedPath.open(HOME / documents.FILE_NAME, disk=disk)
@@ -292,7 +296,8 @@ def test_a_new_edition_is_made_only_by_a_change_and_outranks_the_last_whatever_t
     subscriptions = new_subscriptions()
     editions = [(listing(MAPS), 100), (listing(MAPS), 200), (listing(TALK), 50), (listing(MAPS), 300)]
     versions = [
-        issue(Signer.lasting(SECRET), each, subscriptions, time)[0].version for each, time in editions
+        issue(CatalogueSigner.from_master_key(SECRET), each, subscriptions, time)[0].version
+        for each, time in editions
     ]
     assert versions == [100, 100, 101, 300]
 
@@ -341,4 +346,4 @@ def test_the_vectors_in_the_protocol_document():
     pointer = Pointer.sign(SECRET, 1_800_000_000, ShareUri(bytes(32), 100))
     for vector in str(URI), URI.fingerprint, URI.topic.info_hash.hex(), pointer.encode()[:108].hex():
         assert vector in document
-    assert Signer.appoint(SECRET, bytes(32), 0, 1_800_000_000).deed.hex() in document
+    assert CatalogueSigner.certify_working_key(SECRET, bytes(32), 0, 1_800_000_000).deed.hex() in document

@@ -8,14 +8,14 @@ import pytest
 
 from lab.memory_disk import MemoryDisk
 from lab.world import Original
-from lanternfish.archive.copies import Copies, place_for
+from lanternfish.archive.copies import MirrorFolder, copy_folder
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.store import Destination, SharedPath, StoreError
 
 FOLDER = Path("/mirror")
 CATALOGUE, OTHER_CATALOGUE = CatalogueUri(bytes(32)), CatalogueUri(b"x" * 32)
 MAPS = Original.make("maps", [40_000, 5, 7])
-PLACE = place_for(MAPS.uri, FOLDER)
+PLACE = copy_folder(MAPS.uri, FOLDER)
 
 
 class PowerCut(Exception):
@@ -34,7 +34,7 @@ def save(destination):
 
 def mirrored():
     disk = MemoryDisk()
-    copies = Copies(disk, FOLDER, CATALOGUE)
+    copies = MirrorFolder(disk, FOLDER, CATALOGUE)
     save(copies.claim(MAPS.uri))
     return disk, copies
 
@@ -57,7 +57,7 @@ def test_a_copy_that_was_there_first_or_is_another_mirrors_is_counted_and_never_
     persons = MemoryDisk()
     save(Destination(MAPS.uri, PLACE, disk=persons))
     for disk in theirs, persons:
-        copies = Copies(disk, FOLDER, OTHER_CATALOGUE)
+        copies = MirrorFolder(disk, FOLDER, OTHER_CATALOGUE)
         copies.claim(MAPS.uri).close()
         assert not copies.scan({MAPS.uri: 1})[MAPS.uri].ours and not copies.scan({})
         with pytest.raises(StoreError):
@@ -71,7 +71,7 @@ def test_a_copy_that_another_mirror_has_come_to_serve_is_never_deleted(keep, wit
     disk, copies = mirrored()
     if withdrawn:
         copies.withdraw(MAPS.uri)
-    Copies(disk, FOLDER, OTHER_CATALOGUE).claim(MAPS.uri, keep=keep).close()
+    MirrorFolder(disk, FOLDER, OTHER_CATALOGUE).claim(MAPS.uri, keep=keep).close()
     with pytest.raises(StoreError):
         copies.erase(MAPS.uri) if withdrawn else drop(copies)
     assert not copies.scan({})[MAPS.uri].ours

@@ -14,17 +14,17 @@ from PIL import Image
 
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
-from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.covers import MAX_COVER, MAX_COVERS, is_harmless, make_cover
-from lanternfish.archive.dublin_core import MAX_SUBJECTS, MAX_VALUE, About
-from lanternfish.archive.search import MAX_FACET_VALUES, MAX_FACETS, Index, count_facets
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.covers import MAX_COVER_BYTES, MAX_TOTAL_COVER_BYTES, is_safe_cover, make_cover
+from lanternfish.archive.dublin_core import MAX_ELEMENT_CHARACTERS, MAX_SUBJECTS, DublinCore
+from lanternfish.archive.search import MAX_FACET_VALUES, MAX_FACETS, SearchIndex, count_facets
 from lanternfish.library.keys import replace_key
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish
 from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import Rules
+from lanternfish.store import SelectionRules
 from tests.library.rig import share
 from tests.store.rig import put
 
@@ -110,7 +110,7 @@ def test_a_reader_searches_and_filters_what_was_imported(owner, reader):
             "Line 6: voices has an earlier row. Line 7: it has 3 cells",
         ),
         (CSV.replace("quay", "key"), "Line 2: voices has no file 'photos/key.png'"),
-        (CSV.replace("Street", "x" * MAX_VALUE), "Line 5: the title has more than"),
+        (CSV.replace("Street", "x" * MAX_ELEMENT_CHARACTERS), "Line 5: the title has more than"),
         (CSV.replace("Creator", "Donor's address"), "Line 1: 'donor's address' is not a known column"),
         (CSV.replace("Folder", "Source"), "Line 1: one column must be headed 'folder'"),
         (CSV[1:].encode("latin-1").decode(errors="replace"), "Line 2: it is not in UTF-8"),
@@ -164,7 +164,7 @@ def test_an_edition_is_withdrawn_once_a_file_that_it_quotes_is_excluded(owner, r
     if by == "publish":
         owner.call("publish", keep=True, exclude=[file])
     elif by == "another command":
-        share(Library(Home(owner.home)), Path(owner.maps), rules=Rules(exclude=(file,)))
+        share(Library(Home(owner.home)), Path(owner.maps), rules=SelectionRules(exclude=(file,)))
         owner.sim.run(3)
     else:
         owner.call("share", path=owner.maps if by == "share" else str(owner.holdings), exclude=[file])
@@ -269,15 +269,22 @@ def test_an_earlier_release_reads_an_edition_that_has_descriptions(owner):
 def test_a_cover_is_small_and_upright_and_has_no_metadata():
     exif = Image.Exif()
     exif.update({0x0112: 6, 0x013B: "The photographer"})  # its orientation, and its artist
-    cover = make_cover(picture(kind="JPEG", exif=exif, comment="The photographer"), MAX_COVER)
+    cover = make_cover(picture(kind="JPEG", exif=exif, comment="The photographer"), MAX_COVER_BYTES)
     assert Image.open(io.BytesIO(cover)).size == (320, 480) and b"photographer" not in cover
     Image.frombytes("RGB", (900, 600), random.Random(1).randbytes(1_620_000)).save(
         noise := io.BytesIO(), "BMP"
     )
-    assert is_harmless(small := make_cover(noise.getvalue(), MAX_COVERS // 200)) and len(small) <= 10_500
+    assert (
+        is_safe_cover(small := make_cover(noise.getvalue(), MAX_TOTAL_COVER_BYTES // 200))
+        and len(small) <= 10_500
+    )
     assert make_cover(noise.getvalue(), 100) is None
     Image.new("I;16", (900, 600), 0x4000).save(scan := io.BytesIO(), "TIFF")
-    assert Image.open(io.BytesIO(make_cover(scan.getvalue(), MAX_COVER))).getpixel((5, 5)) == (64, 64, 64)
+    assert Image.open(io.BytesIO(make_cover(scan.getvalue(), MAX_COVER_BYTES))).getpixel((5, 5)) == (
+        64,
+        64,
+        64,
+    )
 
 
 def test_a_strangers_covers_and_descriptions_are_bounded():
@@ -289,14 +296,17 @@ def test_a_strangers_covers_and_descriptions_are_bounded():
         huge[:30],
         b"\xff\xd8\xff\xff" + huge,
     ):
-        assert not is_harmless(cover)
-    about = About(title="x" * 100_000, date="1000-2999", subject=tuple(map(str, range(100_000))))
-    item = Item("name", str(ShareUri(bytes(32), 100)), 1, 1, about=about)
-    assert (len(item.dublin_core().title), len(item.dublin_core().subject)) == (MAX_VALUE, MAX_SUBJECTS)
-    facets = count_facets(Index([Catalogue("", "", (item,))]).search(""))
+        assert not is_safe_cover(cover)
+    about = DublinCore(title="x" * 100_000, date="1000-2999", subject=tuple(map(str, range(100_000))))
+    item = CatalogueEntry("name", str(ShareUri(bytes(32), 100)), 1, 1, about=about)
+    assert (len(item.dublin_core().title), len(item.dublin_core().subject)) == (
+        MAX_ELEMENT_CHARACTERS,
+        MAX_SUBJECTS,
+    )
+    facets = count_facets(SearchIndex([Catalogue("", "", (item,))]).search(""))
     assert len(facets["subject"]) == len(facets["decade"]) == MAX_FACET_VALUES
-    many = (Item("name", item.link, 1, 1, about=About(date="1000-2999")),) * 20_000
-    assert sum(len(hit.facets) for hit in Index([Catalogue("", "", many)]).hits) == MAX_FACETS
+    many = (CatalogueEntry("name", item.link, 1, 1, about=DublinCore(date="1000-2999")),) * 20_000
+    assert sum(len(hit.facets) for hit in SearchIndex([Catalogue("", "", many)]).hits) == MAX_FACETS
 
 
 def test_folders_of_one_name_keep_their_own_descriptions(owner):

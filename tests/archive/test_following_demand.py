@@ -6,8 +6,8 @@ from lab.rigs.rendezvous import Downloader, Seeder, uri_for
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.archive import mirror_policy
-from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.copies import place_for
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.copies import copy_folder
 from lanternfish.directory.periods import TESTING
 from lanternfish.rendezvous.client import Survey
 from lanternfish.rendezvous.messages import MAX_TALLIES
@@ -24,13 +24,13 @@ PERIOD = TESTING.demand
 
 @pytest.fixture
 def world(monkeypatch):
-    monkeypatch.setattr(mirror_policy, "MEMORY", 8)  # so that a few periods stand for days
-    monkeypatch.setattr(mirror_policy, "MIN_DEMAND", 1.5)
+    monkeypatch.setattr(mirror_policy, "DEMAND_AVERAGING_PERIODS", 8)  # so that a few periods stand for days
+    monkeypatch.setattr(mirror_policy, "MIN_DOWNLOADS_PER_PERIOD", 1.5)
     return World(1, ROUGH_WITHOUT_JITTER, relays=10)
 
 
 def publish(world, *originals, size=SIZE):
-    items = tuple(Item(each.name, str(each.uri), 1, size) for each in originals)
+    items = tuple(CatalogueEntry(each.name, str(each.uri), 1, size) for each in originals)
     return Person(world).announce(*signed(100, Catalogue("Harbour", "The Trust", items)))
 
 
@@ -68,7 +68,7 @@ def test_it_takes_up_what_becomes_popular_and_trades_it_for_what_becomes_more_so
     for _ in range(3):
         crowd_for(world, TALK)
     world.sim.run_until(lambda: mirror.has(TALK), 6 * PERIOD)
-    assert not mirror.disk.stat(place_for(MAPS.uri, HOME))
+    assert not mirror.disk.stat(copy_folder(MAPS.uri, HOME))
 
     for seeder in seeders:
         seeder.machine.kill()
@@ -100,7 +100,7 @@ def test_seeders_that_only_claim_to_have_a_collection_do_not_make_it_delete_the_
         )
     crowd_for(world, TALK, 60)
     world.sim.run_until(lambda: mirror.machine.reported("kept"), 10 * PERIOD)
-    assert mirror.has(MAPS) and not mirror.disk.stat(place_for(TALK.uri, HOME))
+    assert mirror.has(MAPS) and not mirror.disk.stat(copy_folder(TALK.uri, HOME))
     reader = world.downloader(MAPS)
     world.sim.run_until(lambda: reader.saved_at, 120)
 
@@ -115,7 +115,7 @@ def test_two_mirrors_that_give_up_a_collection_together_do_not_take_each_other_f
     publish(world, MAPS, TALK)
     mirrors = [start(Person(world)) for _ in range(2)]
     monkeypatch.setattr(
-        mirror_policy.Estimate, "is_scarce", lambda self, held: self.seeders - self.public < 2
+        mirror_policy.DemandEstimate, "is_scarce", lambda self, held: self.seeders - self.public < 2
     )
     world.sim.run_until(lambda: all(mirror.has(MAPS) for mirror in mirrors), 5 * PERIOD)
     origin.machine.kill()
@@ -133,7 +133,7 @@ def test_a_catalogue_cannot_overfill_the_disk_by_understating_sizes(world):
     mirror = start(Person(world), disk=SIZE // 2)
     world.sim.run_until(lambda: mirror.machine.reported("failed"), 6 * PERIOD)
     world.sim.run(2 * PERIOD)
-    assert sum(map(len, mirror.disk.contents(place_for(MAPS.uri, HOME)).values())) < SIZE // 2
+    assert sum(map(len, mirror.disk.contents(copy_folder(MAPS.uri, HOME)).values())) < SIZE // 2
 
 
 def test_a_survey_asks_every_replica_and_many_collections_share_a_circuit(world, monkeypatch):

@@ -5,7 +5,13 @@ import textwrap
 import pytest
 
 from lab.rigs.directory import NETWORK
-from lanternfish.archive.invitation import MAX_CATALOGUES, MAX_NAME, MAX_TEXT, PREFIX, Invitation
+from lanternfish.archive.invitation import (
+    MAX_CATALOGUES,
+    MAX_NAME_BYTES,
+    MAX_TEXT_CHARACTERS,
+    PREFIX,
+    Invitation,
+)
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.directory import Network, public_word
 from lanternfish.manifest.share_uri import write_uri
@@ -50,11 +56,11 @@ def test_the_fingerprint_covers_the_name_the_network_and_the_catalogues():
 def test_what_a_stranger_can_put_in_one_is_bounded():
     private = Network(Network.create([f"{public_word(bytes(32))}@192.168.1.1:53"], testing=True).authorities)
     for text, complaint in [
-        (forged(name=b"x" * (MAX_NAME + 1)), "too long"),
+        (forged(name=b"x" * (MAX_NAME_BYTES + 1)), "too long"),
         (forged(catalogues=bytes([MAX_CATALOGUES + 1]) + bytes(34) * 17), "too many"),
         (forged(catalogues=bytes(5000)), "too long"),
         (forged(network=private), "not a public address"),
-        (" " * MAX_TEXT + str(INVITATION), "too long"),
+        (" " * MAX_TEXT_CHARACTERS + str(INVITATION), "too long"),
     ]:
         with pytest.raises(ValueError, match=complaint):
             Invitation.parse(text)
@@ -64,6 +70,6 @@ def test_what_a_stranger_can_put_in_one_is_bounded():
 def test_the_largest_that_can_be_made_can_be_read_and_a_later_release_may_add_to_one():
     members = [f"{public_word(bytes([n]) * 32)}@8.8.8.{n}:7400,[2001:4860::{n}]:7400" for n in range(1, 10)]
     titles = {CatalogueUri.of(bytes([n]) * 32): "é" * 200 for n in range(MAX_CATALOGUES)}
-    largest = Invitation.create("x" * MAX_NAME, Network.create(members), titles)
+    largest = Invitation.create("x" * MAX_NAME_BYTES, Network.create(members), titles)
     assert Invitation.parse(largest.to_file()) == largest
     assert str(Invitation.parse(later := forged(catalogues=b"\0later"))) == later

@@ -4,8 +4,8 @@ import pytest
 
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import SHARED, Original, World
-from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.copies import place_for
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.copies import copy_folder
 from lanternfish.manifest import PIECE
 from lanternfish.store import SharedPath
 from lanternfish.swarm.download import witness
@@ -13,7 +13,7 @@ from tests.archive.test_catalogues import HOME, Person, signed
 
 VOICES = Original.make("voices", [40 * PIECE, 1000])
 TAPE, TRANSCRIPT = VOICES.files
-COPY = place_for(VOICES.uri, HOME) / VOICES.name
+COPY = copy_folder(VOICES.uri, HOME) / VOICES.name
 
 
 @pytest.fixture
@@ -34,7 +34,7 @@ def start_mirror(keeper, disk, also=lambda user, now: None):
 def keeper(world):
     """Holds the only copy."""
     origin, keeper = world.seeder(VOICES, public=True), Person(world)
-    item = Item(VOICES.name, str(VOICES.uri), 2, 40 * PIECE + 1000)
+    item = CatalogueEntry(VOICES.name, str(VOICES.uri), 2, 40 * PIECE + 1000)
     Person(world).announce(*signed(100, Catalogue("Harbour", "The Trust", (item,))))
     start_mirror(keeper, 1000 * PIECE)
     world.sim.run_until(lambda: keeper.has(VOICES), 200)

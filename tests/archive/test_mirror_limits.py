@@ -6,7 +6,7 @@ from lab.memory_disk import MemoryDisk
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import SHARED, Original, World
 from lanternfish.archive import mirror_policy
-from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.client.tasks.mirror import AT_ONCE
 from lanternfish.store import SharedPath
 from tests.archive.test_catalogues import MAPS, Person, listing, signed
@@ -18,7 +18,7 @@ def world():
 
 
 def test_trickling_seeders_do_not_keep_every_slot(world, monkeypatch):
-    monkeypatch.setattr(mirror_policy, "TURN", 60, raising=False)
+    monkeypatch.setattr(mirror_policy, "TIME_SLICE_SECONDS", 60)
     trickled = [Original.make(f"slow {n}", [4_000_000]) for n in range(AT_ONCE)]
     for original in trickled:
         world.seeder(original, public=True).machine.node.limit(8000, None)
@@ -30,9 +30,9 @@ def test_trickling_seeders_do_not_keep_every_slot(world, monkeypatch):
 
 
 def test_a_download_keeps_its_slot_for_as_long_as_it_is_fast_enough():
-    turn, rate = mirror_policy.Turn(1000, 0), 2 * mirror_policy.MIN_RATE
+    turn, rate = mirror_policy.DownloadTimeSlice(1000, 0), 2 * mirror_policy.MIN_BYTES_PER_SECOND
     assert not any(turn.is_over(rate * now, now) for now in range(0, 36_001, 5))
-    assert turn.is_over(rate * 36_000, 36_001 + mirror_policy.TURN)
+    assert turn.is_over(rate * 36_000, 36_001 + mirror_policy.TIME_SLICE_SECONDS)
 
 
 @pytest.mark.parametrize(
@@ -45,7 +45,7 @@ def test_the_room_for_files_and_folders_is_taken_from_the_manifest(world, files,
     disk.put(SHARED / "crumbs", files)
     crumbs = Original("crumbs", files, SharedPath.open(SHARED / "crumbs", disk=disk).manifest.uri)
     world.seeder(crumbs)
-    item = Item(crumbs.name, str(crumbs.uri), stated, len(files))
+    item = CatalogueEntry(crumbs.name, str(crumbs.uri), stated, len(files))
     Person(world).announce(*signed(100, Catalogue("Harbour", "The Trust", (item,))))
     mirror = Person(world)
     mirror.mirror(limit=600_000)

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from lanternfish.archive import mirror_policy
-from lanternfish.archive.mirror_policy import Estimate, Policy
+from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
 from lanternfish.rendezvous.messages import Tally
 
 DISK, SIZE = 1000, 100
@@ -16,7 +16,7 @@ class Shelf:
     """Carries out each plan at once."""
 
     def __init__(self, seed=1, **estimates):
-        self.policy = Policy(DISK, Random(seed))
+        self.policy = MirrorPolicy(DISK, Random(seed))
         self.policy.estimates = estimates
         self.offered = dict.fromkeys(estimates, SIZE)
         self.held = {}
@@ -32,7 +32,7 @@ class Shelf:
 
 
 def seen(demand=0.0, seeders=5, public=0):
-    return Estimate(demand, seeders, public, seeders)
+    return DemandEstimate(demand, seeders, public, seeders)
 
 
 def many(name, count, *figures):
@@ -42,7 +42,7 @@ def many(name, count, *figures):
 def test_the_scarce_come_first_but_leave_room_for_the_wanted():
     held = Shelf(**many("wanted", 20, 50), **many("scarce", 20, 0, 1)).run()
     assert len(held) == DISK // SIZE
-    assert sum("scarce" in key for key in held) == mirror_policy.RESCUE_SHARE * DISK // SIZE > 0
+    assert sum("scarce" in key for key in held) == mirror_policy.SCARCE_DISK_FRACTION * DISK // SIZE > 0
 
 
 def test_room_that_is_left_goes_to_the_scarce_and_to_nothing_else():
@@ -96,19 +96,19 @@ def test_no_figures_make_it_delete_more_than_its_turnover(seed):
         for key in shelf.offered:
             shelf.policy.estimates[key] = seen(random.random() ** 8 * 1e6, *random.choices(range(1, 5), k=2))
         shelf.run()
-    assert 0 < shelf.deleted <= periods * mirror_policy.TURNOVER * DISK + DISK
+    assert 0 < shelf.deleted <= periods * mirror_policy.DELETE_FRACTION_PER_PERIOD * DISK + DISK
 
 
 def test_one_reader_or_one_lying_relay_moves_it_little():
-    reader, liar = Estimate(), Estimate()
+    reader, liar = DemandEstimate(), DemandEstimate()
     reader.update([Tally(3, 0, 1)] * 4, seeding=False, public=True)
     liar.update([Tally(3, 0, 0)] * 3 + [Tally(64, 64, 30_000)], seeding=False, public=True)
-    assert reader.demand < mirror_policy.MIN_DEMAND / 5
-    assert liar.demand < mirror_policy.MIN_DEMAND and (liar.seeders, liar.public) == (3, 0)
+    assert reader.demand < mirror_policy.MIN_DOWNLOADS_PER_PERIOD / 5
+    assert liar.demand < mirror_policy.MIN_DOWNLOADS_PER_PERIOD and (liar.seeders, liar.public) == (3, 0)
 
 
 def test_it_does_not_count_itself_and_a_seeder_that_passes_changes_nothing():
-    estimate = Estimate()
+    estimate = DemandEstimate()
     estimate.update([Tally(2, 1, 0)], seeding=True, public=True)
     assert (estimate.seeders, estimate.public) == (1, 0)
     estimate.update([Tally(4, 1, 0)], seeding=True, public=True)

@@ -12,12 +12,12 @@ import bagit
 import pytest
 
 from lanternfish.archive import bags
-from lanternfish.archive.editions import Editions
-from lanternfish.archive.fixity import Findings, Log, check, expected_at
+from lanternfish.archive.editions import MirrorEditions
+from lanternfish.archive.fixity import FixityLog, FixityResult, check, expected_collection
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.repair import Repair, deliberate_changes
 from lanternfish.manifest import PIECE, Manifest
-from lanternfish.store import LOCAL, STAGING, Destination, SharedPath, StoreError, staging_name
+from lanternfish.store import LOCAL, STAGING_FOLDER, Destination, SharedPath, StoreError, staging_name
 from tests.store.rig import contents, edit, put, rot
 
 FILES = {"a 100%": b"0123456789", "data/empty": b"", "data/é.tif": Random(0).randbytes(4 * PIECE), "z": b"z"}
@@ -47,11 +47,11 @@ class Archive:
         return path
 
     def expected(self, path: Path, **options):
-        return expected_at(path, self.home, self.home / "hashes", **options)
+        return expected_collection(path, self.home, self.home / "hashes", **options)
 
     def mend(self, path: Path) -> tuple[set[int], Path]:
         holding = self.expected(path)
-        files = check(holding).unsound
+        files = check(holding).damaged_or_missing
         repair = Repair(holding, files, self.home / "hashes")
         repair.prepare()
         return self.fetch(repair.claim(), files), repair.finish("today")
@@ -68,7 +68,7 @@ def test_rot_is_found_at_the_first_check_and_costs_one_piece(archive, kind):
     rot(path / "data/é.tif", 2 * PIECE)
     (path / "data/é.tif").chmod(0o440)
     rotten = (path / "data/é.tif").read_bytes()
-    assert check(archive.expected(path)) == Findings([2], [], [])
+    assert check(archive.expected(path)) == FixityResult([2], [], [])
     fetched, kept = archive.mend(path)
     assert fetched == {3}
     assert contents(path) == FILES
@@ -79,11 +79,11 @@ def test_rot_is_found_at_the_first_check_and_costs_one_piece(archive, kind):
 @pytest.mark.parametrize("kind", [Archive.download, Archive.own_copy])
 def test_edits_and_losses_are_mended_and_additions_left(archive, kind):
     path = kind(archive)
-    assert check(archive.expected(path)) == Findings([], [], [])
+    assert check(archive.expected(path)) == FixityResult([], [], [])
     shutil.rmtree(path / "data")
     (path / "z").write_bytes(b"my notes")
     (path / "new").write_bytes(b"new")
-    assert check(archive.expected(path)) == Findings([3], [1, 2], ["new"])
+    assert check(archive.expected(path)) == FixityResult([3], [1, 2], ["new"])
     _, kept = archive.mend(path)
     assert contents(path) == FILES | {"new": b"new"}
     assert contents(kept) == {"maps/z": b"my notes"}
@@ -96,14 +96,14 @@ def test_edits_and_removals_are_told_from_rot(archive, kind):
     rot(path / "a 100%")
     (path / "data/empty").unlink()
     (path / "z").write_bytes(b"my notes")
-    assert deliberate_changes(holding, check(holding).unsound, archive.home / "hashes") == [1, 3]
+    assert deliberate_changes(holding, check(holding).damaged_or_missing, archive.home / "hashes") == [1, 3]
 
 
 @pytest.mark.parametrize("has_dates", [True, False], ids=["this release", "an earlier release"])
 def test_an_edit_of_a_download_is_told_from_rot_even_if_it_keeps_the_size(archive, has_dates):
     path = archive.download()
     if not has_dates:
-        next(path.parent.glob(f"{STAGING}/*/dates")).unlink()
+        next(path.parent.glob(f"{STAGING_FOLDER}/*/dates")).unlink()
     rot(path / "a 100%")
     edit(path / "z")
     assert deliberate_changes(archive.expected(path), [0, 3], archive.home / "hashes") == [3]
@@ -183,7 +183,7 @@ def test_a_collection_named_like_a_record_is_repaired_like_any_other(archive):
     rot(neighbour.with_name("saved") / "a")
     archive.mend(neighbour.with_name("saved"))
     assert contents(neighbour.with_name("saved")) == {"a": b"a"}
-    assert not check(archive.expected(neighbour)).unsound
+    assert not check(archive.expected(neighbour)).damaged_or_missing
 
 
 def test_a_lone_file_that_has_gone_is_fetched_again(tmp_path):
@@ -195,7 +195,7 @@ def test_a_lone_file_that_has_gone_is_fetched_again(tmp_path):
 
 def test_files_that_were_never_chosen_are_not_missing(archive):
     path = archive.download([0])
-    assert check(archive.expected(path)) == Findings([], [], [])
+    assert check(archive.expected(path)) == FixityResult([], [], [])
     shutil.rmtree(archive.download([3]))
     assert check(archive.expected(path)).missing == [0, 3]
 
@@ -218,7 +218,7 @@ def test_a_file_that_was_published_after_the_first_check_is_checked_too(archive)
     (path / "zz").unlink()
     assert check(archive.expected(path, shared=shared)).missing == [4]
     archive.expected(path, shared=shared, accept=True)
-    assert not check(archive.expected(path, shared=shared)).unsound
+    assert not check(archive.expected(path, shared=shared)).damaged_or_missing
 
 
 def test_publishing_more_files_does_not_hide_the_loss_of_an_earlier_one(archive):
@@ -248,7 +248,7 @@ def test_a_repair_does_not_follow_a_link_out_of_the_collection(archive, tmp_path
 
 
 def test_the_log_survives_a_torn_line(tmp_path):
-    log = Log(tmp_path / "log")
+    log = FixityLog(tmp_path / "log")
     log.path.write_text('{"event": "checked", "path": "a", "ti')
     log.add({"event": "checked", "path": "a", "time": "then"})
     log.add({"event": "failed", "path": "a", "time": "now"})
@@ -316,11 +316,11 @@ def test_a_bag_that_rots_after_it_was_validated_is_still_served(archive):
 
 def test_a_download_may_hold_a_folder_named_like_our_own(tmp_path):
     piece = SharedPath.open(put(tmp_path / "a", {"": b"x"}))
-    manifest = Manifest.build("maps", [piece.manifest.files[0]._replace(path=(STAGING, "a"))])
+    manifest = Manifest.build("maps", [piece.manifest.files[0]._replace(path=(STAGING_FOLDER, "a"))])
     with contextlib.closing(Destination(manifest.uri, tmp_path)) as destination:
         store = destination.open(manifest)
         store.commit({0: piece.read(0)})
-        assert check(expected_at(store.publish(), tmp_path, tmp_path)) == Findings([], [], [])
+        assert check(expected_collection(store.publish(), tmp_path, tmp_path)) == FixityResult([], [], [])
 
 
 @pytest.mark.parametrize("name", ["out", "out/maps/data", "alias"])
@@ -337,7 +337,7 @@ def test_a_damaged_download_is_not_called_intact_by_another_name(archive, name):
 def test_harm_to_its_records_does_not_make_a_damaged_download_intact(archive, record, harm):
     path = archive.download()
     rot(path / "a 100%")
-    harm(*path.parent.glob(f"{STAGING}/*/{record}"))
+    harm(*path.parent.glob(f"{STAGING_FOLDER}/*/{record}"))
     if record == "saved":
         assert check(archive.expected(path)).damaged == [0]
     else:
@@ -351,7 +351,7 @@ def test_a_damaged_record_does_not_hand_the_check_to_an_older_edition(archive, a
     shutil.rmtree(path)
     archive.shared_path = SharedPath.open(put(archive.original, {"z": b"revised"}))
     archive.download()
-    record = path.parent / STAGING / staging_name(archive.shared_path.manifest.uri)
+    record = path.parent / STAGING_FOLDER / staging_name(archive.shared_path.manifest.uri)
     os.utime(record / "saved", (time.time() + 5,) * 2)
     (record / "manifest").unlink() if at is None else rot(record / "manifest", at)
     with pytest.raises(StoreError, match="newer edition"):
@@ -362,14 +362,14 @@ def test_a_damaged_record_of_another_collection_does_not_stop_the_check(archive)
     path = archive.download()
     archive.shared_path = SharedPath.open(put(archive.root / "origin/talk", {"a": b"a"}))
     archive.download()
-    record = path.parent / STAGING / staging_name(archive.shared_path.manifest.uri)
+    record = path.parent / STAGING_FOLDER / staging_name(archive.shared_path.manifest.uri)
     os.utime(record / "saved", (time.time() + 5,) * 2)
     rot(record / "manifest", 20)
-    assert not check(archive.expected(path)).unsound
+    assert not check(archive.expected(path)).damaged_or_missing
 
 
 def test_editions_that_share_a_file_each_notice_its_damage_and_are_mended_apart(archive):
-    editions, paths = Editions(LOCAL, archive.root, CatalogueUri.of(bytes(32))), []
+    editions, paths = MirrorEditions(LOCAL, archive.root, CatalogueUri.of(bytes(32))), []
     for number in "123":
         archive.shared_path = SharedPath.open(put(archive.original, {"z": number.encode()}))
         uri = archive.shared_path.manifest.uri
@@ -384,13 +384,13 @@ def test_editions_that_share_a_file_each_notice_its_damage_and_are_mended_apart(
     assert not any(deliberate_changes(archive.expected(path), [2], archive.home) for path in paths)
     assert archive.mend(paths[2])[0] == {1}
     assert [check(archive.expected(path)).damaged for path in paths] == [[2], [2], []]
-    assert Editions(LOCAL, archive.root, CatalogueUri.of(bytes(range(32)))).latest("maps") is None
+    assert MirrorEditions(LOCAL, archive.root, CatalogueUri.of(bytes(range(32)))).latest("maps") is None
 
 
 def test_without_its_marks_a_lost_file_is_not_taken_for_one_never_chosen(archive):
     path = archive.download()
     (path / "z").unlink()
-    next(path.parent.glob(f"{STAGING}/*/saved")).write_bytes(b"")
+    next(path.parent.glob(f"{STAGING_FOLDER}/*/saved")).write_bytes(b"")
     with pytest.raises(StoreError, match="is damaged"):
         archive.expected(path)
 

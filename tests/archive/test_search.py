@@ -2,14 +2,14 @@ import tracemalloc
 
 import pytest
 
-from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.search import Index, matching_names
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.search import SearchIndex, matching_names
 from lanternfish.manifest import ShareUri
 
 LINK = str(ShareUri(bytes(32), 100))
-SONGS = Item("Canções", LINK, 2, 1, "Songs of the Straße", ("1974/side_a.wav", "notes.txt"))
-TALK = Item("Talk", LINK, 1, 1, "東京の歴史, and some canções")
-INDEX = Index([Catalogue("", "", (TALK,)), Catalogue("", "", (SONGS,))])
+SONGS = CatalogueEntry("Canções", LINK, 2, 1, "Songs of the Straße", ("1974/side_a.wav", "notes.txt"))
+TALK = CatalogueEntry("Talk", LINK, 1, 1, "東京の歴史, and some canções")
+INDEX = SearchIndex([Catalogue("", "", (TALK,)), Catalogue("", "", (SONGS,))])
 
 
 @pytest.mark.parametrize(
@@ -43,10 +43,10 @@ LIGATURE = "\ufdfa"  # three bytes, which normalisation turns into four words
 
 @pytest.mark.parametrize(("collections", "characters"), [(1, 200_000), (20, 10_000)])
 def test_text_that_normalisation_multiplies_takes_little_memory(collections, characters):
-    hostile = Item("Poems", LINK, 1, 1, LIGATURE * characters + " ending")
+    hostile = CatalogueEntry("Poems", LINK, 1, 1, LIGATURE * characters + " ending")
     tracemalloc.start()
     try:
-        index = Index([Catalogue("", "", (hostile,) * collections)])
+        index = SearchIndex([Catalogue("", "", (hostile,) * collections)])
         _, peak = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
@@ -59,4 +59,6 @@ def test_text_that_normalisation_multiplies_takes_little_memory(collections, cha
     "text", ["한국어 구술 기록 " * 5000, f"سيرة النبي {LIGATURE} في مكة والمدينة " * 5, "½ "]
 )
 def test_ordinary_text_that_normalisation_lengthens_is_indexed_to_its_end(text):
-    assert Index([Catalogue("", "", (Item("", LINK, 1, 1, f"{text} ending"),))]).search("ending")
+    assert SearchIndex([Catalogue("", "", (CatalogueEntry("", LINK, 1, 1, f"{text} ending"),))]).search(
+        "ending"
+    )

@@ -11,8 +11,8 @@ from lanternfish.library import withheld
 from lanternfish.library.choices import key_of
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import LOCAL, Rules
-from lanternfish.store.hashes import record_of, save
+from lanternfish.store import LOCAL, SelectionRules
+from lanternfish.store.hashes import cache_file_for, save
 from tests.client.test_reconciling import INVALID_BAG, owner, served, settle, voices, world  # noqa: F401
 from tests.library.rig import offer
 from tests.store.rig import link, put
@@ -67,8 +67,8 @@ def test_a_lost_row_stops_every_share_until_its_exclusions_are_stated(owner, voi
 def test_an_earlier_releases_exclusion_holds_above_and_below(tmp_path, shared, record):
     files = {"map": b"1", "voices/interviews/notes": b"2", "voices/interviews/names.csv": b"3"}
     put(tmp_path / "holdings", files)
-    rules_file = record_of(tmp_path / "home" / "hashes", tmp_path / "holdings" / "voices", ".rules")
-    save(LOCAL, rules_file, Rules(exclude=("*.csv",)))
+    rules_file = cache_file_for(tmp_path / "home" / "hashes", tmp_path / "holdings" / "voices", ".rules")
+    save(LOCAL, rules_file, SelectionRules(exclude=("*.csv",)))
     if record == "damaged":
         rules_file.write_bytes(b"rot")
     try:
@@ -106,7 +106,7 @@ def test_a_file_that_is_given_out_beside_its_excluded_twin_is_not_refused_later(
 @pytest.mark.parametrize("paths", [["voices", "voices/b.csv"], ["voices/tape", "voices/b.csv"]])
 def test_a_wildcard_that_the_shell_has_expanded_is_refused(tmp_path, paths):
     put(tmp_path / "voices", dict.fromkeys(["tape", "a.csv", "b.csv"], b"x"))
-    library, rules = Library(Home(tmp_path / "home")), Rules(exclude=("voices/a.csv",))
+    library, rules = Library(Home(tmp_path / "home")), SelectionRules(exclude=("voices/a.csv",))
     with pytest.raises(Refused, match="in quotes"):
         library.resolve([str(tmp_path / path) for path in paths], rules, tmp_path)
 
@@ -120,7 +120,7 @@ def test_an_inner_shares_exclusion_holds_above_although_a_folder_ends_in_a_dot(o
 
 @pytest.mark.parametrize("pattern", ["**/*.csv", "**/a/**/b.csv"])
 def test_two_stars_may_stand_for_no_folder(pattern):
-    rules = Rules(exclude=(pattern,))
+    rules = SelectionRules(exclude=(pattern,))
     assert rules.excludes(("a", "b.csv")) and rules.excludes(("x", "a", "y", "b.csv"))
     assert rules.excludes(("top.csv",)) == (pattern == "**/*.csv")
 

@@ -12,7 +12,7 @@ from lanternfish.library import editions, links
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import Rules
+from lanternfish.store import SelectionRules
 from tests.library.rig import share
 from tests.store.rig import put
 
@@ -87,7 +87,7 @@ def test_an_exclusion_holds_in_the_folders_above_and_below(owner, voices):
 
 def test_an_exclusion_by_another_command_in_the_home_reaches_the_daemon(owner, voices):
     owner.do("share", path=voices)
-    share(Library(Home(owner.home)), voices, rules=Rules(exclude=("*.csv",)))
+    share(Library(Home(owner.home)), voices, rules=SelectionRules(exclude=("*.csv",)))
     owner.sim.run(2)
     assert served(owner) == {"tape", "notes"}
 

@@ -8,7 +8,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import STAGING, Rules
+from lanternfish.store import STAGING_FOLDER, SelectionRules
 from tests.client.test_reconciling import VOICES, owner, served, settle, voices, world  # noqa: F401
 from tests.library.rig import share
 from tests.store.rig import contents, edit, link, put, rot
@@ -72,7 +72,7 @@ def test_discarding_the_rest_keeps_the_record_of_what_was_saved(owner, reader, g
 
 def test_a_copy_is_checked_against_the_later_edition_whatever_its_dates(owner, voices, reader, get, folder):
     reader.do("get", **get)
-    [earlier] = folder.parent.glob(f"{STAGING}/*")
+    [earlier] = folder.parent.glob(f"{STAGING_FOLDER}/*")
     reader.do("get", **later_edition(owner, voices, get))
     for path in earlier.iterdir():
         os.utime(path, (4e9, 4e9))
@@ -148,7 +148,7 @@ def test_a_download_does_not_seed_a_file_that_has_been_excluded(reader, get, sha
 
 def test_another_commands_exclusion_reaches_a_seeding_download(reader, get, folder):
     reader.do("get", seed=True, **get)
-    share(Library(Home(reader.home)), folder, rules=Rules(exclude=("*.csv",)))
+    share(Library(Home(reader.home)), folder, rules=SelectionRules(exclude=("*.csv",)))
     reader.sim.run(2)
     assert not served(reader)
 

@@ -2,9 +2,9 @@ import os
 
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
-from lanternfish.archive.catalogue import Catalogue, Item
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.pointer import Pointer
-from lanternfish.archive.search import Index
+from lanternfish.archive.search import SearchIndex
 from lanternfish.daemon import catalogues
 from lanternfish.library.database import Database
 from lanternfish.library.subscriptions import Subscriptions
@@ -19,16 +19,16 @@ def test_the_index_is_built_at_the_start_and_for_each_edition_without_waiting_fo
 ):
     def arrive(subscriptions, title):
         pointer = Pointer.sign(os.urandom(32), 5, URI)
-        subscriptions.see(pointer, Catalogue(title, "", (Item(title, str(URI), 1, 1),)))
+        subscriptions.see(pointer, Catalogue(title, "", (CatalogueEntry(title, str(URI), 1, 1),)))
 
     def index(editions):
         if editions:
             built.append({one.title for one in editions})
             assert daemon.client.host.task is None  # it is a job, and so does not hold up the loop
-        return Index(editions)
+        return SearchIndex(editions)
 
     built, world = [], World(1, relays=3)
-    monkeypatch.setattr(catalogues, "Index", index)
+    monkeypatch.setattr(catalogues, "SearchIndex", index)
     arrive(Subscriptions(Database(Home(tmp_path / "home"))), "maps")
     daemon = SimulatedDaemon(world, tmp_path)
     assert not built
@@ -44,9 +44,9 @@ def test_a_catalogue_that_cannot_be_indexed_does_not_end_the_daemon(tmp_path, mo
     def index(editions):
         if editions:
             raise MemoryError
-        return Index(editions)
+        return SearchIndex(editions)
 
-    monkeypatch.setattr(catalogues, "Index", index)
+    monkeypatch.setattr(catalogues, "SearchIndex", index)
     pointer = Pointer.sign(os.urandom(32), 5, URI)
     Subscriptions(Database(Home(tmp_path / "home"))).see(pointer, Catalogue("Talks", "", ()))
     daemon = SimulatedDaemon(World(1, relays=3), tmp_path)

@@ -7,11 +7,11 @@ from random import Random
 
 from lab.rigs.directory import NETWORK, consensus_of, made_up, network_of, records_of
 from lanternfish.archive import invitation
-from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.covers import is_harmless
-from lanternfish.archive.dublin_core import About
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.covers import is_safe_cover
+from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.archive.pointer import CatalogueUri, Pointer
-from lanternfish.archive.search import Index, count_facets
+from lanternfish.archive.search import SearchIndex, count_facets
 from lanternfish.crypto import Initiator, Opener, PrivateKey, Responder, Sealer
 from lanternfish.crypto.sealing import REPLAY_WINDOW
 from lanternfish.directory import Network, Relay, Side
@@ -51,7 +51,7 @@ LATER = consensus_of(RELAYS[:3], CONSENSUS.serial + 2, by="ad", network=network_
 VOTE = Vote(records_of([*RELAYS[1:], made_up(5)]), bytes(16), bytes(16), network_of("abd"))
 PEER = SeederKeys(b"s" * 32, URI).sign(False, True, [IntroCircuitAddress(b"r" * 16, b"m" * 12)], 0)
 TOPIC = Topic.of(URI, 1)
-ABOUT = About(title="Canções", date="1920-1935", subject=("Songs", "Harbours"))
+ABOUT = DublinCore(title="Canções", date="1920-1935", subject=("Songs", "Harbours"))
 PUBLISHER = CatalogueUri.of(b"p" * 32)
 
 Format = tuple[Callable[[bytes], object], bytes]  # a decoder, and something that it accepts
@@ -130,7 +130,7 @@ def _invitation(data: bytes) -> None:
 
 def _catalogue(data: bytes) -> None:
     catalogue = Catalogue.decode(data)
-    count_facets(Index([catalogue]).search("é"))
+    count_facets(SearchIndex([catalogue]).search("é"))
     for item in catalogue.collections:
         item.dublin_core()
     assert Catalogue.decode(catalogue.encode()) == catalogue
@@ -171,9 +171,12 @@ swarm_formats = _formats(
     (_spans, b"\0\0\1\2\3"),
 )
 archive_formats = _formats(
-    (_catalogue, Catalogue("title", "us", (Item("name", str(URI), 1, 2, "text"),)).encode()),
-    (_catalogue, Catalogue("title", "us", (Item("name", str(URI), 1, 2, "", (), ABOUT, b"jpeg"),)).encode()),
-    (is_harmless, bytes.fromhex("ffd8 ffe0 0004 0000 ffc0 0011 08 0010 0010")),
+    (_catalogue, Catalogue("title", "us", (CatalogueEntry("name", str(URI), 1, 2, "text"),)).encode()),
+    (
+        _catalogue,
+        Catalogue("title", "us", (CatalogueEntry("name", str(URI), 1, 2, "", (), ABOUT, b"jpeg"),)).encode(),
+    ),
+    (is_safe_cover, bytes.fromhex("ffd8 ffe0 0004 0000 ffc0 0011 08 0010 0010")),
     (partial(Pointer.decode, PUBLISHER), Pointer.sign(b"p" * 32, 1, URI).encode()),
     (_invitation, invitation.Invitation.create("us", NETWORK, {PUBLISHER: "title"})._encoded),
 )

@@ -18,7 +18,7 @@ from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, Refused, SavedState
 from lanternfish.runtime.traffic_meter import _add
-from lanternfish.store import Rules
+from lanternfish.store import SelectionRules
 from tests.library.rig import offer, served, share
 from tests.store.rig import put
 
@@ -102,7 +102,7 @@ def test_a_flipped_bit_in_the_library_costs_one_transfer_at_most(tmp_path, quick
 def test_no_flipped_bit_gives_out_an_excluded_file(tmp_path, quick_disk):
     folder, home = put(tmp_path / "voices", {"tape": b"public", "names": b"private"}), tmp_path / "home"
     share(Library(Home(home), for_daemon=True), folder)
-    share(Library(Home(home), for_daemon=True), folder, rules=Rules(exclude=("names",)))
+    share(Library(Home(home), for_daemon=True), folder, rules=SelectionRules(exclude=("names",)))
     for at in flips(home / NAME):
         library = Library(Home(home), for_daemon=True)
         with contextlib.suppress(Refused):
@@ -115,12 +115,12 @@ def test_no_flipped_bit_gives_out_an_excluded_file(tmp_path, quick_disk):
 @pytest.mark.parametrize("damage", [os.remove, lambda path: os.truncate(path, 0)], ids=["removed", "emptied"])
 def test_after_the_loss_of_the_library_a_path_is_shared_only_with_its_exclusions_stated(tmp_path, damage):
     folder, home = put(tmp_path / "voices", {"tape": b"public", "names": b"private"}), tmp_path / "home"
-    link = offer(folder, home, rules=Rules(exclude=("names",))).shared_path.manifest.uri
+    link = offer(folder, home, rules=SelectionRules(exclude=("names",))).shared_path.manifest.uri
     damage(home / NAME)
     for _ in range(2):
         with pytest.raises(Refused, match="--exclude"):
             offer(folder, home)
-    assert offer(folder, home, rules=Rules(exclude=("names",))).shared_path.manifest.uri == link
+    assert offer(folder, home, rules=SelectionRules(exclude=("names",))).shared_path.manifest.uri == link
     assert offer(folder, home).shared_path.manifest.uri == link
     other = put(tmp_path / "maps", {"map": b"public"})
     with pytest.raises(Refused, match=EXCLUSIONS_LOST):

@@ -14,7 +14,7 @@ from lanternfish.library.links import MAX_LINKS, condition_of
 from lanternfish.library.requests import Remove
 from lanternfish.manifest import PIECE
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import LOCAL, Damaged, Rules, SharedPath
+from lanternfish.store import LOCAL, DamagedPieces, SelectionRules, SharedPath
 from tests.library import rig as sharing
 from tests.library.rig import as_an_early_version
 from tests.store.rig import put, rot
@@ -49,7 +49,7 @@ def test_a_link_outlives_additions(folder, home, share, restart):
             offering = sharing.resume(folder, home)
             assert (links(offering), offering.notice) == ([uri], None)
         else:
-            offering = sharing.offer(folder, home, False, Rules(hidden=True))
+            offering = sharing.offer(folder, home, False, SelectionRules(hidden=True))
             assert links(offering) == [str(SharedPath.open(folder).manifest.uri), uri]
     assert len(Library(Home(home)).database.read().paths[key_of(folder)].links) <= MAX_LINKS
 
@@ -82,7 +82,7 @@ def test_an_exclusion_that_would_break_a_bag_is_refused_and_changes_nothing(fold
     bagit.make_bag(str(folder))
     before = links(sharing.offer(folder, home))
     with pytest.raises(Refused, match="is a bag"):
-        sharing.offer(folder, home, rules=Rules(exclude=("tape",)))
+        sharing.offer(folder, home, rules=SelectionRules(exclude=("tape",)))
     assert links(sharing.offer(folder, home)) == before
 
 
@@ -117,7 +117,7 @@ def test_the_owner_is_told_which_files_changed_and_how(folder, home):
     (folder / "a").write_bytes(b"FIRST")
     (folder / "b").unlink()
     rot(folder / "reel/tape")
-    with pytest.raises(Damaged):
+    with pytest.raises(DamagedPieces):
         shared_path.read(1)
     assert "a has changed; b has gone; reel/tape has been damaged" in condition_of(shared_path).notice
     put(folder, FILES)
@@ -172,7 +172,7 @@ def test_a_flag_of_the_wrong_type_does_not_damage_the_library(folder, home):
 
 def test_rot_in_a_file_that_was_excluded_for_a_while_is_noticed(folder, home):
     before = links(sharing.offer(folder, home))
-    sharing.offer(folder, home, rules=Rules(exclude=("reel",)))
+    sharing.offer(folder, home, rules=SelectionRules(exclude=("reel",)))
     rot(folder / "reel/tape")
-    offering = sharing.offer(folder, home, rules=Rules(exclude=("",)))
+    offering = sharing.offer(folder, home, rules=SelectionRules(exclude=("",)))
     assert links(offering)[:1] == before and "cannot finish: reel/tape" in offering.notice

@@ -15,8 +15,8 @@ from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.home import FORMAT
-from lanternfish.store import LOCAL, Rules
-from lanternfish.store.hashes import record_of, save
+from lanternfish.store import LOCAL, SelectionRules
+from lanternfish.store.hashes import cache_file_for, save
 from tests.library.rig import offer
 from tests.store.rig import put
 
@@ -94,7 +94,11 @@ def test_an_old_exclusion_holds_however_it_was_typed(tmp_path, typed, in_daemon)
         put(tmp_path / "voices", {"tape": b"public", "private/names": b"private"}),
         tmp_path / "home",
     )
-    save(LOCAL, record_of(home / "hashes", folder, ".rules"), Rules(exclude=(typed.format(top=tmp_path),)))
+    save(
+        LOCAL,
+        cache_file_for(home / "hashes", folder, ".rules"),
+        SelectionRules(exclude=(typed.format(top=tmp_path),)),
+    )
     if in_daemon:
         (home / "library.json").write_text(json.dumps([{"kind": "share", "path": str(folder), "id": "a"}]))
         contents(home)

@@ -7,7 +7,7 @@ from lanternfish.client.tasks.verify import Inspection
 from lanternfish.library.library import Library
 from lanternfish.library.requests import VerifyOptions
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import Rules
+from lanternfish.store import SelectionRules
 from tests.library import rig as sharing
 from tests.library.rig import as_an_early_version
 
@@ -24,7 +24,7 @@ def folder(tmp_path):
 
 
 def offer(folder, **rules):
-    return sharing.offer(folder, folder.parent / "home", False, Rules(**rules))
+    return sharing.offer(folder, folder.parent / "home", False, SelectionRules(**rules))
 
 
 def names(offering):

@@ -18,7 +18,7 @@ from lab.internet import Weather
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
 from lanternfish.runtime import Refused
-from lanternfish.store import STAGING, LocalDisk
+from lanternfish.store import STAGING_FOLDER, LocalDisk
 from tests.model.files import Files, read_tree
 
 # The daemon tries a failed transfer again after two minutes, so it is given a little longer than that.
@@ -59,7 +59,7 @@ def key_of(summary: dict) -> tuple[str, str]:
 
 def is_on_show(path: str) -> bool:
     """Whether a person would count on the file: it is in a collection, or has been set aside for them."""
-    return STAGING not in path or f"{STAGING}/replaced/" in path
+    return STAGING_FOLDER not in path or f"{STAGING_FOLDER}/replaced/" in path
 
 
 def has_news(scene: "Scene") -> bool:

@@ -10,8 +10,8 @@ from unittest.mock import call, patch
 
 from msgspec.structs import replace
 
-from lanternfish.archive.copies import Copies
-from lanternfish.archive.fixity import is_known
+from lanternfish.archive.copies import MirrorFolder
+from lanternfish.archive.fixity import has_fixity_record
 from lanternfish.client.tasks import verify
 from lanternfish.library import library, withheld
 from lanternfish.library.choices import key_of
@@ -20,8 +20,8 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish, Share
 from lanternfish.node.user import UserNode
 from lanternfish.store import pieces
-from lanternfish.store.dates import Dates
-from lanternfish.store.update import Update
+from lanternfish.store.dates import ModificationTimes
+from lanternfish.store.update import EditionUpdate
 from lanternfish.swarm.download import Witness
 from tests.model.mirroring import AMPLE, TOO_SMALL
 from tests.model.sharing import COMPLETED
@@ -86,7 +86,7 @@ def update_erases_earlier_edition():
                 earlier.path_of(index).unlink(missing_ok=True)
         real(update, earlier, in_view)
 
-    return [around(Update, "_sort_out", sort_out)]
+    return [around(EditionUpdate, "_sort_out", sort_out)]
 
 
 @bug(
@@ -101,7 +101,7 @@ def update_erases_earlier_edition():
 )
 def mirror_is_its_own_witness():
     """A mirror ignores the other mirror in its folder, and takes that one's seeding for a second copy."""
-    withdraw = Copies.withdraw
+    withdraw = MirrorFolder.withdraw
 
     def own_marks(real, copies):
         marks = real(copies).items()
@@ -112,9 +112,9 @@ def mirror_is_its_own_witness():
         real(copies, uri)
 
     return [
-        around(Copies, "_marks_by_place", own_marks),
-        patch.object(Copies, "withdraw", lambda copies, uri: copies._manifest(copies.place(uri))),
-        around(Copies, "erase", erase),
+        around(MirrorFolder, "_marks_by_place", own_marks),
+        patch.object(MirrorFolder, "withdraw", lambda copies, uri: copies._manifest(copies.place(uri))),
+        around(MirrorFolder, "erase", erase),
         patch.object(UserNode, "_is_own_key", lambda *_: False),
     ]
 
@@ -164,7 +164,7 @@ def repair_reverts_an_edit():
     call.get(which=0, only=None, fault=None),
 )
 def download_reverts_an_edit_of_the_same_size():
-    return [patch.object(Dates, "looks_edited", lambda *_: False)]
+    return [patch.object(ModificationTimes, "looks_edited", lambda *_: False)]
 
 
 @bug("sharing", "a file is leaked", call.share("voices", exclude=[COMPLETED], hidden=None, fault=None))
@@ -287,10 +287,12 @@ def removed_share_kills_catalogue_link():
 )
 def abandoned_update_undoes_later():
     """An update's marker lets it replace any edition, for ever."""
-    under_way = Update.under_way
+    under_way = EditionUpdate.under_way
     return [
-        patch.object(Update, "_may_replace", lambda *_: True),
-        patch.object(Update, "under_way", lambda *arguments, wanted: under_way(*arguments, wanted=True)),
+        patch.object(EditionUpdate, "_may_replace", lambda *_: True),
+        patch.object(
+            EditionUpdate, "under_way", lambda *arguments, wanted: under_way(*arguments, wanted=True)
+        ),
     ]
 
 
@@ -309,7 +311,11 @@ def verify_ignores_later_files():
 
     def expected_at(real, path, baselines, *arguments, shared, **options):
         return real(
-            path, baselines, *arguments, shared=None if is_known(path, baselines) else shared, **options
+            path,
+            baselines,
+            *arguments,
+            shared=None if has_fixity_record(path, baselines) else shared,
+            **options,
         )
 
     return [around(verify, "expected_at", expected_at)]

@@ -16,8 +16,8 @@ from lanternfish.link import uplink
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.udp import Udp
 from lanternfish.store import LocalDisk, PieceStore, SharedPath
-from lanternfish.store.ledger import Ledger
-from lanternfish.store.places import Places
+from lanternfish.store.ledger import PieceLedger
+from lanternfish.store.locations import FileLocations
 from lanternfish.swarm.download import ConnectionPool, Download
 from lanternfish.swarm.upload import Seeding
 
@@ -57,7 +57,7 @@ def shows_drafts() -> Patch:
 
 
 def leaves_a_file_out() -> Patch:
-    return around(Places, "show", lambda show, places, files: show(places, files[:-1]))
+    return around(FileLocations, "show", lambda show, places, files: show(places, files[:-1]))
 
 
 def never_syncs() -> Patch:
@@ -65,7 +65,7 @@ def never_syncs() -> Patch:
 
 
 def forgets_its_pieces() -> Patch:
-    return patch.object(Ledger, "load", lambda ledger: [])
+    return patch.object(PieceLedger, "load", lambda ledger: [])
 
 
 def never_replaces_a_connection() -> Patch:

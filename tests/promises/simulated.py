@@ -14,7 +14,7 @@ from lab.memory_disk import MemoryDisk
 from lab.world import OUT, Original, User, World
 from lanternfish.directory import Side
 from lanternfish.host import Event
-from lanternfish.store import STAGING
+from lanternfish.store import STAGING_FOLDER
 from lanternfish.wire import Address
 from tests.promises import bugs
 from tests.promises.record import Part, Record
@@ -74,10 +74,10 @@ class Node:
         elif harm == "power":
             self.user.disk.cut_power(random)
         elif harm == "rot":
-            stored = self.user.disk.contents(OUT / STAGING)
+            stored = self.user.disk.contents(OUT / STAGING_FOLDER)
             if drafts := [path for path, content in stored.items() if "/draft/" in path and content]:
                 path = random.choice(drafts)
-                self.user.disk.rot(OUT / STAGING / path, random.randrange(len(stored[path])))
+                self.user.disk.rot(OUT / STAGING_FOLDER / path, random.randrange(len(stored[path])))
 
     def visible(self) -> dict[str, bytes]:
         return self.user.disk.contents(OUT / "box")

@@ -7,7 +7,7 @@ import pytest
 from lab import MBIT, Weather
 from lab.memory_disk import MemoryDisk
 from lab.world import OUT, SHARED, Original, World
-from lanternfish.store import Damaged, Destination, SharedPath, StoreError
+from lanternfish.store import DamagedPieces, Destination, SharedPath, StoreError
 from lanternfish.swarm.messages import Down
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.transport import Receiver
@@ -151,7 +151,7 @@ def test_a_draft_that_something_else_changes_while_we_run_is_not_saved(before, l
     store.commit({piece: shared_path.read(piece) for piece in range(before)})
     disk.write(store._places.draft, 0, b"y", length)
     store.commit({piece: shared_path.read(piece) for piece in range(before, 3)})
-    with pytest.raises(Damaged) as damage:
+    with pytest.raises(DamagedPieces) as damage:
         store.publish()
     store.commit({piece: shared_path.read(piece) for piece in damage.value.pieces})
     assert disk.contents(store.publish()) == {"": content}
@@ -167,7 +167,7 @@ def test_nor_is_a_small_draft_that_is_written_over(audited):
     if audited:
         assert not store.audit([0])
     disk.write(store._places.draft / "b", 0, b"z" * 100, 100)
-    with pytest.raises(Damaged):
+    with pytest.raises(DamagedPieces):
         store.publish()
     store.commit({0: shared_path.read(0)})
     assert disk.contents(store.publish()) == files

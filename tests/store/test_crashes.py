@@ -14,7 +14,7 @@ import pytest
 
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE
-from lanternfish.store import Damaged, Destination, SharedPath
+from lanternfish.store import DamagedPieces, Destination, SharedPath
 from tests.store.rig import Stopped, twice
 
 OUT = Path("/home/out")
@@ -151,7 +151,7 @@ def test_the_check_notices_a_missing_sync(monkeypatch, spared):
             sync(disk, path)
 
     monkeypatch.setattr(MemoryDisk, "sync", careless)
-    with pytest.raises((AssertionError, Damaged)):
+    with pytest.raises((AssertionError, DamagedPieces)):
         for seed in range(5):
             cut_power_at_every_step("folder", seed)
 

@@ -11,12 +11,12 @@ import pytest
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE, merkle
 from lanternfish.manifest.merkle import BLOCK
-from lanternfish.store import REPLACED, STAGING, Destination, SharedPath, StoreError, saved_in
+from lanternfish.store import REPLACED_FOLDER, STAGING_FOLDER, Destination, SharedPath, StoreError, saved_in
 from lanternfish.store.update import only_download_in
 from tests.store.rig import Stopped, twice
 
 OUT = Path("/home/out")
-FINAL, KEPT = OUT / "maps", OUT / STAGING / REPLACED
+FINAL, KEPT = OUT / "maps", OUT / STAGING_FOLDER / REPLACED_FOLDER
 
 
 def noise(seed, size):
@@ -49,7 +49,7 @@ class Edition:
                 step = attempt(reuse.step)
                 asked += step.absent
                 for piece in step.probes:
-                    reuse.hear(piece, self.source.read(piece)[: self.manifest.head_size(piece)])
+                    reuse.add_head(piece, self.source.read(piece)[: self.manifest.head_size(piece)])
                 continue
             attempt(lambda asked=asked: store.commit({piece: self.source.read(piece) for piece in asked}))
             fetched, asked = fetched + asked, []
@@ -110,7 +110,7 @@ class Story:
 
     def assert_is_done(self):
         is_right = self.disk.contents(FINAL) == self.new.files | self.stays
-        kept = {content for name, content in self.disk.contents(KEPT).items() if STAGING not in name}
+        kept = {content for name, content in self.disk.contents(KEPT).items() if STAGING_FOLDER not in name}
         assert is_right and not kept ^ self.kept
 
     def assert_finishes(self, random):

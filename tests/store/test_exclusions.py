@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanternfish.store import LOCAL, Rules, StoreError
+from lanternfish.store import LOCAL, SelectionRules, StoreError
 from lanternfish.store.exclusions import resolve_exclusions
 from lanternfish.store.selection import select
 from tests.store.rig import link, put
@@ -21,7 +21,7 @@ def drafts(tmp_path):
 
 
 def left_out(root, pattern, cwd):
-    rules = Rules(exclude=resolve_exclusions([root], [pattern], cwd=cwd)[root])
+    rules = SelectionRules(exclude=resolve_exclusions([root], [pattern], cwd=cwd)[root])
     return VOICES - {"/".join(parts) for parts in select(LOCAL, LOCAL.resolve(root), rules).files}
 
 

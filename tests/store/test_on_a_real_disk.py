@@ -12,8 +12,8 @@ import pytest
 
 from lanternfish.manifest import PIECE, verify_piece
 from lanternfish.store import (
-    STAGING,
-    Damaged,
+    STAGING_FOLDER,
+    DamagedPieces,
     Destination,
     LocalDisk,
     PieceStore,
@@ -49,7 +49,7 @@ class Fetch:
         return store
 
     def inside(self, name: str) -> Path:
-        return self.out / STAGING / staging_name(self.shared_path.manifest.uri) / name
+        return self.out / STAGING_FOLDER / staging_name(self.shared_path.manifest.uri) / name
 
 
 @pytest.fixture
@@ -73,7 +73,7 @@ def test_nothing_is_in_view_until_it_is_published(tmp_path, files):
 
 
 def test_an_unfinished_download_cannot_be_published(fetch):
-    with pytest.raises(Damaged) as error:
+    with pytest.raises(DamagedPieces) as error:
         fetch.fill(fetch.start(), [0, 1, 3, 4, 5]).publish()
     assert error.value.pieces == [2]
     assert not fetch.final.exists()
@@ -113,7 +113,7 @@ def test_damage_while_it_was_down_costs_only_those_pieces(fetch, saved, harm, lo
     store = fetch.fill(fetch.start())
     harm((store.publish() if saved else fetch.inside("draft")) / "b/large")
     store = fetch.start(repair=True)
-    with pytest.raises(Damaged) as error:
+    with pytest.raises(DamagedPieces) as error:
         store.publish()
     assert error.value.pieces == lost
     assert not (fetch.final / "b/large").exists()
@@ -123,7 +123,7 @@ def test_damage_while_it_was_down_costs_only_those_pieces(fetch, saved, harm, lo
 def test_a_damaged_small_file_leaves_view_without_its_neighbours(fetch):
     store = fetch.fill(fetch.start())
     rot(store.publish() / "b/c", 0)
-    with pytest.raises(Damaged):
+    with pytest.raises(DamagedPieces):
         store.read(0)
     store.forget(0)
     assert contents(fetch.final).keys() == FILES.keys() - {"b/c"}
@@ -134,7 +134,7 @@ def test_a_draft_deleted_during_the_download_is_not_published_with_holes(fetch):
     store = fetch.fill(fetch.start(), [0, 1])
     fetch.inside("draft/b/large").unlink()
     fetch.inside("draft/a").unlink()
-    with pytest.raises(Damaged) as error:
+    with pytest.raises(DamagedPieces) as error:
         fetch.fill(store).publish()
     assert error.value.pieces == [0, 1]
 
@@ -252,7 +252,7 @@ def test_what_takes_a_saved_file_s_place_while_we_seed_is_left_there(fetch, make
     store = fetch.fill(fetch.start())
     (path := store.publish() / "a").unlink()
     make(path)
-    with pytest.raises(Damaged):
+    with pytest.raises(DamagedPieces):
         store.read(0)
     with pytest.raises(StoreError, match="holds other data"):
         store.forget(0)
@@ -339,7 +339,7 @@ def test_a_rotted_shared_path_keeps_its_link_and_serves_the_rest(fetch, tmp_path
     (root / "b/large").chmod(0o444)
     shared_path = SharedPath.open(root, cache)
     assert shared_path.manifest.uri == fetch.shared_path.manifest.uri
-    with pytest.raises(Damaged):
+    with pytest.raises(DamagedPieces):
         shared_path.read(2)
     assert all(
         verify_piece(shared_path.manifest, piece, shared_path.read(piece)) == []
@@ -387,7 +387,7 @@ def test_rot_in_any_piece_of_this_run_is_found_before_it_is_published(tmp_path, 
     fetch = Fetch(tmp_path, files := {"": Random(0).randbytes(40 * PIECE + 1)})
     store = fetch.fill(fetch.fill(fetch.start(), [3, 20, 21]))
     rot(fetch.inside("draft"), at * PIECE)
-    with pytest.raises(Damaged) as error:
+    with pytest.raises(DamagedPieces) as error:
         store.publish()
     assert error.value.pieces == [at]
     assert contents(fetch.fill(store).publish()) == files

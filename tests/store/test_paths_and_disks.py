@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from lanternfish.manifest import PIECE
-from lanternfish.store import Damaged, Destination, LocalDisk, StoreError, mount_point, mounts
-from lanternfish.store.patience import TRIES
+from lanternfish.store import DamagedPieces, Destination, LocalDisk, StoreError, mount_point, mounts
+from lanternfish.store.retrying_reader import MAX_READ_ATTEMPTS
 from tests.store.rig import contents, link, linux_only, posix_only, put, rot
 from tests.store.test_on_a_real_disk import FILES, Fetch
 
@@ -25,7 +25,7 @@ def fetch(tmp_path):
 
 
 def mend(fetch, store) -> list[int]:
-    with pytest.raises(Damaged) as error:
+    with pytest.raises(DamagedPieces) as error:
         store.publish()
     fetch.fill(store).publish()
     return error.value.pieces
@@ -78,7 +78,7 @@ class Faulty(LocalDisk):
         return super().read(path, offset, size)
 
 
-def patiently(call, tries=4 * TRIES):
+def patiently(call, tries=4 * MAX_READ_ATTEMPTS):
     for _ in range(tries - 1):
         try:
             return call()
@@ -106,7 +106,7 @@ def test_a_disk_that_fails_every_read_for_a_long_time_costs_no_piece(fetch):
     disk.fails = lambda *_: True
     for call in store.publish, lambda: store.read(1), fetch.destination.stored_manifest:
         with pytest.raises(OSError, match="could not be read"):
-            patiently(call, TRIES - 1 if call == fetch.destination.stored_manifest else 20)
+            patiently(call, MAX_READ_ATTEMPTS - 1 if call == fetch.destination.stored_manifest else 20)
     disk.fails = lambda *_: False
     assert contents(store.publish()) == FILES
 
@@ -117,7 +117,7 @@ def test_a_bad_sector_costs_its_piece_and_no_more(fetch):
     disk.fails = lambda path, at, size: (
         path.exists() and path.stat().st_ino == bad and at <= PIECE < at + size
     )
-    with pytest.raises(Damaged) as error:
+    with pytest.raises(DamagedPieces) as error:
         patiently(store.publish)
     assert error.value.pieces == [2]
     assert contents(fetch.fill(store).publish()) == FILES

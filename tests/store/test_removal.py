@@ -9,8 +9,8 @@ import pytest
 import lanternfish
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import merkle
-from lanternfish.store import LOCAL, REPLACED, STAGING, StoreError
-from lanternfish.store.removal import Duplicate, Witnessed, discard, displace
+from lanternfish.store import LOCAL, REPLACED_FOLDER, STAGING_FOLDER, StoreError
+from lanternfish.store.removal import Duplicate, ServedByAnotherSeeder, discard, displace
 from tests.store.rig import link, put
 
 PACKAGE = Path(lanternfish.__file__).parent
@@ -39,7 +39,7 @@ MAY_OVERWRITE = MAY_DELETE | {
     "store/dates.py": "a download's record",
     "store/update.py": "a download's record",
     "store/pieces.py": "drafts, which have never been in view",
-    "store/places.py": "drafts, which have never been in view",
+    "store/locations.py": "drafts, which have never been in view",
     "store/hashes.py": "the cache in the home",
     "archive/copies.py": "a mirror's marks",
     "archive/editions.py": "a mirror's notes",
@@ -88,7 +88,9 @@ def test_no_other_module_deletes_or_replaces_a_file_by_itself():
 
 
 def test_only_a_mirror_deletes_on_the_word_of_another_seeder():
-    users = [path.name for path in PACKAGE.rglob("*.py") if "Witnessed(" in path.read_text("utf-8")]
+    users = [
+        path.name for path in PACKAGE.rglob("*.py") if "ServedByAnotherSeeder(" in path.read_text("utf-8")
+    ]
     assert users == ["copies.py"]
 
 
@@ -113,7 +115,7 @@ def test_the_search_finds_each_way_of_destroying_a_file(source):
 
 
 OUT = Path("/out")
-ASIDE = OUT / STAGING / REPLACED / "1/tape"
+ASIDE = OUT / STAGING_FOLDER / REPLACED_FOLDER / "1/tape"
 TAPE = b"a" * merkle.BLOCK + b"b" * merkle.BLOCK
 ROOT = merkle.piece_hash(merkle.leaves(TAPE), len(TAPE))
 EDITED = TAPE[:-1] + b"c"
@@ -123,7 +125,7 @@ EDITED = TAPE[:-1] + b"c"
     ("files", "proof", "kept"),
     [
         ({"tape": TAPE, "copy": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "copy"), False),
-        ({"tape": TAPE}, Witnessed(len(TAPE), ROOT), False),
+        ({"tape": TAPE}, ServedByAnotherSeeder(len(TAPE), ROOT), False),
         ({"tape": TAPE}, None, True),
         ({"tape": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "copy"), True),
         ({"tape": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "tape"), True),
@@ -131,7 +133,7 @@ EDITED = TAPE[:-1] + b"c"
         ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, Duplicate(len(TAPE), ROOT, OUT / "copy"), True),
         ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, Duplicate(64, ROOT, OUT / "copy"), True),
         ({"tape": EDITED, "copy": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "copy"), True),
-        ({"tape": EDITED}, Witnessed(len(TAPE), ROOT), True),
+        ({"tape": EDITED}, ServedByAnotherSeeder(len(TAPE), ROOT), True),
     ],
 )
 def test_a_file_is_moved_aside_unless_the_proof_holds(files, proof, kept):
@@ -150,13 +152,13 @@ def test_a_symbolic_link_does_not_make_a_file_its_own_duplicate(tmp_path):
 
 
 def test_nothing_is_moved_aside_through_a_symbolic_link(tmp_path):
-    put(tmp_path, {"tape": TAPE, f"{STAGING}/lock": b"", "elsewhere/note": b""})
-    link(tmp_path / STAGING / REPLACED, tmp_path / "elsewhere")
+    put(tmp_path, {"tape": TAPE, f"{STAGING_FOLDER}/lock": b"", "elsewhere/note": b""})
+    link(tmp_path / STAGING_FOLDER / REPLACED_FOLDER, tmp_path / "elsewhere")
     with pytest.raises(StoreError, match="in the way"):
-        displace(LOCAL, tmp_path / "tape", aside=tmp_path / STAGING / REPLACED / "tape")
+        displace(LOCAL, tmp_path / "tape", aside=tmp_path / STAGING_FOLDER / REPLACED_FOLDER / "tape")
 
 
-@pytest.mark.parametrize("path", [OUT / "tape", OUT / STAGING, ASIDE.parent, ASIDE])
+@pytest.mark.parametrize("path", [OUT / "tape", OUT / STAGING_FOLDER, ASIDE.parent, ASIDE])
 def test_only_working_files_can_be_discarded(path):
     with pytest.raises(ValueError, match="may be a user's"):
         discard(MemoryDisk(), path)

@@ -6,7 +6,7 @@ import errno
 import pytest
 
 from lanternfish.manifest import PIECE
-from lanternfish.store import Damaged, Destination, SharedPath, StoreError, below
+from lanternfish.store import DamagedPieces, Destination, SharedPath, StoreError, below
 from tests.store.rig import rot
 
 
@@ -19,7 +19,7 @@ def resting(tmp_path):
         store = destination.open(shared_path.manifest)
         store.commit(parcels)
         store.publish()
-        destination.rest()
+        destination.release()
         yield destination, store, parcels
 
 
@@ -33,9 +33,9 @@ def test_it_is_served_but_not_changed_while_another_command_has_the_lock(resting
         other.open(store.manifest)
         assert {piece: store.read(piece) for piece in parcels} == parcels
         with pytest.raises(OSError, match="another command") as refusal:
-            destination.wake()
+            destination.reacquire()
         assert refusal.value.errno == errno.EBUSY
-    destination.wake()
+    destination.reacquire()
     with pytest.raises(StoreError, match="already being fetched"):
         another_command(destination)
 
@@ -46,7 +46,7 @@ def test_it_does_not_wake_to_a_ledger_that_another_command_has_changed(resting):
     with another_command(destination) as other:
         other.open(store.manifest).forget(1)
     with pytest.raises(StoreError, match="has changed"):
-        destination.wake()
+        destination.reacquire()
     with another_command(destination):
         pass
 
@@ -56,5 +56,5 @@ def test_a_lost_ledger_is_damage_and_not_a_disk_to_wait_for(resting, harm):
     destination, store, _ = resting
     [ledger] = destination.directory.rglob("pieces.sqlite")
     harm(ledger)
-    with pytest.raises(Damaged):
+    with pytest.raises(DamagedPieces):
         store.read(0)

@@ -57,7 +57,7 @@ def test_a_collection_with_long_paths_is_saved_far_down_and_verified(tmp_path):
     saved = fetch.fill(fetch.start()).publish()
     fetch.destination.close()
     assert contents(system.native(saved)) == files
-    assert fixity.check(saved_at(saved)) == fixity.Findings([], [], [])
+    assert fixity.check(saved_at(saved)) == fixity.FixityResult([], [], [])
 
 
 def test_keys_and_the_control_channel_are_private_even_in_a_home_that_is_not(tmp_path):

@@ -46,7 +46,7 @@ def test_an_escaped_download_is_verified_seeded_and_shared_under_its_own_link(tm
     assert (manifest.name, {"/".join(file.path) for file in manifest.files}) == ("maps?", set(AWKWARD))
     saved = fetch.fill(fetch.start()).publish()
     assert (saved.name, contents(saved)) == (escape("maps?"), held)
-    assert fixity.check(saved_at(saved)) == fixity.Findings([], [], [])
+    assert fixity.check(saved_at(saved)) == fixity.FixityResult([], [], [])
     store = fetch.start()
     assert all(store.read(piece) == fetch.shared_path.read(piece) for piece in range(manifest.piece_count))
     fetch.destination.close()
@@ -68,4 +68,4 @@ def test_a_file_that_the_disk_lists_under_another_spelling_is_neither_missing_no
     monkeypatch.setattr(
         disk, "stat", lambda _, path: stat(path.with_name("Café") if path.name == listed else path)
     )
-    assert fixity.check(holding) == fixity.Findings([], [], [])
+    assert fixity.check(holding) == fixity.FixityResult([], [], [])

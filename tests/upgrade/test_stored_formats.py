@@ -18,7 +18,7 @@ from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import ControlServer, Home, Refused, home
-from lanternfish.store import STAGING, Destination, StoreError, saved, staging_name
+from lanternfish.store import STAGING_FOLDER, Destination, StoreError, saved, staging_name
 from lanternfish.wire.stamps import STAMP_FILE, UNSTAMPED, read_stamp, write_stamp
 from tests.cli.conftest import Person, wait_for
 from tests.upgrade.make_fixture import DIRECTORY, FILES, HOST, RELAYS
@@ -52,7 +52,7 @@ def snapshot(root):
 
 
 def staging_of(root, link):
-    return root / "downloads" / STAGING / staging_name(ShareUri.parse(link))
+    return root / "downloads" / STAGING_FOLDER / staging_name(ShareUri.parse(link))
 
 
 def guards(path):
@@ -181,7 +181,7 @@ def test_a_newer_download_is_refused_untouched_and_its_neighbour_is_not(old, own
 def test_a_resting_download_that_a_newer_release_has_taken_over_stays_at_rest(old, tmp_path):
     link = old["links"]["alone"]
     with contextlib.closing(Destination(ShareUri.parse(link), tmp_path / "downloads")) as destination:
-        destination.rest()
+        destination.release()
         (staging_of(tmp_path, link) / STAMP_FILE).write_bytes(write_stamp(saved.FORMAT + 1))
         with pytest.raises(StoreError, match="newer Lanternfish"):
             destination.discard()

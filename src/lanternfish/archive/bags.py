@@ -15,22 +15,31 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish import system
-from lanternfish.archive.dublin_core import About
+from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.archive.fixity import check
 from lanternfish.manifest import shown
-from lanternfish.store import LOCAL, Holding, Rules, SharedPath, StoreError, below, staging_name, walk
-from lanternfish.store.selection import Selection, some
+from lanternfish.store import (
+    LOCAL,
+    LocalCollection,
+    SelectionRules,
+    SharedPath,
+    StoreError,
+    below,
+    staging_name,
+    walk,
+)
+from lanternfish.store.selection import Selection, join_truncated
 
 DECLARATION = "bagit.txt"
 INFO = "bag-info.txt"
-MAX_INFO = 1 << 20  # A `bag-info.txt` larger than this many bytes is ignored.
+MAX_BAG_INFO_BYTES = 1 << 20  # A `bag-info.txt` larger than this many bytes is ignored.
 CHECKSUMS = ["sha256", "sha512"]
 
 # The `bagit` library would log the name of every file. Its errors are reported through exceptions instead.
 logging.getLogger("bagit").setLevel(logging.CRITICAL)
 
 
-def open_shared_path(path: Path, cache: Path, rules: Rules | None = None) -> SharedPath:
+def open_shared_path(path: Path, cache: Path, rules: SelectionRules | None = None) -> SharedPath:
     """Like `SharedPath.open`, but raises StoreError if the path is a BagIt bag that is not valid.
 
     Each bag is validated only once. After that the collection's own piece hashes protect it, so a restart is
@@ -40,19 +49,20 @@ def open_shared_path(path: Path, cache: Path, rules: Rules | None = None) -> Sha
     mark = cache / f"valid-bag-{staging_name(shared_path.manifest.uri)}"
     if is_bag(shared_path.path) and not mark.exists():
         validate(shared_path.path)
-        require_whole(shared_path.path, shared_path.left_out)
+        require_complete_bag(shared_path.path, shared_path.left_out)
         with contextlib.suppress(OSError):
             mark.touch()
     return shared_path
 
 
-def require_whole(path: Path, selection: Selection) -> None:
+def require_complete_bag(path: Path, selection: Selection) -> None:
     """Refuses to share a bag with files left out, since downloaders would receive an invalid bag."""
     left_out = [*selection.hidden, *selection.excluded, *selection.unacceptable]
     if is_bag(path) and (needed := [shown("/".join(p)) for p in left_out if _is_of_the_bag(p[0])]):
         raise StoreError(
-            f"{shown(path)} is a bag, and would not be valid without {some(needed, 3)}, which would be left"
-            " out; share the whole bag, with --hidden if necessary, or make a new bag without those files"
+            f"{shown(path)} is a bag, and would not be valid without {join_truncated(needed, 3)}, which"
+            " would be left out; share the whole bag, with --hidden if necessary, or make a new bag without"
+            " those files"
         )
 
 
@@ -65,7 +75,7 @@ def is_bag(path: Path) -> bool:
 
 
 def validate(path: Path) -> None:
-    with _refusing(f"{shown(path)} is not a valid bag, and must be corrected first"):
+    with _as_store_error(f"{shown(path)} is not a valid bag, and must be corrected first"):
         _read(path).validate()
 
 
@@ -83,14 +93,14 @@ def _read(path: Path) -> Any:
     return bag
 
 
-def about(read: Callable[[str, int], bytes]) -> About:
+def read_metadata(read: Callable[[str, int], bytes]) -> DublinCore:
     """Returns the Dublin Core metadata in a collection's `bag-info.txt`.
 
     `read` takes a file name and a size limit in bytes, and returns the file's content.
     """
-    content = read(INFO, MAX_INFO)
+    content = read(INFO, MAX_BAG_INFO_BYTES)
     try:
-        declared = re.search(rb"Encoding: *([\w-]+)", read(DECLARATION, MAX_INFO))
+        declared = re.search(rb"Encoding: *([\w-]+)", read(DECLARATION, MAX_BAG_INFO_BYTES))
         text = content.decode(declared[1].decode() if declared else "utf-8", "replace")
     except (LookupError, ValueError, OSError):
         text = content.decode(errors="replace")
@@ -98,10 +108,10 @@ def about(read: Callable[[str, int], bytes]) -> About:
         r"[\r\n]+(?![ \t\r\n])", text.removeprefix("\N{BYTE ORDER MARK}")
     )  # An indented line continues the previous tag.
     tags = (line.partition(":") for line in lines)
-    return About.from_labels((label, " ".join(value.split())) for label, _, value in tags)
+    return DublinCore.from_labels((label, " ".join(value.split())) for label, _, value in tags)
 
 
-def save(holding: Holding, target: Path) -> None:
+def save(collection: LocalCollection, target: Path) -> None:
     """Copies a collection into a new BagIt bag, which appears at `target` atomically.
 
     A collection that is already a complete, valid bag is copied unchanged. The `bagit` library changes the
@@ -111,25 +121,25 @@ def save(holding: Holding, target: Path) -> None:
         raise StoreError(
             f"cannot create the bag, because {shown(target)} exists already; name another place with --to"
         )
-    if target.is_relative_to(holding.path):
+    if target.is_relative_to(collection.path):
         raise StoreError("a bag cannot go inside its own collection; name another place with --to")
-    manifest = holding.manifest
+    manifest = collection.manifest
     with tempfile.TemporaryDirectory(prefix=".lanternfish-bag-", dir=system.native(target.parent)) as scratch:
         draft = Path(scratch, "bag")
-        copy = replace(holding, path=draft if manifest.is_folder else below(draft, manifest.name))
-        for file in holding.files:
+        copy = replace(collection, path=draft if manifest.is_folder else below(draft, manifest.name))
+        for file in collection.files:
             copy.path_of(file).parent.mkdir(parents=True, exist_ok=True)
             with contextlib.suppress(FileNotFoundError):
-                shutil.copyfile(system.native(holding.path_of(file)), copy.path_of(file))
+                shutil.copyfile(system.native(collection.path_of(file)), copy.path_of(file))
         # Verify the copy rather than the original, because the bag's checksums will be computed from the
         # copy.
-        if check(copy).unsound:
+        if check(copy).damaged_or_missing:
             raise StoreError(
-                f"{shown(holding.path)} is damaged, so no bag was made; repair it first with"
+                f"{shown(collection.path)} is damaged, so no bag was made; repair it first with"
                 " `lanternfish verify`"
             )
         if not _is_valid_bag(draft):
-            _wrap(draft, holding)
+            _wrap(draft, collection)
         for parts, _ in walk(LOCAL, draft):
             LOCAL.sync(draft.joinpath(*parts))
         LOCAL.rename(draft, target)
@@ -144,14 +154,14 @@ def _is_valid_bag(path: Path) -> bool:
     return False
 
 
-def _wrap(folder: Path, holding: Holding) -> None:
+def _wrap(folder: Path, collection: LocalCollection) -> None:
     import bagit
 
     info = {
-        "External-Identifier": str(holding.manifest.uri),
-        "Internal-Sender-Identifier": holding.manifest.name,
+        "External-Identifier": str(collection.manifest.uri),
+        "Internal-Sender-Identifier": collection.manifest.name,
     }
-    with _refusing(f"{shown(holding.path)} has a name that a bag cannot hold"):
+    with _as_store_error(f"{shown(collection.path)} has a name that a bag cannot hold"):
         bag = bagit.make_bag(str(folder), info, checksums=CHECKSUMS)
         # The `bagit` library declares version 0.97, the last draft before the RFC. Its output also meets
         # version 1.0 unless a file name contains `%`. Escaping such a name as the RFC requires would make the
@@ -165,7 +175,7 @@ def _wrap(folder: Path, holding: Holding) -> None:
 
 
 @contextlib.contextmanager
-def _refusing(what: str) -> Iterator[None]:
+def _as_store_error(what: str) -> Iterator[None]:
     """Converts errors from the `bagit` library into a StoreError whose message begins with `what`."""
     try:
         yield

@@ -4,24 +4,24 @@ from typing import Annotated
 
 import msgspec
 
-from lanternfish.archive.dublin_core import About
+from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed
 
 FILE_NAME = "catalogue.json"
 # The largest catalogue, in bytes. That fits about 40,000 collections with a short description of each.
-MAX_CATALOGUE = 16 << 20
+MAX_CATALOGUE_BYTES = 16 << 20
 # The most bytes that lists of file names may take in a whole catalogue, and for one collection. The names are
 # included only so that users can search for files.
-MAX_NAMES = 8 << 20
-MAX_NAMES_EACH = 256 << 10
+MAX_FILE_NAMES_BYTES = 8 << 20
+MAX_FILE_NAMES_BYTES_PER_COLLECTION = 256 << 10
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
 # An alias is needed because the catalogue entry has a field named `bytes`, which hides the built-in type.
 Jpeg = bytes
 
 
-class Item(msgspec.Struct, frozen=True):
+class CatalogueEntry(msgspec.Struct, frozen=True):
     """One collection's entry in a catalogue: its name, link, size and descriptive metadata."""
 
     name: str
@@ -33,18 +33,18 @@ class Item(msgspec.Struct, frozen=True):
     # that they still encode to the bytes that were signed.
     names: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # The Dublin Core metadata, except for the description, which has its own field.
-    about: About | msgspec.UnsetType = msgspec.UNSET
+    about: DublinCore | msgspec.UnsetType = msgspec.UNSET
     cover: Jpeg | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         ShareUri.parse(self.link)
 
-    def dublin_core(self) -> About:
+    def dublin_core(self) -> DublinCore:
         """Returns the collection's metadata, truncated to the limits in case the publisher exceeded them."""
-        return About(description=self.description).over(self.about or About()).bounded()
+        return DublinCore(description=self.description).over(self.about or DublinCore()).bounded()
 
 
-class News(msgspec.Struct, frozen=True):
+class EditionChanges(msgspec.Struct, frozen=True):
     """The differences between two editions of a catalogue.
 
     Collections are identified by their index in the later edition.
@@ -64,12 +64,12 @@ class Catalogue(msgspec.Struct, frozen=True):
 
     title: str
     publisher: str  # The publisher's self-declared name. Only the catalogue's key is authenticated.
-    collections: tuple[Item, ...]
+    collections: tuple[CatalogueEntry, ...]
 
     def encode(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
 
-    def news_since(self, earlier: "Catalogue") -> News:
+    def news_since(self, earlier: "Catalogue") -> EditionChanges:
         names = {item.name for item in earlier.collections}
         known = {(item.link, item.description, item.about) for item in earlier.collections}
         different = {
@@ -77,7 +77,7 @@ class Catalogue(msgspec.Struct, frozen=True):
             for at, item in enumerate(self.collections)
             if (item.link, item.description, item.about) not in known
         }
-        return News(
+        return EditionChanges(
             tuple(at for at, was_listed in different.items() if not was_listed),
             tuple(at for at, was_listed in different.items() if was_listed),
             len(names - {item.name for item in self.collections}),

@@ -22,22 +22,34 @@ from pathlib import Path
 
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.manifest import Manifest, ShareUri
-from lanternfish.store import STAGING, Destination, Disk, Holding, Kind, StoreError, below, staging_name, walk
-from lanternfish.store.quota import Quota
-from lanternfish.store.removal import Witnessed, discard, displace, make_folders, remove_if_empty
-from lanternfish.store.saved import Record, records_in
+from lanternfish.store import (
+    STAGING_FOLDER,
+    Destination,
+    Disk,
+    EntryKind,
+    LocalCollection,
+    StoreError,
+    below,
+    staging_name,
+    walk,
+)
+from lanternfish.store.quota import DiskQuota
+from lanternfish.store.removal import ServedByAnotherSeeder, discard, displace, make_folders, remove_if_empty
+from lanternfish.store.saved import DownloadRecord, records_in
 
 WITHDRAWN = ".withdrawn"
 _MARKS = ".mirror"
 _KEEP = ".keep"
 _LEAVING = ".leaving"
-_APART = Path(STAGING, "apart")
+_APART = Path(STAGING_FOLDER, "apart")
 
-BLOCK = 4096  # The allowance in bytes for the file system's overhead on each file or folder.
-RECORDS = 64 << 10  # The allowance in bytes for a download's staging folders and its empty ledger.
+FILE_OVERHEAD_BYTES = 4096  # The allowance in bytes for the file system's overhead on each file or folder.
+DOWNLOAD_OVERHEAD_BYTES = (
+    64 << 10
+)  # The allowance in bytes for a download's staging folders and its empty ledger.
 
 
-def place_for(uri: ShareUri, folder: Path) -> Path:
+def copy_folder(uri: ShareUri, folder: Path) -> Path:
     """Returns the folder that holds a mirror's copy of a collection.
 
     The folder is named after the link, because different editions of a collection have the same name.
@@ -45,9 +57,9 @@ def place_for(uri: ShareUri, folder: Path) -> Path:
     return folder / staging_name(uri)[:12]
 
 
-def footprint(uri: ShareUri, files: int, size: int) -> int:
+def disk_usage_bytes(uri: ShareUri, files: int, size: int) -> int:
     """Estimates the bytes of disk space that a copy needs, including the hashes in its ledger."""
-    return size + size // 256 + files * BLOCK + uri.manifest_size + RECORDS
+    return size + size // 256 + files * FILE_OVERHEAD_BYTES + uri.manifest_size + DOWNLOAD_OVERHEAD_BYTES
 
 
 def _measure(manifest: Manifest) -> int:
@@ -57,11 +69,11 @@ def _measure(manifest: Manifest) -> int:
     """
     parents = {file.path[:-1] for file in manifest.files}
     folders = {path[: depth + 1] for path in parents for depth in range(len(path))}
-    return footprint(manifest.uri, len(manifest.files) + len(folders), manifest.total_bytes)
+    return disk_usage_bytes(manifest.uri, len(manifest.files) + len(folders), manifest.total_bytes)
 
 
 @dataclass(frozen=True, slots=True)
-class Copy:
+class MirroredCopy:
     """One collection in a mirror's folder."""
 
     size: int  # The disk space in bytes that the copy uses when it is complete.
@@ -69,7 +81,7 @@ class Copy:
     ours: bool  # Whether this mirror created the copy, and so may delete it.
 
 
-class Copies:
+class MirrorFolder:
     """The collections that one catalogue's mirror keeps, in a folder that other mirrors may also use."""
 
     def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri, limit: int | None = None) -> None:
@@ -78,13 +90,17 @@ class Copies:
         self._folder = folder
         self._marks = folder / _MARKS
         self.name = hashlib.sha256(catalogue.key).hexdigest()[:12]
-        self._quota = Quota(limit)
+        self._quota = DiskQuota(limit)
 
     def place(self, uri: ShareUri) -> Path:
-        return place_for(uri, self._folder)
+        return copy_folder(uri, self._folder)
 
     def claim(
-        self, uri: ShareUri, earlier: Callable[[str], Holding | None] | None = None, *, keep: bool = False
+        self,
+        uri: ShareUri,
+        earlier: Callable[[str], LocalCollection | None] | None = None,
+        *,
+        keep: bool = False,
     ) -> Destination:
         """Opens a copy for downloading and seeding. With `keep`, no mirror may ever delete a new copy."""
         disk, place = self._disk, self.place(uri)
@@ -107,7 +123,7 @@ class Copies:
                 " mirror's disk limit; raise the limit to mirror it"
             )
 
-    def scan(self, offered: Mapping[ShareUri, int]) -> dict[ShareUri, Copy]:
+    def scan(self, offered: Mapping[ShareUri, int]) -> dict[ShareUri, MirroredCopy]:
         """Returns the non-empty copies that this mirror created, or that the catalogue lists in `offered`.
 
         The scan also finishes interrupted deletions, and restores copies that were withdrawn when the mirror
@@ -130,10 +146,12 @@ class Copies:
                 size = offered[uri]
             else:
                 continue
-            staging = place / STAGING / staging_name(uri)
-            contents = walk(disk, place, STAGING), walk(disk, staging / "draft")
-            if any(entry.kind is Kind.FILE for entries in contents for _, entry in entries):
-                found[uri] = Copy(size, bool(disk.stat(staging / "saved")), marked == [self._mark(place)])
+            staging = place / STAGING_FOLDER / staging_name(uri)
+            contents = walk(disk, place, STAGING_FOLDER), walk(disk, staging / "draft")
+            if any(entry.kind is EntryKind.FILE for entries in contents for _, entry in entries):
+                found[uri] = MirroredCopy(
+                    size, bool(disk.stat(staging / "saved")), marked == [self._mark(place)]
+                )
         self._quota.recount({uri: copy.size for uri, copy in found.items()})
         return found
 
@@ -188,11 +206,11 @@ class Copies:
         if disk.stat(leaving):
             if manifest := self._manifest(withdrawn):
                 files = range(len(manifest.files))
-                self._remove_files(Holding(below(withdrawn, manifest.name), manifest, files))
+                self._remove_files(LocalCollection(below(withdrawn, manifest.name), manifest, files))
                 disk.sync(withdrawn)
             for record in self._records(withdrawn):
                 discard(disk, record.path)
-            remove_if_empty(disk, withdrawn / STAGING)
+            remove_if_empty(disk, withdrawn / STAGING_FOLDER)
             remove_if_empty(disk, withdrawn)
         if disk.stat(withdrawn):
             if not disk.stat(place):
@@ -206,20 +224,20 @@ class Copies:
             discard(disk, leaving, within=_MARKS)
             disk.sync(self._marks)
 
-    def _remove_files(self, holding: Holding) -> None:
+    def _remove_files(self, collection: LocalCollection) -> None:
         """Deletes a copy's files, except those that a user has added or changed.
 
         Symbolic links are never followed.
         """
-        files = {holding.path_of(file): holding.manifest.files[file] for file in holding.files}
-        for parts, entry in reversed(list(walk(self._disk, holding.path))):
-            path = holding.path.joinpath(*parts)
-            if entry.kind is Kind.FOLDER:
+        files = {collection.path_of(file): collection.manifest.files[file] for file in collection.files}
+        for parts, entry in reversed(list(walk(self._disk, collection.path))):
+            path = collection.path.joinpath(*parts)
+            if entry.kind is EntryKind.FOLDER:
                 remove_if_empty(self._disk, path)
             elif file := files.get(path):
-                displace(self._disk, path, proof=Witnessed(file.size, file.root))
+                displace(self._disk, path, proof=ServedByAnotherSeeder(file.size, file.root))
 
-    def _records(self, place: Path) -> list[Record]:
+    def _records(self, place: Path) -> list[DownloadRecord]:
         return [each for each in records_in(place, self._disk) if each.path.name.startswith(place.stem)]
 
     def _manifest(self, place: Path) -> Manifest | None:
@@ -246,5 +264,5 @@ def _withdrawn(place: Path) -> Path:
 
 def _first_file(place: Path, manifest: Manifest) -> Path | None:
     """Returns the collection's first non-empty file. A seeder without it cannot serve every piece."""
-    holding = Holding(below(place, manifest.name), manifest, ())
-    return next((holding.path_of(index) for index, file in enumerate(manifest.files) if file.size), None)
+    collection = LocalCollection(below(place, manifest.name), manifest, ())
+    return next((collection.path_of(index) for index, file in enumerate(manifest.files) if file.size), None)

@@ -11,12 +11,22 @@ from pathlib import Path
 
 from lanternfish.manifest import MAX_MANIFEST, Manifest, shown
 from lanternfish.manifest.encoding import recover_name
-from lanternfish.store import LOCAL, STAGING, Holding, Kind, StoreError, below, saved_at, saved_in, walk
-from lanternfish.store.saved import Record, check_format, records_in
+from lanternfish.store import (
+    LOCAL,
+    STAGING_FOLDER,
+    EntryKind,
+    LocalCollection,
+    StoreError,
+    below,
+    saved_at,
+    saved_in,
+    walk,
+)
+from lanternfish.store.saved import DownloadRecord, check_format, records_in
 from lanternfish.store.source import read_or_nothing
 
 
-def spelled(path: Path) -> Path:
+def as_spelled_on_disk(path: Path) -> Path:
     """Returns a path with the case and accents that its folders list.
 
     A file system that ignores case or accents also accepts other spellings of the same path.
@@ -35,7 +45,7 @@ def _folded(name: str) -> str:
     return unicodedata.normalize("NFD", name).casefold().rstrip(". ")
 
 
-def download_at(path: Path, *, since: int = 0) -> Holding | None:
+def download_at(path: Path, *, since: int = 0) -> LocalCollection | None:
     """Returns the download most recently saved at this path, ignoring any saved before `since` (in ns)."""
     damaged = []
     for record in records_in(path.parent):
@@ -46,14 +56,14 @@ def download_at(path: Path, *, since: int = 0) -> Holding | None:
             continue
         # A download can be complete without its `saved` marker, if the marker was lost or the process crashed
         # just before writing it.
-        if record.saved or _was_shown(record, path):
+        if record.saved or _reached_final_path(record, path):
             for later in damaged:
                 _refuse_unless_elsewhere(later)
-            return _holding(path, record, manifest)
+            return _files_to_verify(path, record, manifest)
     return None
 
 
-def _refuse_unless_elsewhere(damaged: Record) -> None:
+def _refuse_unless_elsewhere(damaged: DownloadRecord) -> None:
     """Refuses to verify while a more recent download record is damaged, since it may be a newer edition.
 
     The damaged record is ignored only if it still names an existing path that no other record accounts for.
@@ -71,23 +81,25 @@ def _refuse_unless_elsewhere(damaged: Record) -> None:
 
 
 def _is_same(saved: Path, path: Path) -> bool:
-    return saved == path or (_folded(saved.name) == _folded(path.name) and spelled(saved) == spelled(path))
+    return saved == path or (
+        _folded(saved.name) == _folded(path.name) and as_spelled_on_disk(saved) == as_spelled_on_disk(path)
+    )
 
 
-def _was_shown(record: Record, path: Path) -> bool:
+def _reached_final_path(record: DownloadRecord, path: Path) -> bool:
     return bool(LOCAL.stat(path)) and not LOCAL.stat(record.path / "draft")
 
 
-def _holding(path: Path, record: Record, manifest: Manifest) -> Holding:
+def _files_to_verify(path: Path, record: DownloadRecord, manifest: Manifest) -> LocalCollection:
     """Returns the download with the files to verify: those present, and those saved but now missing."""
     check_format(LOCAL, record.path)
-    every, marks = Holding(path, manifest, range(len(manifest.files))), record.marks(manifest)
+    every, marks = LocalCollection(path, manifest, range(len(manifest.files))), record.marks(manifest)
     files = [f for f in every.files if any(marks[f : f + 1]) or LOCAL.stat(every.path_of(f))]
     if len(files) < len(every.files) and (len(marks) < len(every.files) or max(marks) != 1):
         raise StoreError(
             "the record of which of its files were saved is damaged; run the same `lanternfish get` again"
         )
-    return Holding(path, manifest, files, downloaded=True)
+    return LocalCollection(path, manifest, files, downloaded=True)
 
 
 def refuse_near_downloads(path: Path) -> None:
@@ -99,20 +111,20 @@ def refuse_near_downloads(path: Path) -> None:
                     "this path belongs to a download; to check that download against its link, name"
                     f" {shown(place)}"
                 )
-            _refuse_beside_damage(place)
+            _refuse_if_record_damaged(place)
     with contextlib.suppress(PermissionError):
-        for holding in saved_in(path.parent):
-            if not LOCAL.stat(holding.path) and _looks_like(path, holding.manifest):
+        for collection in saved_in(path.parent):
+            if not LOCAL.stat(collection.path) and _looks_like(path, collection.manifest):
                 raise StoreError(
-                    f"this path looks like the download {holding.manifest.name}, renamed; to check that"
+                    f"this path looks like the download {collection.manifest.name}, renamed; to check that"
                     " download against its link, give it its original name again"
                 )
-    for parts, entry in walk(LOCAL, path, STAGING):
-        if entry.kind is Kind.FOLDER:
-            _refuse_to_hold(path.joinpath(*parts))
+    for parts, entry in walk(LOCAL, path, STAGING_FOLDER):
+        if entry.kind is EntryKind.FOLDER:
+            _refuse_if_contains_downloads(path.joinpath(*parts))
 
 
-def _refuse_beside_damage(place: Path) -> None:
+def _refuse_if_record_damaged(place: Path) -> None:
     for record in records_in(place.parent):
         if not record.manifest():
             check_format(LOCAL, record.path)
@@ -124,7 +136,7 @@ def _refuse_beside_damage(place: Path) -> None:
             )
 
 
-def _refuse_to_hold(folder: Path) -> None:
+def _refuse_if_contains_downloads(folder: Path) -> None:
     for record in records_in(folder):
         manifest = record.manifest()
         if LOCAL.stat(below(folder, manifest.name)) if manifest else record.saved:
@@ -136,7 +148,7 @@ def _refuse_to_hold(folder: Path) -> None:
 
 def _looks_like(path: Path, manifest: Manifest) -> bool:
     """Whether most of the manifest's files exist under `path` with the right sizes."""
-    renamed = Holding(path, manifest, ())
+    renamed = LocalCollection(path, manifest, ())
     entries = ((LOCAL.stat(renamed.path_of(index)), file) for index, file in enumerate(manifest.files))
-    alike = sum(entry is not None and entry[:2] == (Kind.FILE, file.size) for entry, file in entries)
+    alike = sum(entry is not None and entry[:2] == (EntryKind.FILE, file.size) for entry, file in entries)
     return 2 * alike > len(manifest.files)

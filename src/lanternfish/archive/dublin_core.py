@@ -8,11 +8,11 @@ import msgspec
 from msgspec.structs import replace
 
 # When publishing, text that exceeds these limits is refused. In a downloaded catalogue, it is truncated.
-MAX_DESCRIPTION = 10_000  # The most characters in a description.
-MAX_VALUE = 500  # The most characters in any other element, and in each subject.
+MAX_DESCRIPTION_CHARACTERS = 10_000  # The most characters in a description.
+MAX_ELEMENT_CHARACTERS = 500  # The most characters in any other element, and in each subject.
 MAX_SUBJECTS = 32
 
-FILTERS = ("creator", "subject", "language", "rights", "decade")
+SEARCH_FILTERS = ("creator", "subject", "language", "rights", "decade")
 
 _ALIASES = {
     "subjects": "subject",
@@ -25,7 +25,7 @@ _ALIASES = {
 _YEAR = re.compile(r"(?<![0-9])([12][0-9]{2})[0-9](?![0-9])")
 
 
-class About(msgspec.Struct, frozen=True, omit_defaults=True):
+class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):
     """A collection's Dublin Core metadata.
 
     An element that is None was not specified. An empty element was explicitly cleared.
@@ -64,18 +64,18 @@ class About(msgspec.Struct, frozen=True, omit_defaults=True):
         """Returns the elements that were specified, by name."""
         return {name: value for name in self.__struct_fields__ if (value := getattr(self, name)) is not None}
 
-    def over(self, earlier: "About") -> Self:
+    def over(self, earlier: "DublinCore") -> Self:
         """Returns this metadata with its unspecified elements filled in from `earlier`."""
         return replace(self, **earlier.stated() | self.stated())
 
-    def bounded(self) -> "About":
+    def bounded(self) -> "DublinCore":
         """Returns a copy without empty elements, and with each element truncated to its limit."""
         found = {name: value[: _limit(name)] for name in ELEMENTS if (value := getattr(self, name))}
         if "subject" in found:
-            found["subject"] = tuple(subject[:MAX_VALUE] for subject in found["subject"])
-        return About(**found)
+            found["subject"] = tuple(subject[:MAX_ELEMENT_CHARACTERS] for subject in found["subject"])
+        return DublinCore(**found)
 
-    def objection(self) -> str | None:
+    def validation_error(self) -> str | None:
         """Returns the reason why this metadata cannot be published, or None if it is acceptable."""
         for name, value in self.stated().items():
             if len(value) > _limit(name):
@@ -83,8 +83,8 @@ class About(msgspec.Struct, frozen=True, omit_defaults=True):
                 return f"the {name} has more than {_limit(name):,} {unit}"
             if re.search("[\ud800-\udfff]", "".join(value)):
                 return f"the {name} is not valid text"
-        if any(len(subject) > MAX_VALUE for subject in self.subject or ()):
-            return f"a subject has more than {MAX_VALUE} characters"
+        if any(len(subject) > MAX_ELEMENT_CHARACTERS for subject in self.subject or ()):
+            return f"a subject has more than {MAX_ELEMENT_CHARACTERS} characters"
         return None
 
     def facets(self) -> Iterator[tuple[str, str]]:
@@ -97,11 +97,11 @@ class About(msgspec.Struct, frozen=True, omit_defaults=True):
         spanned = [*map(int, _YEAR.findall(self.date or ""))]
         decades = [f"{n}0s" for n in range(min(spanned), max(spanned) + 1)[:MAX_SUBJECTS]] if spanned else []
         every = creators, self.subject or (), languages, [self.rights or ""], decades
-        for name, values in zip(FILTERS, every, strict=True):
+        for name, values in zip(SEARCH_FILTERS, every, strict=True):
             yield from ((name, value) for value in dict.fromkeys(map(str.strip, values)) if value)
 
 
-ELEMENTS = About.__struct_fields__
+ELEMENTS = DublinCore.__struct_fields__
 
 
 def element_of(label: str) -> str | None:
@@ -111,4 +111,6 @@ def element_of(label: str) -> str | None:
 
 
 def _limit(element: str) -> int:
-    return {"description": MAX_DESCRIPTION, "subject": MAX_SUBJECTS}.get(element, MAX_VALUE)
+    return {"description": MAX_DESCRIPTION_CHARACTERS, "subject": MAX_SUBJECTS}.get(
+        element, MAX_ELEMENT_CHARACTERS
+    )

@@ -2,7 +2,7 @@
 
     DIR/.catalogues/CATALOGUE/ID/catalogue.json
 
-A publisher can sign any number of editions, each of up to `MAX_CATALOGUE` bytes. They are stored apart from
+A publisher can sign any number of editions, each of up to `MAX_CATALOGUE_BYTES`. They are stored apart from
 the collections, so that superseded editions, complete or not, can be deleted without touching a collection.
 Every function here blocks.
 """
@@ -12,7 +12,7 @@ import hashlib
 from collections.abc import Collection
 from pathlib import Path
 
-from lanternfish.archive.copies import place_for
+from lanternfish.archive.copies import copy_folder
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.manifest import ShareUri
 from lanternfish.store import Destination, Disk
@@ -33,15 +33,15 @@ class EditionCache:
     def claim(self, edition: ShareUri) -> Destination:
         # Earlier releases stored catalogue editions among the collections. Use such a copy if it exists,
         # because it may be the only one left.
-        place = place_for(edition, self._folder)
+        place = copy_folder(edition, self._folder)
         if not self._disk.stat(place):
-            place = place_for(edition, self._cache)
+            place = copy_folder(edition, self._cache)
         return Destination(edition, place, disk=self._disk)
 
     def keep_only(self, editions: Collection[ShareUri]) -> None:
         """Deletes all stored editions except these. Raises OSError if a download still has one locked."""
         disk = self._disk
-        kept = {place_for(edition, self._cache).name for edition in editions}
+        kept = {copy_folder(edition, self._cache).name for edition in editions}
         for name in disk.names(self._cache) if disk.stat(self._cache) else []:
             if name in kept:
                 continue

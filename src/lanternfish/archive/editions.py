@@ -15,15 +15,15 @@ import hashlib
 from pathlib import Path
 
 from lanternfish.archive.pointer import CatalogueUri
-from lanternfish.store import STAGING, Disk, Holding, below, saved_at, staging_name
-from lanternfish.store.dates import Dates
+from lanternfish.store import STAGING_FOLDER, Disk, LocalCollection, below, saved_at, staging_name
+from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.removal import Duplicate, displace
 from lanternfish.store.source import read_or_nothing
 
 _MAX_NOTE = 64
 
 
-class Editions:
+class MirrorEditions:
     """Remembers the latest saved edition of each collection in a mirror, and deduplicates their files."""
 
     def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri) -> None:
@@ -31,7 +31,7 @@ class Editions:
         self._folder = folder
         self._key = catalogue.key
 
-    def latest(self, name: str) -> Holding | None:
+    def latest(self, name: str) -> LocalCollection | None:
         place = read_or_nothing(self._disk, self._note(name), 0, _MAX_NOTE)
         if not place.isalnum():
             return None
@@ -57,8 +57,8 @@ class Editions:
         for synced in note, note.parent, disk.resolve(self._folder):
             disk.sync(synced)
 
-    def _store_once(self, earlier: Holding, new: Holding) -> None:
-        disk, scratch = self._disk, new.path.parent / STAGING / "link"
+    def _store_once(self, earlier: LocalCollection, new: LocalCollection) -> None:
+        disk, scratch = self._disk, new.path.parent / STAGING_FOLDER / "link"
         originals = {earlier.manifest.files[file][1:]: earlier.path_of(file) for file in earlier.files}
         # A hard link has the earlier file's modification time, which must be recorded for the new edition.
         linked = {}
@@ -69,7 +69,9 @@ class Editions:
                 displace(disk, new.path_of(file), proof=Duplicate(size, root, original), link_via=scratch)
                 if disk.stat(new.path_of(file)) == entry:
                     linked[file] = entry
-        Dates(disk, scratch.with_name(staging_name(new.manifest.uri)), new.manifest).record(linked)
+        ModificationTimes(disk, scratch.with_name(staging_name(new.manifest.uri)), new.manifest).record(
+            linked
+        )
 
     def _note(self, name: str) -> Path:
         return self._folder / ".editions" / hashlib.sha256(self._key + name.encode()).hexdigest()[:32]

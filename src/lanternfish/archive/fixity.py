@@ -13,32 +13,34 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish import system
-from lanternfish.archive.downloads import download_at, refuse_near_downloads, spelled
+from lanternfish.archive.downloads import as_spelled_on_disk, download_at, refuse_near_downloads
 from lanternfish.manifest import HASH, MAX_MANIFEST, BadManifest, File, Manifest, Tree, shown
 from lanternfish.manifest.names import collision_key
 from lanternfish.store import (
     LOCAL,
-    STAGING,
-    Holding,
-    Kind,
-    Rules,
+    STAGING_FOLDER,
+    EntryKind,
+    LocalCollection,
+    SelectionRules,
     SharedPath,
     StoreError,
-    named,
+    manifest_names,
     saved_at,
     staging_name,
     walk,
 )
-from lanternfish.store.dates import Dates
-from lanternfish.store.hashes import Hashes, looks_untouched, recall
-from lanternfish.store.selection import some
-from lanternfish.store.source import DAMAGE, hash_pieces, read_or_nothing
+from lanternfish.store.dates import ModificationTimes
+from lanternfish.store.hashes import HashesByPath, load_cached_hashes, looks_untouched
+from lanternfish.store.selection import join_truncated
+from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_nothing
 
-MAX_NOTE = 4096  # The most bytes read from the file that lists which of a path's links its baseline covers.
+MAX_LINK_LIST_BYTES = (
+    4096  # The most bytes read from the file that lists which of a path's links its baseline covers.
+)
 
 
 @dataclass(frozen=True, slots=True)
-class Findings:
+class FixityResult:
     """A fixity check's result: the indexes of damaged and missing files, and the paths of extra files."""
 
     damaged: list[int]
@@ -46,11 +48,11 @@ class Findings:
     added: list[str]  # Files that are present but not part of the collection. They are never touched.
 
     @property
-    def unsound(self) -> list[int]:
+    def damaged_or_missing(self) -> list[int]:
         return sorted(self.damaged + self.missing)
 
 
-def expected_at(
+def expected_collection(
     path: Path,
     baselines: Path,
     cache: Path,
@@ -58,8 +60,8 @@ def expected_at(
     accept: bool = False,
     shared: Manifest | None = None,
     earlier: Iterable[Manifest] = (),
-    rules: Rules | None = None,
-) -> Holding:
+    rules: SelectionRules | None = None,
+) -> LocalCollection:
     """Returns the manifest and files against which a path should be verified.
 
     A download is verified against its own manifest. Any other path is verified against a baseline manifest,
@@ -71,7 +73,7 @@ def expected_at(
     With `accept`, a new baseline is recorded that includes all edits, additions and removals. New files that
     the `rules` exclude are not added to it.
     """
-    record, path = _baseline(path, baselines), spelled(path)
+    record, path = _baseline(path, baselines), as_spelled_on_disk(path)
     baseline, vetted = LOCAL.stat(record), record.with_suffix(".own")
     if not accept and (download := download_at(path, since=baseline.modified if baseline else 0)):
         return download
@@ -80,11 +82,11 @@ def expected_at(
     # Early releases recorded baselines for downloads that they failed to recognise, so a path with such a
     # baseline is also checked for being a download.
     if not (accept or (baseline and (LOCAL.stat(vetted) or saved_at(path)))):
-        refuse_near_downloads(spelled(LOCAL.resolve(path)))
+        refuse_near_downloads(as_spelled_on_disk(LOCAL.resolve(path)))
     old = _expected_before_accepting(path, record, cache, rules) if accept else None
     # The `.own` file lists the links whose files the baseline already includes. Earlier releases left it
     # empty.
-    noted = read_or_nothing(LOCAL, vetted, 0, MAX_NOTE)
+    noted = read_or_nothing(LOCAL, vetted, 0, MAX_LINK_LIST_BYTES)
     links = {staging_name(one.uri).encode(): one for one in [shared, *earlier] if one}
     note = b" ".join([b"links", *links])
     if accept or not baseline:
@@ -106,12 +108,12 @@ def expected_at(
         real.with_suffix(".alias")
     ):
         LOCAL.write(real.with_suffix(".alias"), 0, record.name.encode(), len(record.name))
-    holding = Holding(LOCAL.resolve(path), manifest, range(len(manifest.files)))
+    collection = LocalCollection(LOCAL.resolve(path), manifest, range(len(manifest.files)))
     # A folder with none of its files may be the mount point of a disconnected disk. A repair would then fill
     # the disk underneath.
-    if not any(LOCAL.stat(holding.path_of(file)) for file in holding.files):
+    if not any(LOCAL.stat(collection.path_of(file)) for file in collection.files):
         raise StoreError("none of the collection's files is there; check that its disk is connected")
-    return holding
+    return collection
 
 
 def _save_baseline(record: Path, manifest: Manifest) -> None:
@@ -142,15 +144,17 @@ def _extended(baseline: Manifest, more: Iterable[File]) -> Manifest:
     return baseline
 
 
-def _left_out_as_they_are(old: Holding, rules: Rules) -> Iterator[File]:
+def _left_out_as_they_are(old: LocalCollection, rules: SelectionRules) -> Iterator[File]:
     """Yields the baseline's excluded files that still exist, with their present sizes and hashes."""
     for index, file in enumerate(old.manifest.files):
         entry = LOCAL.stat(path := old.path_of(index)) if rules.leaves_out(file.path) else None
-        if entry and entry.kind is Kind.FILE:
+        if entry and entry.kind is EntryKind.FILE:
             yield File(file.path, entry.size, _root(path, entry.size) or file.root)
 
 
-def _expected_before_accepting(path: Path, record: Path, cache: Path, rules: Rules | None) -> Holding | None:
+def _expected_before_accepting(
+    path: Path, record: Path, cache: Path, rules: SelectionRules | None
+) -> LocalCollection | None:
     """Returns the previous baseline, after checking that accepting would not record corruption as valid.
 
     The hash cache protects most corrupted files, by keeping their old hashes. This function reads the files
@@ -160,19 +164,21 @@ def _expected_before_accepting(path: Path, record: Path, cache: Path, rules: Rul
     # Ignore a damaged record, because `--accept` is how the user replaces one.
     with contextlib.suppress(StoreError):
         if old := download_at(path, since=baseline.modified if baseline else 0):
-            dates = Dates(LOCAL, path.parent / STAGING / staging_name(old.manifest.uri), old.manifest)
+            dates = ModificationTimes(
+                LOCAL, path.parent / STAGING_FOLDER / staging_name(old.manifest.uri), old.manifest
+            )
             entries = ((file, LOCAL.stat(old.path_of(file))) for file in old.files)
             suspects = [file for file, entry in entries if entry and not dates.looks_edited(file, entry)]
         elif baseline:
-            old = Holding(LOCAL.resolve(path), _load_baseline(record), ())
-            known = recall(LOCAL, cache, old.path)
+            old = LocalCollection(LOCAL.resolve(path), _load_baseline(record), ())
+            known = load_cached_hashes(LOCAL, cache, old.path)
             if rules:  # Excluded files are not hashed through the cache, so the cache does not protect them.
                 known = {
                     key: one for key, one in known.items() if not rules.leaves_out(tuple(key.split("/")))
                 }
             suspects = list(_unchanged_but_unknown(old, known, baseline.modified))
-    if suspects and old and (rotten := check(replace(old, files=suspects)).damaged):
-        names = some([shown("/".join(old.manifest.files[file].path)) for file in rotten], 3)
+    if suspects and old and (corrupted := check(replace(old, files=suspects)).damaged):
+        names = join_truncated([shown("/".join(old.manifest.files[file].path)) for file in corrupted], 3)
         raise StoreError(
             f"the contents of {names} changed although the size and date did not, which usually means"
             " corruption, so nothing was accepted. To repair the damage, verify without --accept. If the"
@@ -181,7 +187,7 @@ def _expected_before_accepting(path: Path, record: Path, cache: Path, rules: Rul
     return old
 
 
-def _unchanged_but_unknown(old: Holding, known: Hashes, made_at: int) -> Iterator[int]:
+def _unchanged_but_unknown(old: LocalCollection, known: HashesByPath, made_at: int) -> Iterator[int]:
     """Yields the baseline's files that look unedited, but that the hash cache cannot vouch for.
 
     These files are either missing from the cache, or cached under another inode.
@@ -194,15 +200,16 @@ def _unchanged_but_unknown(old: Holding, known: Hashes, made_at: int) -> Iterato
         if hashed is None:
             if entry.modified < made_at:
                 yield index
-        elif (hashed.modified, Tree(hashed.tops).root) == (entry.modified, file.root) and not looks_untouched(
-            LOCAL, path, hashed
-        ):
+        elif (hashed.modified, Tree(hashed.piece_hashes).root) == (
+            entry.modified,
+            file.root,
+        ) and not looks_untouched(LOCAL, path, hashed):
             yield index
 
 
-def is_known(path: Path, baselines: Path) -> bool:
+def has_fixity_record(path: Path, baselines: Path) -> bool:
     """Whether a path has been verified or downloaded before, and so has a record to be checked against."""
-    return bool(LOCAL.stat(_baseline(path, baselines)) or download_at(spelled(path)))
+    return bool(LOCAL.stat(_baseline(path, baselines)) or download_at(as_spelled_on_disk(path)))
 
 
 def _baseline(path: Path, baselines: Path) -> Path:
@@ -212,10 +219,10 @@ def _baseline(path: Path, baselines: Path) -> Path:
     is moved and replaced by a link. An alias file, named after the resolved path, lets other paths to the
     same folder find the baseline. Early releases used the path exactly as it was typed.
     """
-    proper, typed = _key(spelled(path), baselines), _key(path, baselines)
-    if LOCAL.stat(proper) or saved_at(spelled(path)):
+    proper, typed = _key(as_spelled_on_disk(path), baselines), _key(path, baselines)
+    if LOCAL.stat(proper) or saved_at(as_spelled_on_disk(path)):
         return proper
-    real = _key(LOCAL.resolve(spelled(path)), baselines)
+    real = _key(LOCAL.resolve(as_spelled_on_disk(path)), baselines)
     alias = read_or_nothing(LOCAL, real.with_suffix(".alias"), 0, HASH)
     others = typed, real, *([baselines / alias.decode()] if alias.isalnum() else [])
     return next(filter(LOCAL.stat, others), proper)
@@ -225,43 +232,52 @@ def _key(path: Path, baselines: Path) -> Path:
     return baselines / hashlib.sha256(bytes(path)).hexdigest()[:32]
 
 
-def check(holding: Holding) -> Findings:
+def check(collection: LocalCollection) -> FixityResult:
     """Reads every byte of a collection, and reports which files are damaged, missing or extra."""
-    manifest = holding.manifest
+    manifest = collection.manifest
     # Lanternfish never shares a folder named `.lanternfish`, but a manifest made by another program might
     # contain one.
-    entries = walk(LOCAL, holding.path, None if any(STAGING in f.path for f in manifest.files) else STAGING)
+    entries = walk(
+        LOCAL,
+        collection.path,
+        None if any(STAGING_FOLDER in f.path for f in manifest.files) else STAGING_FOLDER,
+    )
     found = {
-        named(parts) or (manifest.name,): entry for parts, entry in entries if entry.kind is not Kind.FOLDER
+        manifest_names(parts) or (manifest.name,): entry
+        for parts, entry in entries
+        if entry.kind is not EntryKind.FOLDER
     }
     spellings = {
         tuple(map(collision_key, parts)): parts for parts in found.keys() - {f.path for f in manifest.files}
     }
     damaged, missing = [], []
-    for index in holding.files:
+    for index in collection.files:
         file = manifest.files[index]
         listed = file.path
-        if listed not in found and LOCAL.stat(holding.path_of(index)):
+        if listed not in found and LOCAL.stat(collection.path_of(index)):
             # A file system that ignores case or Unicode normalisation may list the file under another
             # spelling.
             listed = spellings.get(tuple(map(collision_key, listed)), listed)
         if not (entry := found.pop(listed, None)):
             missing.append(index)
-        elif entry[:2] != (Kind.FILE, file.size) or _root(holding.path_of(index), file.size) != file.root:
+        elif (
+            entry[:2] != (EntryKind.FILE, file.size)
+            or _root(collection.path_of(index), file.size) != file.root
+        ):
             damaged.append(index)
-    return Findings(damaged, missing, ["/".join(parts) for parts in found])
+    return FixityResult(damaged, missing, ["/".join(parts) for parts in found])
 
 
 def _root(path: Path, size: int) -> bytes | None:
     try:
         return Tree(hash_pieces(LOCAL, path, size)).root
     except OSError as error:
-        if error.errno not in DAMAGE:
+        if error.errno not in FILE_DAMAGE_ERRORS:
             raise
         return None
 
 
-class Log:
+class FixityLog:
     """The append-only log of fixity checks, with one JSON object per line. It has paths, but no links."""
 
     def __init__(self, path: Path) -> None:

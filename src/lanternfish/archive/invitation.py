@@ -21,10 +21,10 @@ from lanternfish.wire.reader import sized
 PREFIX = "lanternfish:invitation-"
 
 # An invitation that exceeds any of these limits is refused.
-MAX_TEXT = 16 << 10  # The most characters in a file or message that contains an invitation link.
-MAX_BODY = 4096  # The most bytes in an encoded invitation.
+MAX_TEXT_CHARACTERS = 16 << 10  # The most characters in a file or message that contains an invitation link.
+MAX_INVITATION_BYTES = 4096  # The most bytes in an encoded invitation.
 MAX_CATALOGUES = 16
-MAX_NAME = 150  # The most bytes in the federation's name, and in each catalogue's title.
+MAX_NAME_BYTES = 150  # The most bytes in the federation's name, and in each catalogue's title.
 
 _CONTEXT = b"lanternfish invitation"
 
@@ -46,11 +46,13 @@ class Invitation:
         """Builds an invitation. Catalogue titles that are too long are truncated."""
         if len(catalogues) > MAX_CATALOGUES:
             raise ValueError(f"an invitation can name {MAX_CATALOGUES} catalogues at most")
-        if len(encoded_name := shown(name).encode()) > MAX_NAME:
-            raise ValueError(f"the federation's name may have {MAX_NAME} bytes at most; choose a shorter one")
+        if len(encoded_name := shown(name).encode()) > MAX_NAME_BYTES:
+            raise ValueError(
+                f"the federation's name may have {MAX_NAME_BYTES} bytes at most; choose a shorter one"
+            )
         body = sized(encoded_name) + sized(network.encode()) + bytes([len(catalogues)])
         for uri, title in catalogues.items():
-            body += uri.key + sized(shown(title).encode()[:MAX_NAME].decode(errors="ignore").encode())
+            body += uri.key + sized(shown(title).encode()[:MAX_NAME_BYTES].decode(errors="ignore").encode())
         return cls.decode(sized(body))
 
     @classmethod
@@ -59,7 +61,7 @@ class Invitation:
 
         The link encodes its own length, so it can be recovered after an e-mail program has wrapped it.
         """
-        if len(text) > MAX_TEXT:
+        if len(text) > MAX_TEXT_CHARACTERS:
             raise ValueError("this is too long to be an invitation; give only the link, or its file")
         _, found, letters = re.sub(r"[\s>]", "", text).lower().partition(PREFIX)
         if not found:
@@ -82,7 +84,7 @@ class Invitation:
 
         Bytes after the last catalogue are ignored, as later releases may add fields.
         """
-        if len(encoded) > MAX_BODY:
+        if len(encoded) > MAX_INVITATION_BYTES:
             raise Malformed("it is too long")
         reader = Reader(Reader(encoded).sized())
         name, network = _read_text(reader), Network.read(Reader(reader.sized()))
@@ -109,6 +111,6 @@ class Invitation:
 
 
 def _read_text(reader: Reader) -> str:
-    if len(field := reader.sized()) > MAX_NAME:
+    if len(field := reader.sized()) > MAX_NAME_BYTES:
         raise Malformed("a name is too long")
     return " ".join(shown(field.decode(errors="replace")).split())

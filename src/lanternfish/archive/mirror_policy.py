@@ -22,39 +22,41 @@ from lanternfish.rendezvous.messages import Tally
 ENOUGH_SEEDERS = 2
 # The fraction of the disk reserved for collections with too few seeders. Most of a large catalogue has only
 # one seeder, so without a limit those collections would leave no room for popular ones.
-RESCUE_SHARE = 0.2
-MEMORY = 24  # Demand is a moving average over this many periods, which is four days.
+SCARCE_DISK_FRACTION = 0.2
+DEMAND_AVERAGING_PERIODS = 24  # Demand is a moving average over this many periods, which is four days.
 # Demand below this many downloads per period is indistinguishable from the noise in the relays' counts. One
 # download adds about a sixteenth of this to the average.
-MIN_DEMAND = 0.5
+MIN_DOWNLOADS_PER_PERIOD = 0.5
 # A reported download count is capped at twice the current estimate plus this number, so that one false report
 # has little effect.
-MAX_SURPRISE = 32
-RIVALRY = 6.0  # Each other public seeder divides the value of holding a copy by this factor.
-MAX_RIVALS = 3  # At most this many other public seeders are counted, since anybody can claim to be one.
+MAX_EXCESS_DOWNLOADS = 32
+VALUE_DIVISOR_PER_SEEDER = 6.0  # Each other public seeder divides the value of holding a copy by this factor.
+MAX_PUBLIC_SEEDERS_COUNTED = (
+    3  # At most this many other public seeders are counted, since anybody can claim to be one.
+)
 # A new collection must be this many times as valuable as the copy that it would displace, plus a margin for
 # noise.
-LOYALTY = 2.0
+HELD_COPY_VALUE_FACTOR = 2.0
 # The fraction of the disk that may be deleted per period, and the most unused allowance that can accumulate.
-TURNOVER = 0.01
-MAX_SAVED_TURNOVER = 0.1
+DELETE_FRACTION_PER_PERIOD = 0.01
+MAX_ACCRUED_DELETE_FRACTION = 0.1
 
 # A mirror's download that stays below the minimum rate, in verified bytes per second, for a whole time slice
 # gives up its slot to a waiting download, and resumes later.
-TURN = 600.0
-MIN_RATE = 50_000
+TIME_SLICE_SECONDS = 600.0
+MIN_BYTES_PER_SECOND = 50_000
 # A partly fetched manifest cannot be resumed, so the first time slice is extended as if the manifest arrived
 # at this many bytes per second.
-MIN_MANIFEST_RATE = 2000
+MIN_MANIFEST_BYTES_PER_SECOND = 2000
 
 K = TypeVar("K")
 
 
-class Turn:
+class DownloadTimeSlice:
     """Limits how long a slow download may occupy one of a mirror's few download slots."""
 
     def __init__(self, manifest_size: int, now: float) -> None:
-        self._ends_at = now + TURN + manifest_size / MIN_MANIFEST_RATE
+        self._ends_at = now + TIME_SLICE_SECONDS + manifest_size / MIN_MANIFEST_BYTES_PER_SECOND
         self._verified_bytes = 0
 
     def is_over(self, verified_bytes: int, now: float) -> bool:
@@ -62,14 +64,14 @@ class Turn:
 
         It is renewed whenever the download has made enough progress.
         """
-        if verified_bytes >= self._verified_bytes + MIN_RATE * TURN:
+        if verified_bytes >= self._verified_bytes + MIN_BYTES_PER_SECOND * TIME_SLICE_SECONDS:
             self._verified_bytes = verified_bytes
-            self._ends_at = now + TURN
+            self._ends_at = now + TIME_SLICE_SECONDS
         return now > self._ends_at
 
 
 @dataclass(slots=True)
-class Estimate:
+class DemandEstimate:
     """One collection's demand and number of seeders, estimated from the counts that ring relays report.
 
     The seeder counts exclude this mirror.
@@ -84,13 +86,13 @@ class Estimate:
         """Updates the estimate with the counts from each ring replica. Call this once per period."""
         if not tallies:
             return
-        limit = 2 * max(0.0, self.demand) + MAX_SURPRISE
-        downloads = fmean(min(max(tally.downloads, -MAX_SURPRISE), limit) for tally in tallies)
-        self.demand += (downloads - self.demand) / MEMORY
+        limit = 2 * max(0.0, self.demand) + MAX_EXCESS_DOWNLOADS
+        downloads = fmean(min(max(tally.downloads, -MAX_EXCESS_DOWNLOADS), limit) for tally in tallies)
+        self.demand += (downloads - self.demand) / DEMAND_AVERAGING_PERIODS
         self.seeders = max(0, median_high(tally.seeders for tally in tallies) - seeding)
         self.public = max(0, median_high(tally.public for tally in tallies) - (seeding and public))
         usual = self.seeders if self.usual_seeders is None else self.usual_seeders
-        self.usual_seeders = usual + (self.seeders - usual) / MEMORY
+        self.usual_seeders = usual + (self.seeders - usual) / DEMAND_AVERAGING_PERIODS
 
     def is_scarce(self, held: bool) -> bool:
         """Whether the collection has too few seeders.
@@ -100,96 +102,103 @@ class Estimate:
         few = self.seeders < ENOUGH_SEEDERS, round(self.usual_seeders or 0) < ENOUGH_SEEDERS
         return any(few) if held else all(few)
 
-    def worth(self, held: bool) -> float:
+    def value(self, held: bool) -> float:
         """Returns the value of holding a copy. A copy that is already `held` gets a bonus."""
-        demand = LOYALTY * self.demand + MIN_DEMAND if held else self.demand
-        return max(0.0, demand) / RIVALRY ** min(self.public, MAX_RIVALS)
+        demand = HELD_COPY_VALUE_FACTOR * self.demand + MIN_DOWNLOADS_PER_PERIOD if held else self.demand
+        return max(0.0, demand) / VALUE_DIVISOR_PER_SEEDER ** min(self.public, MAX_PUBLIC_SEEDERS_COUNTED)
 
 
 @dataclass(frozen=True, slots=True)
-class Plan(Generic[K]):
+class MirrorPlan(Generic[K]):
     """The collections that a mirror should start to download, and those that it should delete."""
 
     take: list[K]  # These fit on the disk once the collections in `drop` have been deleted.
     drop: list[K]
 
 
-class Policy(Generic[K]):
+class MirrorPolicy(Generic[K]):
     """Chooses, once per period, which collections a mirror downloads and which it deletes."""
 
     def __init__(self, disk: int, random: Random) -> None:
         self.disk = disk
         self._random = random
-        self.estimates: dict[K, Estimate] = {}
+        self.estimates: dict[K, DemandEstimate] = {}
         # The bytes that may still be deleted. Deleting one large collection can make this negative.
-        self._turnover = 0.0
+        self._deletable_bytes = 0.0
 
     def plan(
         self, offered: Mapping[K, int], held: Mapping[K, int], kept: Collection[K], upload: float
-    ) -> Plan[K]:
+    ) -> MirrorPlan[K]:
         """Plans the next period's downloads and deletions.
 
         `offered` and `held` map the catalogue's collections and the mirror's copies to their sizes in bytes.
         Copies in `kept` must not be deleted. `upload` is the number of bytes that the mirror can send in a
         period.
         """
-        self._turnover = min(self._turnover + TURNOVER * self.disk, MAX_SAVED_TURNOVER * self.disk)
+        self._deletable_bytes = min(
+            self._deletable_bytes + DELETE_FRACTION_PER_PERIOD * self.disk,
+            MAX_ACCRUED_DELETE_FRACTION * self.disk,
+        )
         kept = {key for key in held if key in kept or not self.estimates[key].seeders}
-        wishes = self._wishes(offered, held, kept, upload)
-        spare = [key for key in held if key not in wishes]
-        spare.sort(key=lambda key: (key in offered, self.estimates[key].worth(True)), reverse=True)
-        plan: Plan[K] = Plan([], [])
+        ideal = self._ideal_holdings(offered, held, kept, upload)
+        spare = [key for key in held if key not in ideal]
+        spare.sort(key=lambda key: (key in offered, self.estimates[key].value(True)), reverse=True)
+        plan: MirrorPlan[K] = MirrorPlan([], [])
         free = self.disk - sum(held.values())
         while free < 0 and spare:  # The operator has lowered the disk limit below the space in use.
             plan.drop.append(spare.pop())
             free += held[plan.drop[-1]]
         # Mirrors that see the same statistics select the same collections. Shuffling makes them start with
         # different ones.
-        new = [key for key in wishes if key not in held]
+        new = [key for key in ideal if key not in held]
         self._random.shuffle(new)
         for key in new:
-            if offered[key] > free and self._turnover <= 0:
+            if offered[key] > free and self._deletable_bytes <= 0:
                 break  # Stop here, so that the free space is saved for this collection.
             while offered[key] > free:
                 plan.drop.append(spare.pop())
                 free += held[plan.drop[-1]]
-                self._turnover -= held[plan.drop[-1]]
+                self._deletable_bytes -= held[plan.drop[-1]]
             plan.take.append(key)
             free -= offered[key]
         return plan
 
-    def _wishes(
+    def _ideal_holdings(
         self, offered: Mapping[K, int], held: Mapping[K, int], kept: Collection[K], upload: float
     ) -> dict[K, int]:
         """Returns the collections that the mirror would ideally hold, with their sizes."""
         estimates = self.estimates
-        wishes = {key: size for key, size in held.items() if key in kept}
+        ideal = {key: size for key, size in held.items() if key in kept}
 
         def fill(keys: Iterable[K], limit: float) -> None:
-            room, crowded = limit - sum(wishes.values()), False
-            for key in (key for key in keys if key not in wishes):
+            room, crowded = limit - sum(ideal.values()), False
+            for key in (key for key in keys if key not in ideal):
                 size = held.get(key, offered[key])
                 # When a held copy no longer fits, add no new collections of lower value, which would displace
                 # it merely by being smaller.
                 crowded |= key in held and size > room
                 if size <= room and (key in held or not crowded):
-                    wishes[key] = size
+                    ideal[key] = size
                     room -= size
 
         def wanted(upload: float) -> Iterator[K]:
             for key in ranked:
                 estimate = estimates[key]
-                if upload > 0 and estimate.demand * (LOYALTY if key in held else 1) >= MIN_DEMAND:
+                if (
+                    upload > 0
+                    and estimate.demand * (HELD_COPY_VALUE_FACTOR if key in held else 1)
+                    >= MIN_DOWNLOADS_PER_PERIOD
+                ):
                     yield key
-                    upload -= estimate.demand * wishes.get(key, 0) / (1 + estimate.public)
+                    upload -= estimate.demand * ideal.get(key, 0) / (1 + estimate.public)
 
         ranked = [key for key in offered if key in held or estimates[key].seeders]
-        ranked.sort(key=lambda key: estimates[key].worth(key in held), reverse=True)
+        ranked.sort(key=lambda key: estimates[key].value(key in held), reverse=True)
         scarce = [key for key in ranked if estimates[key].is_scarce(key in held)]
         # Scarce collections that are already held come first, least valuable first. One scarce collection
         # then never displaces another, and the reserved space is not spent on copies that are popular enough
         # to be kept anyway.
         scarce = [key for key in reversed(scarce) if key in held] + [key for key in scarce if key not in held]
-        fill(scarce, RESCUE_SHARE * self.disk)
+        fill(scarce, SCARCE_DISK_FRACTION * self.disk)
         fill(chain(wanted(upload), scarce), self.disk)
-        return wishes
+        return ideal

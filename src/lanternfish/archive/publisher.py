@@ -1,10 +1,10 @@
 """Signs an edition of a catalogue, and serves its one file from memory."""
 
-from lanternfish.archive.catalogue import FILE_NAME, MAX_CATALOGUE
+from lanternfish.archive.catalogue import FILE_NAME, MAX_CATALOGUE_BYTES
 from lanternfish.archive.pointer import Pointer, generation_of
-from lanternfish.archive.signer import Signer
+from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.manifest import PIECE, File, Manifest, Tree, merkle, verified_parcel
-from lanternfish.store import Damaged, StoreError
+from lanternfish.store import DamagedPieces, StoreError
 
 
 class EditionFile:
@@ -24,14 +24,16 @@ class EditionFile:
     def read(self, piece: int) -> bytes:
         proof = self._tree.proof(piece) if len(self._pieces) > 1 else b""
         if (parcel := verified_parcel(self.manifest, piece, proof, [self._pieces[piece]])) is None:
-            raise Damaged([piece])
+            raise DamagedPieces([piece])
         return parcel
 
 
-def issue(signer: Signer, document: bytes, last: Pointer | None, unix_time: float) -> Pointer:
+def sign_edition(signer: CatalogueSigner, document: bytes, last: Pointer | None, unix_time: float) -> Pointer:
     """Signs and returns a pointer to this edition, or returns `last` if the edition is unchanged."""
-    if len(document) > MAX_CATALOGUE:
-        raise StoreError(f"a catalogue may have {MAX_CATALOGUE >> 20} MiB at most; split this one in two")
+    if len(document) > MAX_CATALOGUE_BYTES:
+        raise StoreError(
+            f"a catalogue may have {MAX_CATALOGUE_BYTES >> 20} MiB at most; split this one in two"
+        )
     edition = EditionFile(document).manifest.uri
     if last and last.edition == edition and last.version >= signer.first_version:
         return last

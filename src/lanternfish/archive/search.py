@@ -11,22 +11,22 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from lanternfish.archive.catalogue import MAX_NAMES_EACH, Catalogue, Item
-from lanternfish.archive.dublin_core import FILTERS
+from lanternfish.archive.catalogue import MAX_FILE_NAMES_BYTES_PER_COLLECTION, Catalogue, CatalogueEntry
+from lanternfish.archive.dublin_core import SEARCH_FILTERS
 
-MAX_WORDS = 16  # Only this many words of a search query are used.
+MAX_QUERY_WORDS = 16  # Only this many words of a search query are used.
 # Only this many of the commonest values are suggested for each search filter. Rarer values still work.
 MAX_FACET_VALUES = 30
 
 # A catalogue's text is untrusted, so the index ignores text beyond these limits.
-MAX_TEXT = MAX_NAMES_EACH
+MAX_INDEXED_CHARACTERS = MAX_FILE_NAMES_BYTES_PER_COLLECTION
 # The most file names searched in one collection. Lanternfish itself publishes fewer.
-MAX_NAMES_SEARCHED = MAX_NAMES_EACH // 8
+MAX_NAMES_SEARCHED = MAX_FILE_NAMES_BYTES_PER_COLLECTION // 8
 # The most filter values indexed for one catalogue. One short date range can expand to 32 values.
 MAX_FACETS = 300_000
 # Unicode normalisation can expand one character into eighteen. Normalised text is truncated to the original's
 # length in UTF-8 bytes plus this many characters.
-MAX_GROWTH = 32
+MAX_NORMALISATION_GROWTH = 32
 _SLICE = 1024  # Text is normalised in slices of this many characters.
 
 # Scripts that are written without spaces, such as Chinese and Thai, are indexed one character at a time and
@@ -35,16 +35,16 @@ _UNSPACED = re.compile("[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3
 _WORD = re.compile(r"[^\W_]+")
 
 
-class Hit(NamedTuple):
+class SearchHit(NamedTuple):
     """One collection in the results of a search."""
 
     catalogue: int  # The catalogue's index in the list of indexed catalogues.
-    item: Item
+    item: CatalogueEntry
     place: int  # The collection's index within its catalogue.
     facets: tuple[tuple[str, str], ...]
 
 
-class Index:
+class SearchIndex:
     """An in-memory full-text index of the collections in several catalogues."""
 
     def __init__(self, catalogues: Sequence[Catalogue]) -> None:
@@ -63,7 +63,7 @@ class Index:
         )
         self._database.commit()
 
-    def search(self, query: str) -> list[Hit]:
+    def search(self, query: str) -> list[SearchHit]:
         """Returns the matching collections, best first.
 
         Each word of the query must match the start of a word, ignoring case and accents.
@@ -77,7 +77,7 @@ class Index:
         return [self.hits[row] for (row,) in rows]
 
 
-def filtered(hits: list[Hit], filters: Mapping[str, str]) -> list[Hit]:
+def filtered(hits: list[SearchHit], filters: Mapping[str, str]) -> list[SearchHit]:
     """Returns the search results that match every filter, ignoring case."""
     for name, value in filters.items():
         wanted = value.casefold()
@@ -87,9 +87,9 @@ def filtered(hits: list[Hit], filters: Mapping[str, str]) -> list[Hit]:
     return hits
 
 
-def count_facets(hits: Sequence[Hit]) -> dict[str, list[tuple[str, int]]]:
+def count_facets(hits: Sequence[SearchHit]) -> dict[str, list[tuple[str, int]]]:
     """Returns each filter's commonest values among the search results, with a count for each."""
-    counts: dict[str, dict[str, tuple[str, int]]] = {name: {} for name in FILTERS}
+    counts: dict[str, dict[str, tuple[str, int]]] = {name: {} for name in SEARCH_FILTERS}
     for (name, text), count in Counter(facet for hit in hits for facet in hit.facets).most_common():
         commonest_spelling, others = counts[name].get(text.casefold(), (text, 0))
         counts[name][text.casefold()] = commonest_spelling, count + others
@@ -99,7 +99,7 @@ def count_facets(hits: Sequence[Hit]) -> dict[str, list[tuple[str, int]]]:
     }
 
 
-def matching_names(item: Item, query: str) -> list[str]:
+def matching_names(item: CatalogueEntry, query: str) -> list[str]:
     """Returns the collection's file names that contain the most query words, or all names if none matches."""
     names = (item.names or ())[:MAX_NAMES_SEARCHED]
     words = _words(query)
@@ -108,15 +108,15 @@ def matching_names(item: Item, query: str) -> list[str]:
     return [name for name, score in zip(names, scores, strict=True) if score == best] if best else [*names]
 
 
-def _hits_of(catalogue: Catalogue, at: int) -> Iterator[Hit]:
+def _hits_of(catalogue: Catalogue, at: int) -> Iterator[SearchHit]:
     room = MAX_FACETS
     for place, item in enumerate(catalogue.collections):
         facets = tuple(item.about.bounded().facets())[:room] if item.about and room else ()
         room -= len(facets)
-        yield Hit(at, item, place, facets)
+        yield SearchHit(at, item, place, facets)
 
 
-def _texts(item: Item) -> tuple[str, str, str]:
+def _texts(item: CatalogueEntry) -> tuple[str, str, str]:
     """Returns a collection's text for the index's three columns: title, description and file names."""
     about = item.about.bounded().stated() if item.about else {}
     titles = item.name, about.pop("title", "")
@@ -125,7 +125,7 @@ def _texts(item: Item) -> tuple[str, str, str]:
 
 
 def _words(query: str) -> list[str]:
-    return _WORD.findall(_plain(query))[:MAX_WORDS]
+    return _WORD.findall(_plain(query))[:MAX_QUERY_WORDS]
 
 
 def _spaced(text: str) -> str:
@@ -133,11 +133,11 @@ def _spaced(text: str) -> str:
 
 
 def _plain(text: str) -> str:
-    """Folds case and removes accents, within `MAX_TEXT` and `MAX_GROWTH`."""
-    text = text[:MAX_TEXT]
+    """Folds case and removes accents, within `MAX_INDEXED_CHARACTERS` and `MAX_NORMALISATION_GROWTH`."""
+    text = text[:MAX_INDEXED_CHARACTERS]
     if text.isascii():
         return text.lower()
-    room = len(text.encode(errors="replace")) + MAX_GROWTH
+    room = len(text.encode(errors="replace")) + MAX_NORMALISATION_GROWTH
     slices = []
     for start in range(0, len(text), _SLICE):
         folded = unicodedata.normalize("NFKD", text[start : start + _SLICE]).casefold()

@@ -25,7 +25,7 @@ ENCODED_SIZE = 2 * KEY_SIZE + GENERATION_SIZE + DEED_SIZE
 
 
 @dataclass(frozen=True, slots=True, repr=False)
-class Signer:
+class CatalogueSigner:
     """The secret key that signs a catalogue's editions, with its certificate if it is a working key."""
 
     uri: CatalogueUri
@@ -34,12 +34,14 @@ class Signer:
     deed: bytes = b""
 
     @classmethod
-    def lasting(cls, secret: bytes) -> "Signer":
+    def from_master_key(cls, secret: bytes) -> "CatalogueSigner":
         """Returns a signer that uses the catalogue's master key directly."""
         return cls(CatalogueUri.of(secret), secret)
 
     @classmethod
-    def appoint(cls, lasting: bytes, secret: bytes, after: int, unix_time: float) -> "Signer":
+    def certify_working_key(
+        cls, lasting: bytes, secret: bytes, after: int, unix_time: float
+    ) -> "CatalogueSigner":
         """Uses the master key to certify a new working key, and returns a signer for that key.
 
         The key's generation is the Unix time in minutes, so it increases even on a machine that has no record
@@ -50,7 +52,7 @@ class Signer:
         return cls(CatalogueUri.of(lasting), secret, generation, deed)
 
     @classmethod
-    def decode(cls, encoded: bytes) -> "Signer":
+    def decode(cls, encoded: bytes) -> "CatalogueSigner":
         """Decodes a signer. Raises `Malformed` unless subscribers would accept its signatures."""
         reader = Reader(encoded)
         uri, secret = CatalogueUri(reader.take(KEY_SIZE)), reader.take(KEY_SIZE)

@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Limits
     from lanternfish.library.requests import Description
     from lanternfish.library.subscriptions import Subscription, Subscriptions
-    from lanternfish.store import Rules
+    from lanternfish.store import SelectionRules
 
 NONE_FOLLOWED = "You follow no catalogue yet. Begin with `lanternfish catalogue subscribe LINK`."
 
@@ -81,7 +81,7 @@ def publish(
     elements: tuple[tuple[str, str, str], ...],
     csv: BinaryIO | None,
     preview: bool,
-    rules: "Rules",
+    rules: "SelectionRules",
     limits: "Limits",
 ) -> None:
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
@@ -262,13 +262,16 @@ def browse(common: Common, which: str | None, news: bool) -> None:
 @common
 def search(common: Common, words: tuple[str, ...], **options: str | None) -> None:
     """Find collections by title, description and file name. The words never leave this machine."""
-    from lanternfish.archive.search import Index, filtered
+    from lanternfish.archive.search import SearchIndex, filtered
 
     filters = {name: value for name, value in options.items() if value}
     if not (words or filters):
         raise click.UsageError("Give some words to look for, or a filter such as --subject.")
     found = [
-        (known, [hit.place for hit in filtered(Index([known.catalogue]).search(" ".join(words)), filters)])
+        (
+            known,
+            [hit.place for hit in filtered(SearchIndex([known.catalogue]).search(" ".join(words)), filters)],
+        )
         for known in _chosen(common, None)
         if known.catalogue
     ]

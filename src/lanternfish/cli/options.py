@@ -182,9 +182,9 @@ def rules(function: Function) -> Function:
     def command(
         *first: Any, hidden: bool | None, exclude: tuple[str, ...], skip_bad_names: bool | None, **rest: Any
     ) -> Any:
-        from lanternfish.store import Rules
+        from lanternfish.store import SelectionRules
 
-        return function(*first, rules=Rules(hidden, exclude or None, skip_bad_names), **rest)
+        return function(*first, rules=SelectionRules(hidden, exclude or None, skip_bad_names), **rest)
 
     return command
 

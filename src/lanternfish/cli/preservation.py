@@ -207,10 +207,10 @@ def _listing(lists: dict[str, list[str]]) -> list[str]:
 def bag(common: Common, path: Path, to: Path | None) -> None:
     """Copy a finished download into a BagIt bag."""
     from lanternfish.archive import bags
-    from lanternfish.archive.downloads import download_at, spelled
+    from lanternfish.archive.downloads import as_spelled_on_disk, download_at
     from lanternfish.store import StoreError
 
-    path = spelled(path.resolve())
+    path = as_spelled_on_disk(path.resolve())
     target = to.resolve() if to else Path(f"{path}.bag")
     try:
         holding = download_at(path)

@@ -22,7 +22,7 @@ from lanternfish.runtime.units import show_size
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
     from lanternfish.manifest import ShareUri
-    from lanternfish.store import Rules
+    from lanternfish.store import SelectionRules
 
 
 @click.command()
@@ -81,7 +81,9 @@ def get(
 @rules
 @common
 @limits
-def share(common: Common, paths: tuple[str, ...], public: bool, rules: "Rules", limits: "Limits") -> None:
+def share(
+    common: Common, paths: tuple[str, ...], public: bool, rules: "SelectionRules", limits: "Limits"
+) -> None:
     """Seed files or folders in place, and print their links.
 
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.

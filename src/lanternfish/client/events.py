@@ -5,7 +5,7 @@ from typing import Any, get_args
 import msgspec
 
 from lanternfish.host import Event as Report
-from lanternfish.store import Part
+from lanternfish.store import PartialCopySize
 
 
 class _Event(msgspec.Struct, frozen=True, tag_field="event", omit_defaults=True):
@@ -58,7 +58,7 @@ class SetAside(_Event, tag="set_aside", frozen=True):
 class Saved(_Event, tag="saved", frozen=True):
     link: str
     path: str
-    part: Part | None = None  # None if the whole collection is there
+    part: PartialCopySize | None = None  # None if the whole collection is there
 
 
 class Reading(_Event, tag="reading", frozen=True):

@@ -9,11 +9,11 @@ from typing import Annotated, Any
 
 import msgspec
 
-from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.covers import is_harmless
-from lanternfish.archive.dublin_core import FILTERS
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.covers import is_safe_cover
+from lanternfish.archive.dublin_core import SEARCH_FILTERS
 from lanternfish.archive.pointer import CatalogueUri, time_of
-from lanternfish.archive.search import Index, count_facets, filtered, matching_names
+from lanternfish.archive.search import SearchIndex, count_facets, filtered, matching_names
 from lanternfish.client.client import Client
 from lanternfish.client.task import Errand
 from lanternfish.client.tasks.errands import count_seeders
@@ -62,7 +62,7 @@ class Catalogues:
         # These belong to the index's job queue.
         self._indexed: dict[str, Followed] = {}
         self._known: list[Subscription] = []
-        self._index = Index([])
+        self._index = SearchIndex([])
         self.look_for([])
         client.host.spawn(self._keep_indexed())
 
@@ -108,8 +108,8 @@ class Catalogues:
             raise
 
     async def search(self, asked: Search) -> dict[str, Any]:
-        if asked.filters.keys() - FILTERS:
-            raise Refused(f"There is no such filter. The filters are {', '.join(FILTERS)}.")
+        if asked.filters.keys() - SEARCH_FILTERS:
+            raise Refused(f"There is no such filter. The filters are {', '.join(SEARCH_FILTERS)}.")
         return await self._host.job(INDEX_QUEUE, partial(self._search, asked))
 
     async def count_seeders(self, catalogue: str | None) -> None:
@@ -169,7 +169,7 @@ class Catalogues:
         if (followed := database.read().catalogues) != self._indexed:
             known = Subscriptions(database).all()
             if _editions(known) != _editions(self._known):
-                self._index = Index(_editions(known))
+                self._index = SearchIndex(_editions(known))
                 self.titles = {hit.item.link: _title(hit.item) for hit in reversed(self._index.hits)}
             self._known, self._indexed = known, followed
         return self._known
@@ -212,7 +212,7 @@ class Catalogues:
         return {"matches": len(hits), "facets": facets, "collections": found}
 
 
-def _title(item: Item) -> str:
+def _title(item: CatalogueEntry) -> str:
     return (item.dublin_core().title or item.name)[:MAX_TITLE]
 
 
@@ -221,8 +221,8 @@ def _natural(title: str) -> str:
     return re.sub("[0-9]+", lambda number: number[0].zfill(10), title.casefold())
 
 
-def _cover_url(item: Item) -> str | None:
-    if not (item.cover and is_harmless(item.cover)):
+def _cover_url(item: CatalogueEntry) -> str | None:
+    if not (item.cover and is_safe_cover(item.cover)):
         return None
     return f"data:image/jpeg;base64,{base64.b64encode(item.cover).decode()}"
 

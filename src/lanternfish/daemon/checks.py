@@ -12,7 +12,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from lanternfish.archive.fixity import Log
+from lanternfish.archive.fixity import FixityLog
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Fixity
 from lanternfish.client.task import Errand, TransferTask
@@ -21,7 +21,7 @@ from lanternfish.client.tasks.verify import LOG, QUEUE, Entry, due_at, inspect
 from lanternfish.library.choices import Schedule
 from lanternfish.library.requests import Verify, VerifyOptions
 from lanternfish.runtime.errors import Refused
-from lanternfish.store.selection import some
+from lanternfish.store.selection import join_truncated
 
 log = logging.getLogger(__name__)
 
@@ -129,7 +129,7 @@ class Checks:
 def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
     def entries(path: Path) -> Iterator[Entry]:
         with contextlib.suppress(OSError):
-            yield from Log(path).entries()
+            yield from FixityLog(path).entries()
 
     results: dict[str, dict[str, Any]] = {}
     for entry in heapq.merge(*map(entries, paths), key=lambda entry: entry["time"]):
@@ -144,9 +144,9 @@ def _note(results: dict[str, dict[str, Any]], entry: Entry) -> None:
     if state == "checked":
         state = {True: "intact", False: "damaged", None: "recorded"}[entry["intact"]]
         if unsound := entry["damaged"] + entry["missing"]:
-            message = f"damaged or missing: {some(unsound, 3)}"
+            message = f"damaged or missing: {join_truncated(unsound, 3)}"
     elif state == "repaired":
-        message = f"replaced with sound copies: {some(entry['files'], 3)}."
+        message = f"replaced with sound copies: {join_truncated(entry['files'], 3)}."
         if entry["kept_in"]:
             message += f" The old files are in {entry['kept_in']}"
     elif state == "failed" and ("changed" in entry or results.get(path, {}).get("state") == "damaged"):

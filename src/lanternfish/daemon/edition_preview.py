@@ -17,7 +17,7 @@ from lanternfish.library.requests import Publish
 from lanternfish.library.validation import absolute, refusing
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
-from lanternfish.store import LOCAL, Rules, below
+from lanternfish.store import LOCAL, SelectionRules, below
 
 STATUSES = ("new", "changed", "removed", "unchanged")  # in the order in which collections are given
 
@@ -62,9 +62,9 @@ def _row(
     library: Library,
     describer: Describer,
     path: str,
-    asked: Rules | None,
+    asked: SelectionRules | None,
     kept_out: list[withheld.Fingerprint],
-    others: dict[str, Rules],
+    others: dict[str, SelectionRules],
 ) -> dict[str, Any]:
     listing, item = describer.last_of(path)
     row = _blank(path, "changed" if listing else "new")

@@ -13,7 +13,7 @@ from lanternfish.library.library import Library, refuse_if_barred
 from lanternfish.library.validation import refusing
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused, explain
-from lanternfish.store import LOCAL, Rules, StoreError
+from lanternfish.store import LOCAL, SelectionRules, StoreError
 from lanternfish.store.selection import Parts, Selection, is_hidden, select
 
 MAX_SUGGESTIONS = 50
@@ -56,10 +56,10 @@ def browse(folder: Path) -> dict[str, Any]:
 def survey(
     library: Library,
     path: Path,
-    asked: Rules,
+    asked: SelectionRules,
     kept_out: list[withheld.Fingerprint],
-    others: dict[str, Rules] | None = None,
-) -> tuple[Rules, Selection, str | None]:
+    others: dict[str, SelectionRules] | None = None,
+) -> tuple[SelectionRules, Selection, str | None]:
     """The rules by which a path would be shared, the files that they select, and what would prevent it."""
     with refusing():
         library.home.refuse_to_share(path)
@@ -71,15 +71,15 @@ def survey(
             return rules, selection, withheld.complaint(moved.values())
     try:
         refuse_if_barred(str(root), rules)
-        selection.require_usable(root, Rules(skip_bad_names=True))
+        selection.require_usable(root, SelectionRules(skip_bad_names=True))
         refuse_to_give_out(library.home, root, selection)
-        bags.require_whole(root, selection)
+        bags.require_complete_bag(root, selection)
     except (StoreError, Refused) as error:
         return rules, selection, str(error)
     return rules, selection, None
 
 
-def preview(library: Library, path: Path, asked: Rules) -> dict[str, Any]:
+def preview(library: Library, path: Path, asked: SelectionRules) -> dict[str, Any]:
     """What sharing it would take and leave. Nothing is hashed, and no choice is changed."""
     trouble = None
     try:

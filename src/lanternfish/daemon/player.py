@@ -16,7 +16,7 @@ from lanternfish.client.tasks.errands import Viewer
 from lanternfish.host import ignore
 from lanternfish.manifest import Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import Damaged
+from lanternfish.store import DamagedPieces
 from lanternfish.swarm.download import store_queue
 
 POLL_INTERVAL = 0.1
@@ -67,7 +67,7 @@ class Player:
         while self._link_of(id) == str(manifest.uri):
             if (parcel := await self._read(manifest, file, coming)) is not None:
                 if await self._host.job("playback", partial(verify_piece, manifest, coming[0], parcel)):
-                    raise Damaged(coming[:1])
+                    raise DamagedPieces(coming[:1])
                 return parcel
             await self._host.sleep(POLL_INTERVAL)
         raise Refused("The collection has changed.")

@@ -14,12 +14,12 @@ from typing import NamedTuple, Self
 import msgspec
 from msgspec.structs import replace
 
-from lanternfish.archive.catalogue import News
+from lanternfish.archive.catalogue import EditionChanges
 from lanternfish.library.requests import Description, Publish, Share, TransferRequest, VerifyOptions
 from lanternfish.manifest import Manifest
 from lanternfish.manifest.names import collision_key
-from lanternfish.store import AS_BEFORE, Part, Rules, named
-from lanternfish.store.selection import FROM_TOP, Parts
+from lanternfish.store import UNCHANGED_RULES, PartialCopySize, SelectionRules, manifest_names
+from lanternfish.store.selection import ANCHORED_PREFIX, Parts
 
 LATEST = "latest"  # the only key of the tables that have one row
 
@@ -60,7 +60,7 @@ class ResumeData(Record, frozen=True):
     verified_bytes: int = 0
     total_bytes: int | None = None
     saved: str | None = None
-    part: Part | None = None  # how much was saved, unless all of it was
+    part: PartialCopySize | None = None  # how much was saved, unless all of it was
     mount: str | None = None  # where the disk that it saves to is mounted
     notice: str | None = None
 
@@ -81,7 +81,7 @@ class Proposal(Record, frozen=True):
     """The rules that a transfer has asked for. They replace a path's rules once its new link is issued."""
 
     transfer: str
-    rules: Rules
+    rules: SelectionRules
     waived: tuple[Waiver, ...] = ()
 
 
@@ -89,7 +89,7 @@ class OwnPath(Record, frozen=True):
     """A file or folder that has been shared or published. Its rules outlast its shares."""
 
     root: str | None = None  # earlier releases recorded only its hash, which is the key
-    rules: Rules | None = AS_BEFORE  # None if they were lost to damage
+    rules: SelectionRules | None = UNCHANGED_RULES  # None if they were lost to damage
     waived: tuple[Waiver, ...] = ()
     doubted: bool = False  # since damage that may have cost the exclusions of a folder above or inside it
     proposal: Proposal | None = None
@@ -147,7 +147,7 @@ class Followed(Record, frozen=True):
     version: int | None = None  # of the edition that is held, which may be older
     document: str | None = None
     awaited: bool = False
-    news: News | None = None  # in the edition that is held, against the one that was held before it
+    news: EditionChanges | None = None  # in the edition that is held, against the one that was held before it
 
 
 class Schedule(Record, frozen=True):
@@ -176,20 +176,20 @@ class Settings(Record, frozen=True):
 
 
 @dataclass(frozen=True, slots=True)
-class RulesInForce(Rules):
+class RulesInForce(SelectionRules):
     """A path's own rules, with the exclusions of the shared folders above it and inside it.
 
     An exclusion belongs to the files that it matches, so sharing their parent folder does not give them out.
     """
 
     top: Parts = ()
-    others: tuple[tuple[Parts, Rules], ...] = ()
+    others: tuple[tuple[Parts, SelectionRules], ...] = ()
     barred_by: tuple[Bar, ...] = ()  # without those that are waived
 
     def excludes(self, parts: Parts) -> bool:
         whole = self.top + parts
         folded = tuple(map(collision_key, whole)) if self.others else ()
-        return Rules.excludes(self, parts) or any(
+        return SelectionRules.excludes(self, parts) or any(
             folded[: len(top)] == top and rules.excludes(whole[len(top) :]) for top, rules in self.others
         )
 
@@ -258,14 +258,14 @@ class Choices:
         return path.links if path else ()
 
     def in_force(
-        self, root: str, own: Rules, transfer: str | None = None, *, as_proposed: bool = False
+        self, root: str, own: SelectionRules, transfer: str | None = None, *, as_proposed: bool = False
     ) -> RulesInForce:
         """The rules for one transfer, or else for any. `as_proposed` takes all paths as it has proposed."""
         proposer, holders = (
             transfer if as_proposed else None,
             self.transfers if transfer is None else [transfer],
         )
-        top, others, barred_by = named(PurePath(root).parts), [], []
+        top, others, barred_by = manifest_names(PurePath(root).parts), [], []
         waivers = self.paths.get(key_of(root), OwnPath()).as_proposed_by(proposer).waived
         waived = [bar for holder, bar in waivers if holder in holders]
         for other_root, path in self._related_to(root).items():
@@ -273,24 +273,24 @@ class Choices:
             for pattern in (
                 filter(None, rules.exclude or ()) if rules else ["*"]
             ):  # lost rules may say anything
-                if not Rules(exclude=(pattern,)).excludes(top[len(other) :]):
+                if not SelectionRules(exclude=(pattern,)).excludes(top[len(other) :]):
                     patterns.append(pattern)
                 elif (other_root, pattern) not in waived:
                     barred_by.append((other_root, pattern))
             if patterns:
-                others.append((other, Rules(exclude=tuple(patterns))))
+                others.append((other, SelectionRules(exclude=tuple(patterns))))
         return RulesInForce(own.hidden, own.exclude, own.skip_bad_names, top, tuple(others), tuple(barred_by))
 
     @cached_property
-    def exclusions(self) -> frozenset[tuple[str, Rules | None]]:
+    def exclusions(self) -> frozenset[tuple[str, SelectionRules | None]]:
         """The rules that exclude anything, by key. While these stay the same, so does what is excluded."""
         paths = self.paths.items()
         return frozenset((key, path.rules) for key, path in paths if not path.rules or path.rules.exclude)
 
     def excluded_from_copy(self, root: str, manifest: Manifest) -> str | None:
         """An excluded file in a download. To exclude the whole download only keeps it out of a share."""
-        own = self.paths.get(key_of(root), OwnPath()).rules or AS_BEFORE
-        rules = self.in_force(root, Rules(exclude=own.exclude))
+        own = self.paths.get(key_of(root), OwnPath()).rules or UNCHANGED_RULES
+        rules = self.in_force(root, SelectionRules(exclude=own.exclude))
         files = manifest.files if manifest.is_folder and (rules.exclude or rules.others) else ()
         return next(("/".join(file.path) for file in files if rules.excludes(file.path)), None)
 
@@ -313,7 +313,7 @@ class Choices:
         """The roots and links that a share or a publication stands for."""
         if transfer.answered and isinstance(transfer.request, Share):
             [(path, root)] = transfer.roots.items()
-            [name] = named([PurePath(path).name])
+            [name] = manifest_names([PurePath(path).name])
             return [(root, one.link) for one in self.links_of(root) if one.name == name][:1]
         if transfer.answered and isinstance(transfer.request, Publish) and self.edition:
             return [(listing.root, listing.link) for listing in self.edition.listings]
@@ -344,7 +344,7 @@ class Choices:
             path = self.paths.get(key_of(listing.root))
             for name in listing.quoted:
                 if path and path.rules and not path.doubted:
-                    rules = self.in_force(listing.root, Rules(exclude=path.rules.exclude))
+                    rules = self.in_force(listing.root, SelectionRules(exclude=path.rules.exclude))
                     if not (rules.barred_by or rules.excludes(tuple(name.split("/")))):
                         continue
                 return os.path.join(listing.root, name)
@@ -364,7 +364,7 @@ class Choices:
                 path = self.paths.get(key_of(root))
                 if path is None or path.rules is None or path.doubted:
                     continue
-                exclusions = self.in_force(root, Rules(exclude=path.rules.exclude), id)
+                exclusions = self.in_force(root, SelectionRules(exclude=path.rules.exclude), id)
                 # Those who hold a hidden link must not learn the address from a public seeder of it.
                 for issued in (one for one in path.links if one.public or not request.public):
                     offer = Offer(root, issued.link, issued.document, request.public, exclusions)
@@ -380,7 +380,7 @@ class Choices:
 @lru_cache(maxsize=1 << 16)
 def _folded(root: str) -> Parts:
     """A root's names, in the form in which a disk that ignores case would compare them."""
-    return tuple(map(collision_key, named(PurePath(root).parts)))
+    return tuple(map(collision_key, manifest_names(PurePath(root).parts)))
 
 
 @lru_cache(maxsize=1 << 16)
@@ -388,17 +388,17 @@ def key_of(root: str | Path) -> str:
     return hashlib.sha256(os.fsencode(root)).hexdigest()[:32]
 
 
-def stricter(one: Rules, other: Rules) -> Rules:
+def stricter(one: SelectionRules, other: SelectionRules) -> SelectionRules:
     """Rules that give out only the files that both would. A name that cannot be shared is no secret."""
     exclude = tuple(dict.fromkeys(filter(None, (*(one.exclude or ()), *(other.exclude or ())))))
-    return Rules(one.hidden and other.hidden, exclude or None, one.skip_bad_names)
+    return SelectionRules(one.hidden and other.hidden, exclude or None, one.skip_bad_names)
 
 
-def anchored(rules: Rules, root: str) -> Rules:
+def anchored(rules: SelectionRules, root: str) -> SelectionRules:
     """Earlier releases ignored a pattern that a shell had completed. This adds what its author meant."""
     top, patterns = PurePath(root).parts, list(rules.exclude or ())
     for pattern in rules.exclude or ():
         parts = tuple(part for part in PurePath(pattern).parts if part != "..")
         if length := next((n for n in range(len(parts) - 1, 0, -1) if parts[:n] == top[-n:]), 0):
-            patterns.append(FROM_TOP + "/".join(parts[length:]))
-    return Rules(rules.hidden, tuple(dict.fromkeys(patterns)) or rules.exclude, rules.skip_bad_names)
+            patterns.append(ANCHORED_PREFIX + "/".join(parts[length:]))
+    return SelectionRules(rules.hidden, tuple(dict.fromkeys(patterns)) or rules.exclude, rules.skip_bad_names)

@@ -16,15 +16,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lanternfish.archive import bags
-from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.dublin_core import About
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.library.choices import Choices, Listing, OwnPath, key_of
 from lanternfish.library.requests import Description, Publish
 from lanternfish.library.spreadsheets import read_descriptions
 from lanternfish.library.validation import absolute, readable
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import LOCAL, STAGING, Kind
+from lanternfish.store import LOCAL, STAGING_FOLDER, EntryKind
 from lanternfish.store.selection import is_hidden
 
 # Unless its owner names another file, the first of these that a collection has is its cover.
@@ -35,7 +35,7 @@ class Entry(NamedTuple):
     """What an edition is to say about one collection."""
 
     typed: Description
-    about: About
+    about: DublinCore
     cover: str | None  # the file to make it from
     quoted: tuple[str, ...]  # the files that the entry is made from
 
@@ -61,10 +61,10 @@ def expanded(request: Publish, choices: Choices) -> Publish:
             raise Refused(f"{shown(path)} would still go out inside {shown(outer)}. Use --exclude instead.")
     descriptions = {} if request.csv is None else read_descriptions(request.csv, [*paths])
     for path, stated in request.descriptions.items():
-        description = _as_description(stated).over(descriptions.get(absolute(path), About()))
+        description = _as_description(stated).over(descriptions.get(absolute(path), DublinCore()))
         if absolute(path) not in paths:
             raise Refused(f"{shown(path)} is not among the paths to publish.")
-        if objection := description.objection():
+        if objection := description.validation_error():
             raise Refused(f"In the description of {shown(path)}, {objection}.")
         descriptions[absolute(path)] = description
     return replace(
@@ -80,10 +80,10 @@ def expanded(request: Publish, choices: Choices) -> Publish:
 
 def _subfolders(folder: str) -> list[str]:
     """Hidden folders are left out, and so are symbolic links, which could lead to something private."""
-    names = (name for name in LOCAL.names(Path(folder)) if name != STAGING and not is_hidden((name,)))
+    names = (name for name in LOCAL.names(Path(folder)) if name != STAGING_FOLDER and not is_hidden((name,)))
     entries = ((name, LOCAL.stat(Path(folder, name))) for name in sorted(names))
     if found := [
-        os.path.join(folder, name) for name, entry in entries if entry and entry.kind is Kind.FOLDER
+        os.path.join(folder, name) for name, entry in entries if entry and entry.kind is EntryKind.FOLDER
     ]:
         return found
     raise Refused(f"{shown(folder)} has no subfolders. Add it as one collection instead.")
@@ -111,7 +111,7 @@ class Describer:
         self._moved = {item.name: item for item in gone if names[item.name] == 1}
         self._typed = {listing.link: listing.typed for listing in self._listings.values()}
 
-    def last_of(self, path: str) -> tuple[Listing | None, Item | None]:
+    def last_of(self, path: str) -> tuple[Listing | None, CatalogueEntry | None]:
         listing = self._listings.get(path)
         return listing, self._items.get(listing.link) if listing else self._moved.get(PurePath(path).name)
 
@@ -119,7 +119,7 @@ class Describer:
         """`files` are those that the collection gives out, and `read` returns one unless it is too large."""
         stated = _as_description(self._request.descriptions.get(path, Description()))
         typed = stated.over(self._typed_before(path))
-        bagged = bags.about(read) if bags.INFO in files else About()
+        bagged = bags.read_metadata(read) if bags.INFO in files else DublinCore()
         spellings = {_folded(name): name for name in files}
         wanted = USUAL_COVERS if typed.cover is None else [typed.cover]
         cover = next(filter(None, (spellings.get(_folded(name)) for name in wanted)), None)
@@ -138,9 +138,9 @@ class Describer:
         if typed or not item:
             return typed or Description()
         # An earlier release, or another home, made the last edition. What the bag does not say was typed.
-        bagged = About()
+        bagged = DublinCore()
         with contextlib.suppress(OSError):
-            bagged = bags.about(lambda name, most: LOCAL.read(Path(path, name), 0, most))
+            bagged = bags.read_metadata(lambda name, most: LOCAL.read(Path(path, name), 0, most))
         return Description(
             **{k: v for k, v in item.dublin_core().stated().items() if k not in bagged.stated()}
         )

@@ -6,9 +6,14 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from lanternfish.archive.catalogue import MAX_NAMES, MAX_NAMES_EACH, Catalogue, Item
-from lanternfish.archive.covers import MAX_COVER, MAX_COVERS, MAX_PICTURE, make_cover
-from lanternfish.archive.publisher import EditionFile, issue
+from lanternfish.archive.catalogue import (
+    MAX_FILE_NAMES_BYTES,
+    MAX_FILE_NAMES_BYTES_PER_COLLECTION,
+    Catalogue,
+    CatalogueEntry,
+)
+from lanternfish.archive.covers import MAX_COVER_BYTES, MAX_PICTURE_BYTES, MAX_TOTAL_COVER_BYTES, make_cover
+from lanternfish.archive.publisher import EditionFile, sign_edition
 from lanternfish.library import links
 from lanternfish.library.choices import LATEST, Edition, Listing, Transfer, key_of
 from lanternfish.library.descriptions import Describer, Entry
@@ -48,8 +53,10 @@ def draft_edition(library: Library, request: Publish, readings: dict[str, links.
         path: describer.describe(path, _names(one.shared_path), one.shared_path.content_of)
         for path, one in readings.items()
     }
-    room_for_names = min(MAX_NAMES_EACH, MAX_NAMES // len(readings))
-    room_for_cover = min(MAX_COVER, MAX_COVERS // max(1, sum(bool(one.cover) for one in entries.values())))
+    room_for_names = min(MAX_FILE_NAMES_BYTES_PER_COLLECTION, MAX_FILE_NAMES_BYTES // len(readings))
+    room_for_cover = min(
+        MAX_COVER_BYTES, MAX_TOTAL_COVER_BYTES // max(1, sum(bool(one.cover) for one in entries.values()))
+    )
     items = {}
     for path, reading in readings.items():
         cover = _cover(path, reading.shared_path, entries[path], describer, room_for_cover)
@@ -75,7 +82,7 @@ def answer_publish(
     )
     known = subscriptions.get(signer.uri)
     content = catalogue.encode()
-    pointer = issue(signer, content, known.newest if known else None, unix_time)
+    pointer = sign_edition(signer, content, known.newest if known else None, unix_time)
     with links.answering(library, id, transfer, *readings.values()) as draft:
         listings = []
         for path, reading in readings.items():
@@ -117,7 +124,7 @@ def _cover(path: str, shared_path: SharedPath, entry: Entry, describer: Describe
     if is_same and item and item.cover and len(item.cover) <= room:
         return item.cover
     try:
-        return make_cover(shared_path.content_of(entry.cover, MAX_PICTURE), room)
+        return make_cover(shared_path.content_of(entry.cover, MAX_PICTURE_BYTES), room)
     except ValueError as error:
         if entry.typed.cover is None:
             return None
@@ -127,7 +134,7 @@ def _cover(path: str, shared_path: SharedPath, entry: Entry, describer: Describe
         ) from None
 
 
-def _item(shared_path: SharedPath, entry: Entry, cover: bytes | None, room: int) -> Item:
+def _item(shared_path: SharedPath, entry: Entry, cover: bytes | None, room: int) -> CatalogueEntry:
     """`room` is in bytes, for the names of its files."""
     manifest, names = shared_path.manifest, []
     for name in _names(shared_path):
@@ -135,7 +142,7 @@ def _item(shared_path: SharedPath, entry: Entry, cover: bytes | None, room: int)
             break
         names.append(name)
     about = replace(entry.about, description=None)  # which stays where earlier releases look for it
-    return Item(
+    return CatalogueEntry(
         manifest.name,
         str(manifest.uri),
         len(manifest.files),

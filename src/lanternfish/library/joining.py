@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanternfish.archive.invitation import MAX_TEXT, PREFIX, Invitation
+from lanternfish.archive.invitation import MAX_TEXT_CHARACTERS, PREFIX, Invitation
 from lanternfish.directory import Network
 from lanternfish.library.choices import LATEST
 from lanternfish.library.library import Library, follow_in
@@ -35,7 +35,7 @@ def open_invitation(link_or_path: str | os.PathLike[str]) -> Invitation:
     if isinstance(link_or_path, str) and PREFIX in link_or_path.lower():
         return parse_invitation(link_or_path)
     with refusing(), open(Path(link_or_path), encoding="utf-8", errors="replace") as file:
-        return parse_invitation(file.read(MAX_TEXT + 1))
+        return parse_invitation(file.read(MAX_TEXT_CHARACTERS + 1))
 
 
 def join(

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.archive.pointer import CatalogueUri, generation_of
-from lanternfish.archive.signer import ENCODED_SIZE, Signer
+from lanternfish.archive.signer import ENCODED_SIZE, CatalogueSigner
 from lanternfish.library.choices import LATEST
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
@@ -33,10 +33,10 @@ def has_key(home: Home) -> bool:
     return any((home.path / name).exists() for name in (WORKING, f"{ROLE}.key"))
 
 
-def signer_of(home: Home) -> Signer:
+def signer_of(home: Home) -> CatalogueSigner:
     """A home that has no key yet becomes a new catalogue."""
     if not (home.path / WORKING).exists():
-        return Signer.lasting(home.secret(ROLE))
+        return CatalogueSigner.from_master_key(home.secret(ROLE))
     if signer := _working(home):
         return signer
     raise Refused(f"{home.path / WORKING} is damaged. Make another with `lanternfish catalogue rekey`.")
@@ -111,7 +111,9 @@ def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time:
         if root and path.resolve().is_relative_to(root):
             raise Refused(f"You have shared {shown(root)}, so a key in it may be fetched. Keep it elsewhere.")
     at_home = home.path / f"{ROLE}.key"
-    current = _working(home) or (Signer.lasting(home.secret(ROLE)) if at_home.exists() else None)
+    current = _working(home) or (
+        CatalogueSigner.from_master_key(home.secret(ROLE)) if at_home.exists() else None
+    )
     if not path.exists():
         if not at_home.exists():
             raise Refused(f"{path} does not exist, and this home has no lasting key to move there.")
@@ -122,7 +124,7 @@ def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time:
         raise Refused(f"{path} is not the lasting key of this home's catalogue. Name the file that is.")
     known = subscriptions.get(CatalogueUri.of(lasting))
     last = max(current.generation if current else 0, generation_of(known.newest.version) if known else 0)
-    signer = Signer.appoint(lasting, os.urandom(SECRET_BYTES), last, unix_time)
+    signer = CatalogueSigner.certify_working_key(lasting, os.urandom(SECRET_BYTES), last, unix_time)
     leaving = at_home.exists() and home.secret(ROLE) == lasting
     if leaving:
         LOCAL.sync(path.resolve())
@@ -133,9 +135,9 @@ def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time:
     return signer.uri
 
 
-def _working(home: Home) -> Signer | None:
+def _working(home: Home) -> CatalogueSigner | None:
     with contextlib.suppress(FileNotFoundError, Malformed):
-        return Signer.decode(_read_hex(home.path / WORKING))
+        return CatalogueSigner.decode(_read_hex(home.path / WORKING))
     return None
 
 

@@ -53,11 +53,11 @@ from lanternfish.runtime.disks import missing_disk
 from lanternfish.runtime.errors import Refused, explain
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
-    AS_BEFORE,
     LOCAL,
-    STAGING,
+    STAGING_FOLDER,
+    UNCHANGED_RULES,
     Destination,
-    Rules,
+    SelectionRules,
     StoreError,
     mount_point,
     staging_name,
@@ -83,7 +83,9 @@ def new_id(taken: Collection[str]) -> str:
 
 def is_staged(request: Get) -> bool:
     """Whether a download's staging folder is where it should be."""
-    return system.native(Path(request.to, STAGING, staging_name(ShareUri.parse(request.link)))).exists()
+    return system.native(
+        Path(request.to, STAGING_FOLDER, staging_name(ShareUri.parse(request.link)))
+    ).exists()
 
 
 def refuse_if_barred(root: str, rules: RulesInForce) -> None:
@@ -128,7 +130,7 @@ class Library:
                 ids = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
                 for id in ids:  # one of its paths may exclude another
                     for root in draft.transfers[id].roots.values():
-                        refuse_if_barred(root, draft.in_force(root, AS_BEFORE, id, as_proposed=True))
+                        refuse_if_barred(root, draft.in_force(root, UNCHANGED_RULES, id, as_proposed=True))
                 return ids
 
     def change(self, request: TransferChange, places: Collection[str] = ()) -> None:
@@ -219,10 +221,12 @@ class Library:
 
     # Rules.
 
-    def rules_for(self, choices: Choices, root: str, asked: Rules = AS_BEFORE) -> Rules:
+    def rules_for(
+        self, choices: Choices, root: str, asked: SelectionRules = UNCHANGED_RULES
+    ) -> SelectionRules:
         """The rules that a request would give a path. Raises Refused if they depend on lost ones."""
         path = choices.paths.get(key_of(root))
-        known = path.located_at(root).rules if path else AS_BEFORE
+        known = path.located_at(root).rules if path else UNCHANGED_RULES
         is_doubted = (path is None or path.doubted) and self.database.exclusions_lost
         if (known is None or is_doubted) and not asked.exclude:
             way_out = f". To end this caution, delete {self.home.path / EXCLUSIONS_LOST}" if known else ""
@@ -231,10 +235,14 @@ class Library:
                 f" in it is shared. Share it with every --exclude that it needs, or --exclude '' for"
                 f" none{way_out}"
             )
-        return asked.over(known or AS_BEFORE)
+        return asked.over(known or UNCHANGED_RULES)
 
     def rules_if_asked(
-        self, root: str, asked: Rules, transfer: str | None = None, others: Mapping[str, Rules] | None = None
+        self,
+        root: str,
+        asked: SelectionRules,
+        transfer: str | None = None,
+        others: Mapping[str, SelectionRules] | None = None,
     ) -> RulesInForce:
         """The rules by which a request would have a path read. `others` is what it asks for other roots."""
         self._locate_inner_paths(root)
@@ -271,7 +279,9 @@ class Library:
                             folder
                         )
 
-    def resolve(self, paths: Sequence[str], asked: Rules, cwd: Path | None = None) -> dict[str, Rules]:
+    def resolve(
+        self, paths: Sequence[str], asked: SelectionRules, cwd: Path | None = None
+    ) -> dict[str, SelectionRules]:
         """Each path's rules, with typed exclusions made into patterns. Refuses one that matches nothing."""
         if not asked.exclude:
             return dict.fromkeys(paths, asked)
@@ -332,7 +342,7 @@ class Library:
             editions.require_title(self)
         return Publish(paths, request.title, request.publisher, request.descriptions, choices, request.public)
 
-    def rules_asked_by(self, request: Publish) -> dict[str, Rules]:
+    def rules_asked_by(self, request: Publish) -> dict[str, SelectionRules]:
         """The rules that a request states for each of its paths, with typed exclusions made into patterns."""
         paths, own = request.paths, {absolute(path): choice.rules for path, choice in request.choices.items()}
         if strays := sorted(own.keys() - paths):
@@ -341,10 +351,10 @@ class Library:
         if not request.exclude_as_is:
             rules = self.resolve(paths, request.rules)
             own = {path: self.resolve([path], stated)[path] for path, stated in own.items()}
-        asked = {path: own.get(path, AS_BEFORE).beside(rules[path]) for path in paths}
+        asked = {path: own.get(path, UNCHANGED_RULES).beside(rules[path]) for path in paths}
         for path, patterns in self._exclusions_of_neighbours(paths).items():
             if not asked[path].lifts_exclusions:
-                asked[path] = asked[path].over(Rules(exclude=patterns))
+                asked[path] = asked[path].over(SelectionRules(exclude=patterns))
         return asked
 
     def _exclusions_of_neighbours(self, paths: Sequence[str]) -> dict[str, tuple[str, ...]]:
@@ -388,7 +398,7 @@ class Library:
             withheld.refuse_once_if_damaged(self.database)
         selections, faults = {}, []
         for root in asked:
-            from lanternfish.archive.bags import require_whole  # not above, for every download's sake
+            from lanternfish.archive.bags import require_complete_bag  # not above, for every download's sake
             from lanternfish.library.keys import refuse_to_give_out
 
             refuse_if_barred(root, rules := self.rules_if_asked(root, asked[root], ids[root]))
@@ -396,7 +406,7 @@ class Library:
                 selections[Path(root)] = selection = select(LOCAL, Path(root), rules)
                 selection.require_usable(Path(root), rules)
                 refuse_to_give_out(self.home, Path(root), selection)
-                require_whole(
+                require_complete_bag(
                     Path(root), Selection(excluded=[*filter(asked[root].excludes, selection.excluded)])
                 )
             except StoreError as error:
@@ -470,7 +480,7 @@ class Library:
         place = old.request.to if isinstance(old.request, Get | Mirror) else next(iter(old.roots))
         raise Refused(f"That collection is already in {place}. First: remove {id}")
 
-    def _propose(self, draft: Choices, id: str, root: str, asked: Rules) -> None:
+    def _propose(self, draft: Choices, id: str, root: str, asked: SelectionRules) -> None:
         """New exclusions hold at once. Those that are lifted hold until the request has been carried out."""
         wanted = self.rules_for(draft, root, asked)
         path = replace(
@@ -481,7 +491,7 @@ class Library:
         bars = draft.in_force(root, wanted, id).barred_by if asked.lifts_exclusions else ()
         waived = (*path.waived, *((id, bar) for bar in bars))[-MAX_WAIVERS:]
         if (wanted, waived) != (path.rules, path.waived):
-            rules = stricter(wanted, path.rules or AS_BEFORE)
+            rules = stricter(wanted, path.rules or UNCHANGED_RULES)
             path = replace(path, rules=rules, proposal=Proposal(id, wanted, waived))
         draft.paths[key_of(root)] = path
 

@@ -32,16 +32,24 @@ from lanternfish.library.requests import Get, Mirror, Share, rules_by_path
 from lanternfish.manifest import Manifest, shown
 from lanternfish.manifest.names import collision_key
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import AS_BEFORE, LOCAL, Changes, Rules, SharedPath, StoreError, named
-from lanternfish.store.disk import Kind, Stat
-from lanternfish.store.hashes import Hashes, load, recall, record_of, save
-from lanternfish.store.selection import Selection, is_hidden, select, some
+from lanternfish.store import (
+    LOCAL,
+    UNCHANGED_RULES,
+    ChangedFiles,
+    SelectionRules,
+    SharedPath,
+    StoreError,
+    manifest_names,
+)
+from lanternfish.store.disk import EntryKind, Stat
+from lanternfish.store.hashes import HashesByPath, cache_file_for, load, load_cached_hashes, save
+from lanternfish.store.selection import Selection, is_hidden, join_truncated, select
 
 # Of one path. Beyond it, links that cannot be served are forgotten first, and then the oldest.
 MAX_LINKS = 32
 NAMES_SHOWN = 3
 
-Document = tuple[str, Hashes]  # a collection's name, and its files
+Document = tuple[str, HashesByPath]  # a collection's name, and its files
 
 
 class Superseded(Exception):
@@ -82,13 +90,13 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     )
     if released and not rules_by_path(transfer.request)[path].lifts_exclusions:
         raise Refused(withheld.complaint(released.values()))
-    if choices.in_force(root, AS_BEFORE, "").barred_by:  # an outer folder still keeps them out
+    if choices.in_force(root, UNCHANGED_RULES, "").barred_by:  # an outer folder still keeps them out
         released = {}
     refuse_to_give_out(library.home, Path(root), _selection_of(shared_path))
     remarks = _omissions(shared_path)
-    if shared_path.rotten:
+    if shared_path.corrupted:
         remarks.append(
-            f"Damaged, so readers cannot finish: {_some(shared_path.rotten)}. Mend that with `lanternfish"
+            f"Damaged, so readers cannot finish: {_some(shared_path.corrupted)}. Mend that with `lanternfish"
             " verify`. If it is an edit that kept the date, `touch` the file and share it again."
         )
     manifest = shared_path.manifest
@@ -181,7 +189,7 @@ def require_in_place(root: str) -> None:
         raise Refused(f"it has been moved to {shown(place)}")
 
 
-def last_shared(library: Library, path: Path) -> tuple[Manifest | None, Rules | None]:
+def last_shared(library: Library, path: Path) -> tuple[Manifest | None, SelectionRules | None]:
     """The manifest of a path's latest link, and the rules by which it is shared, if it ever was."""
     _adopt_early_link(library, str(path))
     choices, root = library.database.read(), str(LOCAL.resolve(path))
@@ -189,7 +197,9 @@ def last_shared(library: Library, path: Path) -> tuple[Manifest | None, Rules | 
         return None, None
     _restore_cache(library, root)
     shared_path = _load(library.database, root, known.links[0].document) if known.links else None
-    return shared_path.manifest if shared_path else None, choices.in_force(root, known.rules or AS_BEFORE)
+    return shared_path.manifest if shared_path else None, choices.in_force(
+        root, known.rules or UNCHANGED_RULES
+    )
 
 
 def earlier_manifests(library: Library, path: Path) -> Iterator[Manifest]:
@@ -209,8 +219,8 @@ def record_of_link(shared_path: SharedPath, public: bool, add_document: Callable
 def early_link(cache: Path, path: str) -> SharedPath | None:
     """The first release kept only a path's last hashes. They make a link once the path's name is known."""
     root = LOCAL.resolve(Path(path))
-    hashes = load(LOCAL, record_of(cache, root), Hashes)
-    return SharedPath(LOCAL, root, named([Path(path).name])[0], hashes) if hashes else None
+    hashes = load(LOCAL, cache_file_for(cache, root), HashesByPath)
+    return SharedPath(LOCAL, root, manifest_names([Path(path).name])[0], hashes) if hashes else None
 
 
 def _adopt_early_link(library: Library, path: str) -> None:
@@ -228,11 +238,11 @@ def _restore_cache(library: Library, root: str) -> None:
     cache, links = library.home.path / "hashes", library.database.read().links_of(root)
     if (
         links
-        and not recall(LOCAL, cache, Path(root))
+        and not load_cached_hashes(LOCAL, cache, Path(root))
         and (content := library.database.document(links[0].document))
     ):
         _, hashes = msgspec.msgpack.decode(content, type=Document)
-        save(LOCAL, record_of(library.home.folder("hashes"), Path(root), ".files"), hashes)
+        save(LOCAL, cache_file_for(library.home.folder("hashes"), Path(root), ".files"), hashes)
 
 
 def _rules_of(library: Library, choices: Choices, id: str, root: str) -> RulesInForce:
@@ -240,7 +250,7 @@ def _rules_of(library: Library, choices: Choices, id: str, root: str) -> RulesIn
     return choices.in_force(root, (path and path.as_proposed_by(id).rules) or own, id, as_proposed=True)
 
 
-def hashes_in(database: Database, document: str) -> Hashes:
+def hashes_in(database: Database, document: str) -> HashesByPath:
     """The files of an issued link, each with the size and date that it had. Empty after damage."""
     content = database.document(document)
     return msgspec.msgpack.decode(content, type=Document)[1] if content else {}
@@ -253,10 +263,12 @@ def _load(database: Database, root: str, digest: str) -> SharedPath | None:
 
 def _selection_of(shared_path: SharedPath) -> Selection:
     hashes = shared_path.hashes().items()
-    return Selection({tuple(key.split("/")) if key else (): Stat(Kind.FILE, *one[:2]) for key, one in hashes})
+    return Selection(
+        {tuple(key.split("/")) if key else (): Stat(EntryKind.FILE, *one[:2]) for key, one in hashes}
+    )
 
 
-def _excluded_from(manifest: Manifest, rules: Rules) -> list[tuple[str, ...]]:
+def _excluded_from(manifest: Manifest, rules: SelectionRules) -> list[tuple[str, ...]]:
     return [file.path for file in manifest.files if manifest.is_folder and rules.excludes(file.path)]
 
 
@@ -288,7 +300,7 @@ def _omissions(shared_path: SharedPath) -> list[str]:
 def remarks_on(shared_path: SharedPath, choices: Choices) -> str | None:
     """What to tell the owner of a link that is served again without its path having been read again."""
     manifest, remarks, path = shared_path.manifest, [], choices.paths.get(key_of(shared_path.path))
-    rules = choices.in_force(str(shared_path.path), (path and path.rules) or AS_BEFORE)
+    rules = choices.in_force(str(shared_path.path), (path and path.rules) or UNCHANGED_RULES)
     ours = {tuple(map(collision_key, file.path)) for file in manifest.files}
     with contextlib.suppress(OSError, StoreError):
         there = select(LOCAL, shared_path.path, rules).files
@@ -331,7 +343,7 @@ def condition_of(shared_path: SharedPath) -> Condition:
     return Condition(manifest.total_bytes - sum(manifest.files[f].size for f in changes.files), notice)
 
 
-def _clauses(manifest: Manifest, changes: Changes) -> Iterator[str]:
+def _clauses(manifest: Manifest, changes: ChangedFiles) -> Iterator[str]:
     kinds = {"changed": changes.edited, "gone": changes.missing, "been damaged": changes.damaged}
     for what, files in kinds.items():
         if files:
@@ -339,4 +351,4 @@ def _clauses(manifest: Manifest, changes: Changes) -> Iterator[str]:
 
 
 def _some(paths: Sequence[tuple[str, ...]]) -> str:
-    return some([shown("/".join(parts)) for parts in paths], NAMES_SHOWN)
+    return join_truncated([shown("/".join(parts)) for parts in paths], NAMES_SHOWN)

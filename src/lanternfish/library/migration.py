@@ -52,7 +52,7 @@ from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.units import MAX_SIZE
-from lanternfish.store import AS_BEFORE, LOCAL, Part, Rules, SharedPath, StoreError
+from lanternfish.store import LOCAL, UNCHANGED_RULES, PartialCopySize, SelectionRules, SharedPath, StoreError
 from lanternfish.store.hashes import load
 from lanternfish.store.selection import select
 from lanternfish.wire import Malformed
@@ -87,7 +87,7 @@ class _OldTransfer(msgspec.Struct):
     total_bytes: int | None = None
     verified_bytes: int = 0
     saved: str | None = None
-    part: Part | None = None
+    part: PartialCopySize | None = None
     mount: str | None = None
     notice: str | None = None
     paths: list[str] = []
@@ -95,9 +95,9 @@ class _OldTransfer(msgspec.Struct):
     publisher: str | None = None
     replace: str | None = None
     disk: int | None = None
-    rules: Rules = AS_BEFORE
+    rules: SelectionRules = UNCHANGED_RULES
     descriptions: dict[str, str] = {}
-    choices: dict[str, Rules] = {}
+    choices: dict[str, SelectionRules] = {}
 
 
 def is_needed(home: Home) -> bool:
@@ -148,7 +148,7 @@ class _Reader:
     def read_paths(self) -> None:
         for key in dict.fromkeys(found[1] for found in _old_records(self._home)):
             rules_file, folder = self._cache / f"{key}.rules", self._cache / f"{key}.links"
-            rules = load(LOCAL, rules_file, Rules) if LOCAL.stat(rules_file) else AS_BEFORE
+            rules = load(LOCAL, rules_file, SelectionRules) if LOCAL.stat(rules_file) else UNCHANGED_RULES
             names = LOCAL.names(folder) if LOCAL.stat(folder) else []
             issued = []
             for name in load(LOCAL, folder / "order", list[str]) or [one for one in names if one != "order"]:
@@ -247,9 +247,9 @@ class _Reader:
         if old.kind == "publish":
             known = replace(known, links=tuple(replace(one, listed=True) for one in known.links))
         # The transfer had a copy of its rules, and either copy may be the newer. So both exclusions hold.
-        stated = anchored(old.choices.get(path, AS_BEFORE).over(old.rules), path)
+        stated = anchored(old.choices.get(path, UNCHANGED_RULES).over(old.rules), path)
         if known.rules is not None or stated.exclude is not None:
-            recorded = known.rules or AS_BEFORE
+            recorded = known.rules or UNCHANGED_RULES
             wanted = stated.over(recorded)
             rules = stricter(wanted, recorded) if (self._cache / f"{key_of(root)}.rules").exists() else wanted
             known = replace(known, rules=rules, proposal=None if link else Proposal(old.id, wanted))

@@ -8,10 +8,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from lanternfish.archive.dublin_core import About
+from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.units import MAX_DURATION, MAX_SIZE
-from lanternfish.store import AS_BEFORE, Rules
+from lanternfish.store import UNCHANGED_RULES, SelectionRules
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 Files = Annotated[list[Count], msgspec.Meta(min_length=1)]
@@ -39,11 +39,11 @@ class WithRules(Request, tag="rules", frozen=True, kw_only=True):
     skip_bad_names: bool | None = None
 
     @property
-    def rules(self) -> Rules:
-        return Rules(self.hidden, self.exclude, self.skip_bad_names)
+    def rules(self) -> SelectionRules:
+        return SelectionRules(self.hidden, self.exclude, self.skip_bad_names)
 
 
-class Description(About, frozen=True, forbid_unknown_fields=True):
+class Description(DublinCore, frozen=True, forbid_unknown_fields=True):
     """What a publisher states about a collection. A field that is None keeps the last choice."""
 
     cover: str | None = None  # the path of a picture inside the collection
@@ -128,12 +128,12 @@ def visibility_of(request: TransferRequest) -> Visibility | None:
     return "public" if request.public else "hidden"
 
 
-def rules_by_path(request: Share | Publish) -> dict[str, Rules]:
+def rules_by_path(request: Share | Publish) -> dict[str, SelectionRules]:
     """The paths that a request gives out, each with the rules that the request states for it."""
     if isinstance(request, Share):
         return {request.path: request.rules}
     own = {path: choice.rules for path, choice in request.choices.items()}
-    return {path: own.get(path, AS_BEFORE).beside(request.rules) for path in request.paths}
+    return {path: own.get(path, UNCHANGED_RULES).beside(request.rules) for path in request.paths}
 
 
 # These change a transfer. The daemon also accepts a collection's name or link as the `id`.

@@ -13,7 +13,7 @@ from lanternfish.archive.dublin_core import ELEMENTS, element_of
 from lanternfish.library.requests import Description
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
-from lanternfish.store.selection import some
+from lanternfish.store.selection import join_truncated
 
 FOLDER, COVER = "folder", "cover"
 MAX_FAULTS_NAMED = 10
@@ -47,7 +47,8 @@ def read_descriptions(text: str, paths: Sequence[str]) -> dict[str, Description]
         faults.append(f"Line {line}: {fault}")
     if faults or not descriptions:
         raise Refused(
-            f"{some(faults, MAX_FAULTS_NAMED, '. ') or 'The file has no rows'}. Nothing was imported."
+            f"{join_truncated(faults, MAX_FAULTS_NAMED, '. ') or 'The file has no rows'}. Nothing was"
+            " imported."
         )
     return descriptions
 
@@ -77,7 +78,7 @@ def _row(columns: list[str], row: list[str], by_name: dict[str, list[str]]) -> t
         )
         raise ValueError(f"'{shown(folder[:200])}' {problem}")
     description = replace(Description.from_labels(cells), cover=(cover and cover.replace("\\", "/")) or None)
-    if objection := description.objection():
+    if objection := description.validation_error():
         raise ValueError(objection)
     if description.cover and not os.path.isfile(os.path.join(found[0], description.cover)):
         raise ValueError(f"{shown(folder)} has no file '{shown(description.cover)}' for its cover")

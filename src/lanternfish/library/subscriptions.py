@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from lanternfish.archive.catalogue import Catalogue, News
+from lanternfish.archive.catalogue import Catalogue, EditionChanges
 from lanternfish.archive.pointer import CatalogueUri, Pointer
 from lanternfish.library.choices import Choices, Followed
 from lanternfish.library.database import Database
@@ -22,7 +22,7 @@ class Subscription:
     newest: Pointer
     version: int | None  # of the edition that is held, which may be older than the newest
     catalogue: Catalogue | None
-    news: News | None = None
+    news: EditionChanges | None = None
 
     @property
     def up_to_date(self) -> bool:

@@ -18,9 +18,9 @@ from lanternfish.library.choices import LATEST, Choices, Withheld, key_of
 from lanternfish.library.database import Database
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import LOCAL, Kind, below, named, walk
+from lanternfish.store import LOCAL, EntryKind, below, manifest_names, walk
 from lanternfish.store.disk import Stat
-from lanternfish.store.selection import Selection, some
+from lanternfish.store.selection import Selection, join_truncated
 
 MAX_FOR_A_PATH = 1000  # each is read at every request; excluded folders and types of file take turns
 MAX_REMEMBERED = 20_000  # those that were noted longest ago are forgotten
@@ -48,7 +48,7 @@ def kept_out_by(selections: Mapping[Path, Selection]) -> list[Fingerprint]:
         # Each selection was made without the exclusions that the others are about to add.
         related = [*inside.get(root, ()), *(one for one in root.parents if one in selections)]
         excluded = (below(one, *parts) for one in related for parts in selections[one].excluded)
-        inner = {named(path.relative_to(root).parts) for path in excluded if root in path.parents}
+        inner = {manifest_names(path.relative_to(root).parts) for path in excluded if root in path.parents}
         files = {
             parts: entry
             for parts, entry in selection.files.items()
@@ -65,7 +65,7 @@ def _left_out(root: Path, selection: Selection) -> list[Fingerprint]:
         for top in tops:
             with contextlib.suppress(OSError):  # a private folder need not be readable
                 for parts, entry in walk(LOCAL, top):
-                    if entry.kind is Kind.FILE and entry.size:
+                    if entry.kind is EntryKind.FILE and entry.size:
                         yield top.joinpath(*parts), entry
 
     groups: dict[Path | str, list[Path]] = {}
@@ -115,7 +115,7 @@ def given_out(
 
 
 def complaint(paths: Iterable[Path]) -> str:
-    names = some(sorted({*map(shown, paths)}), 3)
+    names = join_truncated(sorted({*map(shown, paths)}), 3)
     return (
         f"This would give out what you had excluded, in another place: {names}."
         " Add an --exclude for it. To give it out, state all the exclusions anew, beginning with --exclude ''"

@@ -13,7 +13,7 @@ from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.onion import Circuits, SeedGuards
 from lanternfish.rendezvous.client import PreemptiveCircuits
 from lanternfish.rendezvous.service import Listener, seeder_keys_of
-from lanternfish.store import Destination, Source
+from lanternfish.store import Destination, PieceSource
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import (
     ConnectionPool,
@@ -73,7 +73,7 @@ class UserNode:
                 for guard in self._circuits[side].paths.guards(now):
                     self.links.hang_up(guard.address, guard.key, now)
 
-    def share(self, source: Source, now: float, *, public: bool = False) -> Seeding:
+    def share(self, source: PieceSource, now: float, *, public: bool = False) -> Seeding:
         seeding = self._seed(source, bits.first(source.manifest.piece_count), now, public=public)
         self._shares = [share for share in self._shares if not share.closed] + [seeding]
         return seeding
@@ -186,7 +186,7 @@ class UserNode:
 
     def _seed(
         self,
-        source: Source,
+        source: PieceSource,
         pieces: int,
         now: float,
         on_damage: Callable[[int, float], None] | None = None,

@@ -5,38 +5,45 @@ losing data, and the failed call may be retried.
 """
 
 from lanternfish.store.destination import Destination
-from lanternfish.store.disk import LOCAL, Disk, Kind, LocalDisk, below, named, walk
+from lanternfish.store.disk import LOCAL, Disk, EntryKind, LocalDisk, below, manifest_names, walk
 from lanternfish.store.mounts import mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
-from lanternfish.store.saved import Holding, Part, part_of, saved_at, saved_in, staging_name
-from lanternfish.store.selection import AS_BEFORE, Rules
-from lanternfish.store.shared_path import Changes, SharedPath
-from lanternfish.store.source import REPLACED, STAGING, Damaged, Source, StoreError
+from lanternfish.store.saved import (
+    LocalCollection,
+    PartialCopySize,
+    partial_copy_size,
+    saved_at,
+    saved_in,
+    staging_name,
+)
+from lanternfish.store.selection import UNCHANGED_RULES, SelectionRules
+from lanternfish.store.shared_path import ChangedFiles, SharedPath
+from lanternfish.store.source import REPLACED_FOLDER, STAGING_FOLDER, DamagedPieces, PieceSource, StoreError
 
 __all__ = [
-    "AS_BEFORE",
     "LOCAL",
-    "REPLACED",
-    "STAGING",
-    "Changes",
-    "Damaged",
+    "REPLACED_FOLDER",
+    "STAGING_FOLDER",
+    "UNCHANGED_RULES",
+    "ChangedFiles",
+    "DamagedPieces",
     "Destination",
     "Disk",
-    "Holding",
-    "Kind",
+    "EntryKind",
+    "LocalCollection",
     "LocalDisk",
-    "Part",
+    "PartialCopySize",
     "PieceSet",
+    "PieceSource",
     "PieceStore",
-    "Rules",
+    "SelectionRules",
     "SharedPath",
-    "Source",
     "StoreError",
     "below",
+    "manifest_names",
     "mount_point",
-    "named",
-    "part_of",
+    "partial_copy_size",
     "saved_at",
     "saved_in",
     "staging_name",

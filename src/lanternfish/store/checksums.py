@@ -14,7 +14,7 @@ from lanternfish.manifest import PIECE, Manifest, Span
 from lanternfish.store.disk import Disk
 from lanternfish.store.source import read_or_nothing
 
-MAX_STRETCH = 16  # The most pieces that one checksum covers. They are read into memory together.
+MAX_RUN_PIECES = 16  # The most pieces that one checksum covers. They are read into memory together.
 
 
 class Checksums:
@@ -28,21 +28,21 @@ class Checksums:
         self._lengths = bytearray(manifest.piece_count)
         self._sums = array("I", bytes(4 * manifest.piece_count))
 
-    def note(self, spans: Iterable[tuple[Span, memoryview]]) -> None:
+    def record(self, spans: Iterable[tuple[Span, memoryview]]) -> None:
         """Records checksums for spans that were just written.
 
         The spans must be in order, and in large files.
         """
-        stretches: dict[int, list[memoryview]] = {}
-        stretch: list[memoryview] = []
+        runs: dict[int, list[memoryview]] = {}
+        run: list[memoryview] = []
         following = None
         for (file, offset, size), content in spans:
-            if (file, offset) != following or len(stretch) == MAX_STRETCH:
-                stretch = stretches[self._manifest.pieces_of(file)[offset // PIECE]] = []
-            stretch.append(content)
+            if (file, offset) != following or len(run) == MAX_RUN_PIECES:
+                run = runs[self._manifest.pieces_of(file)[offset // PIECE]] = []
+            run.append(content)
             following = file, offset + size
-        for first, stretch in stretches.items():
-            self._lengths[first], self._sums[first] = len(stretch), zlib.crc32(b"".join(stretch))
+        for first, run in runs.items():
+            self._lengths[first], self._sums[first] = len(run), zlib.crc32(b"".join(run))
 
     def confirm(self, first: int) -> range:
         """Reads back pieces starting at `first`, and returns those whose checksums still match.
@@ -53,7 +53,7 @@ class Checksums:
             return range(0)
         [(file, offset, _)] = self._manifest.spans(first)
         starts, end = [], first
-        while end - first < MAX_STRETCH and end in self._manifest.pieces_of(file) and self._lengths[end]:
+        while end - first < MAX_RUN_PIECES and end in self._manifest.pieces_of(file) and self._lengths[end]:
             starts.append(end)
             end += self._lengths[end]
         size = sum(map(self._manifest.piece_bytes, range(first, end)))
@@ -63,7 +63,7 @@ class Checksums:
         if len(content) != size:
             return range(0)
         for start in starts:
-            stretch = content[(start - first) * PIECE :][: self._lengths[start] * PIECE]
-            if zlib.crc32(stretch) != self._sums[start]:
+            run = content[(start - first) * PIECE :][: self._lengths[start] * PIECE]
+            if zlib.crc32(run) != self._sums[start]:
                 return range(first, start)
         return range(first, end)

@@ -10,13 +10,13 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from lanternfish.manifest import Manifest
-from lanternfish.store.disk import Disk, Kind, Stat
+from lanternfish.store.disk import Disk, EntryKind, Stat
 from lanternfish.store.source import read_or_nothing
 
 _DATE = struct.Struct("<Q")  # A modification time in nanoseconds. Zero means that no time has been recorded.
 
 
-class Dates:
+class ModificationTimes:
     """The modification times recorded in one download's staging folder, read once at construction."""
 
     def __init__(self, disk: Disk, staging: Path, manifest: Manifest) -> None:
@@ -29,7 +29,7 @@ class Dates:
 
     def looks_edited(self, file: int, entry: Stat) -> bool:
         """Whether the file's type, size or modification time has changed since it was last verified."""
-        if entry[:2] != (Kind.FILE, self._manifest.files[file].size):
+        if entry[:2] != (EntryKind.FILE, self._manifest.files[file].size):
             return True
         recorded: int = _DATE.unpack_from(self._stored, _DATE.size * file)[0]
         if recorded:
@@ -38,10 +38,10 @@ class Dates:
         # than the `saved` marker file.
         return self._saved is not None and entry.modified > self._saved.modified
 
-    def record(self, sound: Mapping[int, Stat | None]) -> None:
+    def record(self, verified: Mapping[int, Stat | None]) -> None:
         """Records the modification times of verified files. The caller must sync the staging folder."""
         dates = bytearray(self._stored)
-        for file, entry in sound.items():
+        for file, entry in verified.items():
             if entry:
                 _DATE.pack_into(dates, _DATE.size * file, _unsigned(entry))
         if dates != self._stored:

@@ -23,29 +23,29 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, ShareUri, shown
-from lanternfish.store.disk import LOCAL, Disk, Kind, below
-from lanternfish.store.ledger import Ledger
-from lanternfish.store.patience import Patience
+from lanternfish.store.disk import LOCAL, Disk, EntryKind, below
+from lanternfish.store.ledger import PieceLedger
+from lanternfish.store.locations import FileLocations
 from lanternfish.store.pieces import PieceStore
-from lanternfish.store.places import Places
 from lanternfish.store.removal import discard, remove_if_empty
-from lanternfish.store.reuse import Reuse
+from lanternfish.store.retrying_reader import RetryingReader
+from lanternfish.store.reuse import EditionReuse
 from lanternfish.store.saved import (
     FORMAT,
-    Holding,
-    Record,
+    DownloadRecord,
+    LocalCollection,
     check_format,
     saved_at,
     staging_name,
     stored_format,
 )
-from lanternfish.store.source import STAGING, StoreError, read_or_nothing, require
-from lanternfish.store.update import Update
+from lanternfish.store.source import STAGING_FOLDER, StoreError, read_or_nothing, require_disk_present
+from lanternfish.store.update import EditionUpdate
 from lanternfish.wire.stamps import STAMP_FILE, write_stamp
 
 # Errors to ignore when syncing a destination's ancestor folders, which may be unreadable, read-only or on a
 # virtual file system.
-_NOT_OURS_TO_SYNC = errno.EACCES, errno.EINVAL, errno.EROFS
+_IGNORED_SYNC_ERRORS = errno.EACCES, errno.EINVAL, errno.EROFS
 
 
 class Destination:
@@ -61,7 +61,7 @@ class Destination:
         begin: bool = True,
         fetch_missing: bool = True,
         replace: str | None = None,
-        earlier: Callable[[str], Holding | None] | None = None,
+        earlier: Callable[[str], LocalCollection | None] | None = None,
         admit: Callable[[Manifest], None] | None = None,
     ) -> None:
         """Takes the lock on the staging folder. Raises StoreError if another download holds the lock.
@@ -77,7 +77,7 @@ class Destination:
         """
         # Copies pieces from an earlier edition into the most recently opened store, if there is such an
         # edition.
-        self.reuse: Reuse | None = None
+        self.reuse: EditionReuse | None = None
         self.replace = replace
         self._earlier = earlier
         self._admit = admit
@@ -86,20 +86,20 @@ class Destination:
         self._disk = disk
         self._repair = repair
         self._fetch_missing = fetch_missing
-        self._staging = self.directory / STAGING / staging_name(uri)
-        self._ledger = Ledger(disk, self._staging)
+        self._staging = self.directory / STAGING_FOLDER / staging_name(uri)
+        self._ledger = PieceLedger(disk, self._staging)
         # While the lock is released, a hash of the ledger's piece list, to detect changes by other processes.
-        self._rested_with: int | None = None
-        self._patience = Patience(disk)
+        self._ledger_hash_at_release: int | None = None
+        self._reader = RetryingReader(disk)
         if not begin:
-            require(disk, self._staging)
+            require_disk_present(disk, self._staging)
         check_format(disk, self._staging)
         self._fresh = not disk.stat(self._staging)
         for folder in [*reversed(self._staging.parents), self._staging]:
             entry = disk.stat(folder)
             if not entry:
                 disk.make_folder(folder)
-            elif entry.kind is not Kind.FOLDER:
+            elif entry.kind is not EntryKind.FOLDER:
                 raise StoreError(
                     f"cannot save under {shown(folder)}, because it is not a folder; choose another"
                     " place to save to"
@@ -119,8 +119,8 @@ class Destination:
         return Manifest(encoded) if ShareUri.of(encoded) == self.uri else None
 
     def _stored(self) -> bytes:
-        require(self._disk, self._staging)
-        return read_or_nothing(self._patience, self._staging / "manifest", 0, self.uri.manifest_size + 1)
+        require_disk_present(self._disk, self._staging)
+        return read_or_nothing(self._reader, self._staging / "manifest", 0, self.uri.manifest_size + 1)
 
     def open(self, manifest: Manifest, files: Collection[int] | None = None) -> PieceStore:
         """Opens the piece store for downloading `files`, or the whole collection if `files` is None.
@@ -130,7 +130,7 @@ class Destination:
         """
         assert manifest.uri == self.uri
         disk, path = self._disk, self._staging / "manifest"
-        require(disk, self._staging)
+        require_disk_present(disk, self._staging)
         if files is not None and not all(0 <= file < len(manifest.files) for file in files):
             raise StoreError(
                 f"{manifest.name} has no such file; choose from the files that the collection lists"
@@ -148,16 +148,18 @@ class Destination:
             try:
                 disk.sync(folder)
             except OSError as error:
-                if error.errno not in _NOT_OURS_TO_SYNC:
+                if error.errno not in _IGNORED_SYNC_ERRORS:
                     raise
-        places = Places(disk, manifest, self._staging / "draft", below(self.directory, manifest.name))
-        update = Update.under_way(disk, manifest, self._staging, wanted=bool(self.replace))
+        locations = FileLocations(
+            disk, manifest, self._staging / "draft", below(self.directory, manifest.name)
+        )
+        update = EditionUpdate.resume(disk, manifest, self._staging, wanted=bool(self.replace))
         if self.replace and not update:
-            update = Update.begin(disk, manifest, self._staging)
+            update = EditionUpdate.begin(disk, manifest, self._staging)
         if files is not None:
             files = {*files, *self._inherited_files(manifest)}
         store = PieceStore(
-            disk, manifest, self._ledger, places, files, self._repair, update, self._fetch_missing
+            disk, manifest, self._ledger, locations, files, self._repair, update, self._fetch_missing
         )
         if self._stored() != manifest.encoded:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
@@ -165,11 +167,11 @@ class Destination:
             stamp = write_stamp(FORMAT)
             disk.write(self._staging / STAMP_FILE, 0, stamp, len(stamp))
             disk.sync(self._staging / STAMP_FILE)
-        places.sync([path, self._staging])
+        locations.sync([path, self._staging])
         self.reuse = None
         if store.wanted() - store.pieces():
             earlier = update.earlier() if update else self._earlier and self._earlier(manifest.name)
-            self.reuse = Reuse(disk, store, earlier) if earlier else None
+            self.reuse = EditionReuse(disk, store, earlier) if earlier else None
         return store
 
     def _inherited_files(self, manifest: Manifest) -> list[int]:
@@ -184,24 +186,24 @@ class Destination:
         names = {earlier.manifest.files[file].path for file in earlier.files}
         return [index for index, file in enumerate(manifest.files) if file.path in names]
 
-    def rest(self) -> None:
+    def release(self) -> None:
         """Releases the lock and all open files, so that one process can seed any number of collections.
 
         The store may still be read, because every read is verified. Call `reacquire` before any other
         operation.
         """
-        if self._rested_with is None:
-            self._rested_with = hash(tuple(self._ledger.load()))
-            self._ledger.rest()
+        if self._ledger_hash_at_release is None:
+            self._ledger_hash_at_release = hash(tuple(self._ledger.load()))
+            self._ledger.release()
             self._unlock()
 
-    def wake(self) -> None:
+    def reacquire(self) -> None:
         """Takes the staging folder's lock again after `release`.
 
         Raises OSError if another command holds the lock, and StoreError if the ledger changed in the
         meantime.
         """
-        if self._rested_with is None:
+        if self._ledger_hash_at_release is None:
             return
         with contextlib.ExitStack() as undo:
             try:
@@ -210,15 +212,15 @@ class Destination:
                 raise OSError(errno.EBUSY, "another command is using this collection") from None
             undo.callback(unlock)
             check_format(self._disk, self._staging)
-            undo.callback(self._ledger.rest)
-            if hash(tuple(self._ledger.load())) != self._rested_with:
+            undo.callback(self._ledger.release)
+            if hash(tuple(self._ledger.load())) != self._ledger_hash_at_release:
                 where = shown(self.directory)
                 raise StoreError(
                     f"the record of this collection in {where} has changed, because another command used"
                     " it; run `lanternfish get` for it again"
                 )
             undo.pop_all()
-        self._unlock, self._rested_with = unlock, None
+        self._unlock, self._ledger_hash_at_release = unlock, None
 
     def close(self) -> None:
         """Releases the staging folder, and deletes it if the download never stored anything.
@@ -227,17 +229,21 @@ class Destination:
         """
         self._ledger.close()
         with contextlib.suppress(OSError):
-            if self._fresh and self._rested_with is None and not self._disk.stat(self._staging / "manifest"):
+            if (
+                self._fresh
+                and self._ledger_hash_at_release is None
+                and not self._disk.stat(self._staging / "manifest")
+            ):
                 self._clear()
         self._unlock()
 
     def discard(self) -> None:
         """Cancels the download and deletes its unfinished files. Saved files and their record are kept."""
-        self.wake()
+        self.reacquire()
         try:
             manifest = self._disk.stat(self._staging / "saved") and self.stored_manifest()
             if manifest and self._disk.stat(below(self.directory, manifest.name)):
-                marks = Record(self._disk, self._staging, None).marks(manifest)
+                marks = DownloadRecord(self._disk, self._staging, None).marks(manifest)
                 kept = {
                     piece for file, mark in enumerate(marks) if mark for piece in manifest.pieces_of(file)
                 }

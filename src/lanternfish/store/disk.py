@@ -11,7 +11,7 @@ from typing import NamedTuple, Protocol
 from lanternfish import system
 
 
-class Kind(Enum):
+class EntryKind(Enum):
     """The type of a directory entry."""
 
     FILE = auto()
@@ -22,7 +22,7 @@ class Kind(Enum):
 class Stat(NamedTuple):
     """A directory entry's type, its size in bytes and its modification time in nanoseconds."""
 
-    kind: Kind
+    kind: EntryKind
     size: int
     modified: int
 
@@ -100,7 +100,7 @@ def below(root: Path, *names: str) -> Path:
     return root.joinpath(*map(system.to_disk, names))
 
 
-def named(parts: Iterable[str]) -> tuple[str, ...]:
+def manifest_names(parts: Iterable[str]) -> tuple[str, ...]:
     """Converts file names on disk to the names used in a manifest, by undoing the escaping."""
     return tuple(map(system.from_disk, parts))
 
@@ -112,7 +112,7 @@ def walk(disk: Disk, root: Path, skip: str | None = None) -> Iterator[tuple[tupl
         parts, path = waiting.pop()
         if entry := disk.stat(path):
             yield parts, entry
-            if entry.kind is Kind.FOLDER:
+            if entry.kind is EntryKind.FOLDER:
                 waiting += [((*parts, n), path / n) for n in reversed(disk.names(path)) if n != skip]
 
 
@@ -128,8 +128,16 @@ class LocalDisk:
         except (FileNotFoundError, NotADirectoryError):
             return None
         mode = found.st_mode
-        kind = Kind.FILE if stat.S_ISREG(mode) else Kind.FOLDER if stat.S_ISDIR(mode) else Kind.OTHER
-        return Stat(Kind.OTHER if system.is_link(path, found) else kind, found.st_size, found.st_mtime_ns)
+        kind = (
+            EntryKind.FILE
+            if stat.S_ISREG(mode)
+            else EntryKind.FOLDER
+            if stat.S_ISDIR(mode)
+            else EntryKind.OTHER
+        )
+        return Stat(
+            EntryKind.OTHER if system.is_link(path, found) else kind, found.st_size, found.st_mtime_ns
+        )
 
     def identity(self, path: Path) -> tuple[int, int]:
         found = os.lstat(system.native(path))

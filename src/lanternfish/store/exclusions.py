@@ -13,8 +13,8 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 from lanternfish.manifest import shown
-from lanternfish.store.disk import LOCAL, Kind, named
-from lanternfish.store.selection import FROM_TOP, Parts, Rules
+from lanternfish.store.disk import LOCAL, EntryKind, manifest_names
+from lanternfish.store.selection import ANCHORED_PREFIX, Parts, SelectionRules
 from lanternfish.store.source import StoreError
 
 
@@ -29,22 +29,22 @@ def resolve_exclusions(
     """
     resolved: dict[Path, list[str]] = {}
     for pattern in typed:
-        readings = _readings(roots, pattern, cwd)
-        is_new = not any(one in remembered for patterns in readings.values() for one in patterns)
+        interpretations = _interpretations(roots, pattern, cwd)
+        is_new = not any(one in remembered for patterns in interpretations.values() for one in patterns)
         if pattern and len(roots) > 1:
             _refuse_whole_root(roots, pattern, cwd)
-        if pattern and is_new and not any(_matches(root, readings[root]) for root in readings):
+        if pattern and is_new and not any(_matches(root, interpretations[root]) for root in interpretations):
             where = shown(roots[0]) if len(roots) == 1 else "any of the folders to share"
             raise StoreError(
                 f"The exclusion '{shown(pattern)}' matches nothing inside {where}, so nothing was changed."
                 " Check its spelling, or give the path of the file or folder to leave out."
             )
-        for root, patterns in readings.items():
+        for root, patterns in interpretations.items():
             resolved.setdefault(root, []).extend(patterns)
     return {root: tuple(dict.fromkeys(patterns)) for root, patterns in resolved.items()}
 
 
-def _readings(roots: Sequence[Path], pattern: str, cwd: Path | None) -> dict[Path, list[str]]:
+def _interpretations(roots: Sequence[Path], pattern: str, cwd: Path | None) -> dict[Path, list[str]]:
     """Returns the exclusion patterns that one typed pattern stands for, by shared path."""
     inner = {root: rests for root in roots if (rests := _relative_to(root, pattern, cwd))}
     # A file path that points inside one shared folder does not apply to the other shared folders, unless it
@@ -52,11 +52,11 @@ def _readings(roots: Sequence[Path], pattern: str, cwd: Path | None) -> dict[Pat
     is_only_a_path = (
         bool(inner) and "/" in pattern.rstrip("/") and not any(_matches(root, [pattern]) for root in roots)
     )
-    readings = {} if is_only_a_path else {root: [pattern] for root in roots}
+    interpretations = {} if is_only_a_path else {root: [pattern] for root in roots}
     for root, rest in ((root, rest) for root, rests in inner.items() for rest in rests):
         if is_only_a_path or "/".join(rest) != pattern.removeprefix("./").rstrip("/"):
-            readings.setdefault(root, []).append(FROM_TOP + "/".join(rest))
-    return readings
+            interpretations.setdefault(root, []).append(ANCHORED_PREFIX + "/".join(rest))
+    return interpretations
 
 
 def _relative_to(root: Path, pattern: str, cwd: Path | None) -> list[Parts]:
@@ -64,7 +64,7 @@ def _relative_to(root: Path, pattern: str, cwd: Path | None) -> list[Parts]:
     for path in _spellings(pattern, cwd):
         for top in root, LOCAL.resolve(root):
             if rests := _remainders(path.parts, top.parts):
-                return [named(rest) for rest in rests if rest]
+                return [manifest_names(rest) for rest in rests if rest]
     return []
 
 
@@ -102,7 +102,7 @@ def _fits(name: str, pattern: str) -> bool:
 def _refuse_whole_root(roots: Sequence[Path], pattern: str, cwd: Path | None) -> None:
     """Refuses a pattern that matches an entire shared path, because that path would still be shared."""
     for root in roots:
-        by_name = Rules(exclude=(pattern,)).excludes(named([root.name]))
+        by_name = SelectionRules(exclude=(pattern,)).excludes(manifest_names([root.name]))
         by_path = any(() in _remainders(path.parts, root.parts) for path in _spellings(pattern, cwd))
         if by_name or by_path:
             raise StoreError(
@@ -113,7 +113,7 @@ def _refuse_whole_root(roots: Sequence[Path], pattern: str, cwd: Path | None) ->
 
 
 def _matches(root: Path, patterns: Sequence[str]) -> bool:
-    return any(map(Rules(exclude=tuple(patterns)).excludes, _contents(root)))
+    return any(map(SelectionRules(exclude=tuple(patterns)).excludes, _contents(root)))
 
 
 def _contents(root: Path) -> Iterator[Parts]:
@@ -123,7 +123,7 @@ def _contents(root: Path) -> Iterator[Parts]:
         parts, path = waiting.popleft()
         with contextlib.suppress(OSError):
             entry = LOCAL.stat(path)
-            for name in LOCAL.names(path) if entry and entry.kind is Kind.FOLDER else []:
-                inner = parts + named([name])
+            for name in LOCAL.names(path) if entry and entry.kind is EntryKind.FOLDER else []:
+                inner = parts + manifest_names([name])
                 yield inner
                 waiting.append((inner, path / name))

@@ -9,24 +9,24 @@ from typing import Any, NamedTuple
 import msgspec
 
 from lanternfish.manifest import HASH, shown
-from lanternfish.store.disk import Disk, Kind, Stat, below
+from lanternfish.store.disk import Disk, EntryKind, Stat, below
 from lanternfish.store.source import StoreError, hash_pieces, read_or_nothing
 
 
-class Hashed(NamedTuple):
+class HashedFile(NamedTuple):
     """One file's piece hashes, with the size and modification time (ns) that it had when it was hashed."""
 
     size: int
     modified: int
-    tops: bytes  # The Merkle hash of each of the file's pieces, concatenated.
+    piece_hashes: bytes  # The Merkle hash of each of the file's pieces, concatenated.
     # The inode number and inode change time. Early releases did not record them.
     identity: tuple[int, int] | None = None
 
 
-Hashes = dict[str, Hashed]  # Keyed by the file's path within the collection.
+HashesByPath = dict[str, HashedFile]  # Keyed by the file's path within the collection.
 
 
-def record_of(cache: Path, root: Path, suffix: str = "") -> Path:
+def cache_file_for(cache: Path, root: Path, suffix: str = "") -> Path:
     """Returns the path of the cache file for a shared path.
 
     Early releases used the path without a suffix. That file is still read, but never written.
@@ -34,24 +34,24 @@ def record_of(cache: Path, root: Path, suffix: str = "") -> Path:
     return cache / (hashlib.sha256(bytes(root)).hexdigest()[:32] + suffix)
 
 
-def recall(disk: Disk, cache: Path, root: Path) -> Hashes:
+def load_cached_hashes(disk: Disk, cache: Path, root: Path) -> HashesByPath:
     """Returns the cached hashes of a shared path's files, or an empty mapping if there are none."""
-    latest = load(disk, record_of(cache, root, ".files"), Hashes)
-    return latest or load(disk, record_of(cache, root), Hashes) or {}
+    latest = load(disk, cache_file_for(cache, root, ".files"), HashesByPath)
+    return latest or load(disk, cache_file_for(cache, root), HashesByPath) or {}
 
 
 def hash_files(
     disk: Disk, root: Path, entries: Mapping[tuple[str, ...], Stat], cache: Path | None
-) -> tuple[Hashes, list[tuple[str, ...]]]:
+) -> tuple[HashesByPath, list[tuple[str, ...]]]:
     """Hashes the files that are new, edited or replaced, and updates the cache.
 
     Returns the hashes of all files, and the paths of files found to be corrupted. A corrupted file keeps its
     earlier hashes.
     """
-    known = recall(disk, cache, root) if cache else {}
-    familiar = {old.tops for old in known.values()}
-    hashes: Hashes = {}
-    rotten = []
+    known = load_cached_hashes(disk, cache, root) if cache else {}
+    familiar = {old.piece_hashes for old in known.values()}
+    hashes: HashesByPath = {}
+    corrupted = []
     for parts, entry in entries.items():
         key, path = "/".join(parts), below(root, *parts)
         old, identity = known.get(key), disk.identity(path)
@@ -59,10 +59,10 @@ def hash_files(
         if old and looks_alike and old.identity == identity:
             hashes[key] = old
             continue
-        hashes[key] = new = Hashed(entry.size, entry.modified, _hash(disk, path, entry), identity)
-        if old and looks_alike and new.tops not in familiar and not _is_another_file(old, identity):
+        hashes[key] = new = HashedFile(entry.size, entry.modified, _hash(disk, path, entry), identity)
+        if old and looks_alike and new.piece_hashes not in familiar and not _is_another_file(old, identity):
             hashes[key] = old
-            rotten.append(parts)
+            corrupted.append(parts)
     # Keep the hashes of files that are now excluded. If such a file is shared again, only its old hashes can
     # reveal that it was corrupted in the meantime.
     left_out = {
@@ -71,17 +71,17 @@ def hash_files(
         if key and key not in hashes and disk.stat(below(root, *key.split("/")))
     }
     if cache and hashes | left_out != known:
-        save(disk, record_of(cache, root, ".files"), hashes | left_out)
-    return hashes, rotten
+        save(disk, cache_file_for(cache, root, ".files"), hashes | left_out)
+    return hashes, corrupted
 
 
-def looks_untouched(disk: Disk, path: Path, old: Hashed) -> bool:
+def looks_untouched(disk: Disk, path: Path, old: HashedFile) -> bool:
     """Whether the path is still the same file that was hashed, with the same size and modification time."""
-    same = disk.stat(path) == (Kind.FILE, old.size, old.modified)
+    same = disk.stat(path) == (EntryKind.FILE, old.size, old.modified)
     return same and not _is_another_file(old, disk.identity(path))
 
 
-def _is_another_file(old: Hashed, identity: tuple[int, int]) -> bool:
+def _is_another_file(old: HashedFile, identity: tuple[int, int]) -> bool:
     """Whether the file at a path was replaced by a different file since it was hashed.
 
     Both the inode number and the inode change time must differ, because exFAT renumbers inodes at each mount,
@@ -91,10 +91,10 @@ def _is_another_file(old: Hashed, identity: tuple[int, int]) -> bool:
 
 
 def _hash(disk: Disk, path: Path, entry: Stat) -> bytes:
-    tops = hash_pieces(disk, path, entry.size)
+    piece_hashes = hash_pieces(disk, path, entry.size)
     if disk.stat(path) != entry:
         raise StoreError(f"{shown(path)} is still being written; share it when it is finished")
-    return tops
+    return piece_hashes
 
 
 def load(disk: Disk, path: Path, kind: Any) -> Any:

@@ -9,25 +9,25 @@ from pathlib import Path
 
 from lanternfish.manifest import PIECE
 from lanternfish.store.disk import Disk
-from lanternfish.store.patience import Patience
 from lanternfish.store.removal import discard
-from lanternfish.store.source import read_or_nothing, require
+from lanternfish.store.retrying_reader import RetryingReader
+from lanternfish.store.source import read_or_nothing, require_disk_present
 
 _TABLE = "pieces (piece INTEGER PRIMARY KEY, proof BLOB NOT NULL)"
-_UNSOUND = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
+_CORRUPTION_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
 
 
-class Ledger:
+class PieceLedger:
     """A SQLite table of one download's stored pieces and their Merkle proofs. Any thread may call it."""
 
     def __init__(self, disk: Disk, folder: Path) -> None:
         self._disk = disk
         self._path = folder / "pieces.sqlite"
-        self._patience = Patience(disk, folder / "manifest")
+        self._reader = RetryingReader(disk, folder / "manifest")
         self._lock = threading.RLock()
         self._database: sqlite3.Connection | None = None
         self._closed = False
-        self._resting = False
+        self._released = False
 
     def load(self) -> list[int]:
         """Returns the numbers of all recorded pieces. A corrupted ledger is replaced by an empty one."""
@@ -36,7 +36,7 @@ class Ledger:
 
     def proof(self, piece: int) -> bytes:
         with self._lock:
-            if self._resting:
+            if self._released:
                 return self._peek(piece)
             with self._transaction() as database:
                 return _proof(database, piece)
@@ -49,15 +49,15 @@ class Ledger:
         with self._transaction() as database:
             database.executemany("DELETE FROM pieces WHERE piece = ?", [(piece,) for piece in pieces])
 
-    def rest(self) -> None:
+    def release(self) -> None:
         """Closes the database until the next load or write. Until then, proofs are read without locking."""
         with self._lock:
-            self._resting = True
+            self._released = True
             self._disconnect()
 
     def close(self) -> None:
         with self._lock:
-            self._closed, self._resting = True, False
+            self._closed, self._released = True, False
             self._disconnect()
 
     def _peek(self, piece: int) -> bytes:
@@ -79,8 +79,8 @@ class Ledger:
             if self._closed:
                 raise OSError(errno.EBADF, "the download has been closed")
             try:
-                require(self._disk, self._path.parent)
-                self._database, self._resting = self._database or self._connect(), False
+                require_disk_present(self._disk, self._path.parent)
+                self._database, self._released = self._database or self._connect(), False
                 yield self._database
                 self._database.commit()
             except (OSError, sqlite3.DatabaseError) as error:
@@ -93,14 +93,14 @@ class Ledger:
                 raise OSError(errno.ENOSPC if full else errno.EIO, str(error), str(self._path)) from error
 
     def _connect(self) -> sqlite3.Connection:
-        if self._disk.stat(self._path) and not self._sound():
+        if self._disk.stat(self._path) and not self._passes_integrity_check():
             # SQLite reports a transient read error as corruption. Before discarding the database, read its
             # files directly, which raises on a transient error, and then repeat the integrity check.
             for path in self._files():
                 offset = 0
-                while read_or_nothing(self._patience, path, offset, PIECE):
+                while read_or_nothing(self._reader, path, offset, PIECE):
                     offset += PIECE
-            if not self._sound():
+            if not self._passes_integrity_check():
                 for path in self._files():
                     discard(self._disk, path)
         database = self._disk.connect(self._path)
@@ -112,7 +112,7 @@ class Ledger:
         names = self._disk.names(self._path.parent)
         return [self._path.with_name(name) for name in names if name.startswith(self._path.name)]
 
-    def _sound(self) -> bool:
+    def _passes_integrity_check(self) -> bool:
         try:
             with contextlib.closing(self._disk.connect(self._path)) as database:
                 tables = database.execute("SELECT sql FROM sqlite_master").fetchall()
@@ -135,4 +135,4 @@ def _proof(database: sqlite3.Connection, piece: int) -> bytes:
 
 
 def _is_damage(error: Exception) -> bool:
-    return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF in _UNSOUND
+    return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF in _CORRUPTION_CODES

@@ -14,23 +14,29 @@ from pathlib import Path
 
 from lanternfish.manifest import PIECE, Manifest, Tree, merkle, shown
 from lanternfish.store.checksums import Checksums
-from lanternfish.store.dates import Dates
+from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import Disk, Stat
-from lanternfish.store.ledger import Ledger
+from lanternfish.store.ledger import PieceLedger
+from lanternfish.store.locations import FileLocations
 from lanternfish.store.pieceset import PieceSet
-from lanternfish.store.places import Places
 from lanternfish.store.removal import discard
-from lanternfish.store.saved import Part, note_saved, part_of, retire_others, saved_at
+from lanternfish.store.saved import (
+    PartialCopySize,
+    partial_copy_size,
+    record_saved_files,
+    retire_other_editions,
+    saved_at,
+)
 from lanternfish.store.source import (
-    Damaged,
+    DamagedPieces,
     StoreError,
     has_root,
     hash_pieces,
     read_or_nothing,
     read_parcel,
-    require,
+    require_disk_present,
 )
-from lanternfish.store.update import Update
+from lanternfish.store.update import EditionUpdate
 
 
 class PieceStore:
@@ -43,50 +49,58 @@ class PieceStore:
         self,
         disk: Disk,
         manifest: Manifest,
-        ledger: Ledger,
-        places: Places,
+        ledger: PieceLedger,
+        locations: FileLocations,
         files: Collection[int] | None,
         repair: bool,
-        update: Update | None = None,
+        update: EditionUpdate | None = None,
         fetch_missing: bool = True,
     ) -> None:
         self.manifest = manifest
-        self.path = places.final
+        self.path = locations.final
         # The paths to which damaged or edited files were moved before being fetched again.
-        self.set_aside = places.set_aside
+        self.set_aside = locations.set_aside
         # After an update, the folder that keeps the earlier edition's remaining files.
         self.replaced: Path | None = None
-        self.part: Part | None = None  # How much of the collection is saved, or None if all of it is.
+        self.part: PartialCopySize | None = (
+            None  # How much of the collection is saved, or None if all of it is.
+        )
         # If false, a selected file that has been deleted is treated as a user's edit, and is not fetched
         # again.
         self.fetch_missing = fetch_missing
         self._update = update
         self._disk = disk
         self._ledger = ledger
-        self._places = places
-        self._staging = places.draft.parent
+        self._locations = locations
+        self._staging = locations.draft.parent
         self._files = range(len(manifest.files)) if files is None else sorted(set(files))
         self._repair = repair
         # Held while files move between the staging folder and their final paths.
-        self._moving = threading.RLock()
+        self._move_lock = threading.RLock()
         # Large unfinished files whose directory entries are known to be synced.
-        self._named: set[int] = set()
+        self._synced_drafts: set[int] = set()
         self._held = PieceSet(piece for piece in ledger.load() if 0 <= piece < manifest.piece_count)
-        places.settle()
-        if self._held and not disk.stat(places.draft) and (not disk.stat(places.final) or self._is_waiting()):
+        locations.recover_interrupted_moves()
+        if (
+            self._held
+            and not disk.stat(locations.draft)
+            and (not disk.stat(locations.final) or self._awaits_earlier_edition())
+        ):
             ledger.remove(self._held)
             self._held = PieceSet()
         self._unaudited = self._held.copy()
-        self._checksums = Checksums(disk, manifest, places.path_of)
+        self._checksums = Checksums(disk, manifest, locations.path_of)
         # The size and modification time of each large file after our last write, to detect writes by other
         # programs.
-        self._as_left: dict[int, Stat | None] = {}
-        drafts = self._take_stock()
+        self._last_stat: dict[int, Stat | None] = {}
+        drafts = self._scan_existing_files()
         # Files saved earlier stay selected, so that they are fetched again if they turn out to be corrupted.
         if files is not None:
-            self._files = sorted(places.in_view.union(files))
-        self._refuse_if_edited(sorted(places.in_view) if fetch_missing else self._files)
-        self._note(file for file in [*drafts, *places.in_view] if manifest.files[file].size > PIECE)
+            self._files = sorted(locations.at_final_path.union(files))
+        self._refuse_if_edited(sorted(locations.at_final_path) if fetch_missing else self._files)
+        self._remember_stats(
+            file for file in [*drafts, *locations.at_final_path] if manifest.files[file].size > PIECE
+        )
 
     def pieces(self) -> PieceSet:
         return self._held.copy()
@@ -105,50 +119,52 @@ class PieceStore:
         parcel = self._parcel(piece)
         if parcel is None:
             # Another thread may have renamed the file during the read, so read again while holding the lock.
-            with self._moving:
+            with self._move_lock:
                 parcel = self._parcel(piece)
         if parcel is None:
-            require(self._disk, self._staging)
-            raise Damaged([piece])
+            require_disk_present(self._disk, self._staging)
+            raise DamagedPieces([piece])
         return parcel
 
     def _parcel(self, piece: int) -> bytes | None:
         proof = self._ledger.proof(piece) if self.manifest.proof_size(piece) else b""
-        return read_parcel(self._places.patience, self.manifest, piece, proof, self._places.path_of)
+        return read_parcel(self._locations.reader, self.manifest, piece, proof, self._locations.path_of)
 
     def commit(self, parcels: Mapping[int, bytes]) -> None:
         """Stores pieces that have passed `verify_piece`, with their proofs. They are durable on return."""
-        require(self._disk, self._staging)
-        places, files = self._places, self.manifest.files
+        require_disk_present(self._disk, self._staging)
+        locations, files = self._locations, self.manifest.files
         pieces = sorted(piece for piece in parcels if piece not in self._held)
         spans = [part for piece in pieces for part in self.manifest.unpack(piece, parcels[piece])]
-        drafts = {s.file: places.path_of(s.file) for s, _ in spans if s.file not in places.in_view}
+        drafts = {
+            s.file: locations.path_of(s.file) for s, _ in spans if s.file not in locations.at_final_path
+        }
         large = [file for file in drafts if files[file].size > PIECE]
         # Check for deleted or truncated files before writing. The write would hide the loss, by restoring the
         # file's size and leaving holes.
-        self._doubt_changed(large)
-        unnamed = [file for file in drafts if file not in self._named]
-        folders = places.prepare(places.draft, unnamed) if unnamed else []
+        self._mark_changed_for_audit(large)
+        unnamed = [file for file in drafts if file not in self._synced_drafts]
+        folders = locations.prepare(locations.draft, unnamed) if unnamed else []
         for span, content in spans:
             if span.file in drafts:
                 self._disk.write(drafts[span.file], span.offset, content, files[span.file].size)
-        places.sync([*drafts.values(), *folders])
-        self._named.update(large)
-        self._note(large)
+        locations.sync([*drafts.values(), *folders])
+        self._synced_drafts.update(large)
+        self._remember_stats(large)
         self._ledger.add({piece: parcels[piece][: self.manifest.proof_size(piece)] for piece in pieces})
         self._held.update(pieces)
-        self._checksums.note(part for part in spans if files[part[0].file].size > PIECE)
-        self._doubt_large(pieces)
+        self._checksums.record(part for part in spans if files[part[0].file].size > PIECE)
+        self._mark_large_for_audit(pieces)
 
     def unaudited(self, most: int | None = None) -> list[int]:
         """Returns up to `most` stored pieces that still have to be read back and verified."""
         return list(itertools.islice(self._unaudited, most))
 
-    def doubt_everything(self) -> None:
+    def mark_all_for_audit(self) -> None:
         """Marks every stored piece of a large file to be read back and verified again."""
-        self._doubt_large(self._held)
+        self._mark_large_for_audit(self._held)
 
-    def _doubt_large(self, pieces: Iterable[int]) -> None:
+    def _mark_large_for_audit(self, pieces: Iterable[int]) -> None:
         """Marks pieces of large files to be read back and verified again.
 
         Small files are verified in `publish` instead, because there can be too many of them to watch for
@@ -161,14 +177,14 @@ class PieceStore:
 
         Drops the damaged ones, and returns their numbers.
         """
-        held, sound, damaged = self._held.among(pieces), PieceSet(), []
+        held, intact, damaged = self._held.among(pieces), PieceSet(), []
         for piece in held:
-            if piece not in sound:
-                sound.update(self._checksums.confirm(piece))
-            if piece not in sound and self._parcel(piece) is None:
+            if piece not in intact:
+                intact.update(self._checksums.confirm(piece))
+            if piece not in intact and self._parcel(piece) is None:
                 damaged.append(piece)
         damaged = self.forget(*damaged)
-        self._unaudited.difference_update([*held, *sound])
+        self._unaudited.difference_update([*held, *intact])
         return damaged
 
     def forget(self, *suspects: int) -> list[int]:
@@ -179,30 +195,32 @@ class PieceStore:
         if not suspects:
             return []
         # The disk may have been disconnected during the first read and reconnected since.
-        require(self._disk, self._staging)
+        require_disk_present(self._disk, self._staging)
         pieces = [piece for piece in self._held.among(suspects) if self._parcel(piece) is None]
         if not pieces:
             return []
-        require(self._disk, self._staging)
+        require_disk_present(self._disk, self._staging)
         self._refuse_if_superseded()
         files = {span.file for piece in pieces for span in self.manifest.spans(piece)}
-        with self._moving:
-            leaving = [f for f in sorted(files & self._places.in_view) if not self._small_and_sound(f)]
-            self._places.require_plain(leaving)
+        with self._move_lock:
+            leaving = [
+                f for f in sorted(files & self._locations.at_final_path) if not self._is_small_and_intact(f)
+            ]
+            self._locations.require_regular_files(leaving)
             self._refuse_if_edited(leaving)
             # Each file's draft will be a new copy that has not been verified, so forget its recorded size and
             # date.
-            self._as_left.update(dict.fromkeys(f for f in leaving if self.manifest.files[f].size > PIECE))
+            self._last_stat.update(dict.fromkeys(f for f in leaving if self.manifest.files[f].size > PIECE))
             # Move the files before changing the ledger. After a crash, a saved file whose pieces are missing
             # from the ledger would be mistaken for unrelated data.
-            self._places.take_back(leaving)
-        self._places.sync(filter(self._disk.stat, self._places.folders(self._places.draft, files)))
+            self._locations.return_to_staging(leaving)
+        self._locations.sync(filter(self._disk.stat, self._locations.folders(self._locations.draft, files)))
         self._ledger.remove(pieces)
         self._held.difference_update(pieces)
         self._unaudited.difference_update(pieces)
         return pieces
 
-    def _is_waiting(self) -> bool:
+    def _awaits_earlier_edition(self) -> bool:
         """Whether an earlier edition still occupies the final path, as it does until this one is complete."""
         return bool(self._update and self._update.earlier())
 
@@ -210,7 +228,7 @@ class PieceStore:
         """Refuses to repair files that differ only because another edition was saved at the same path."""
         latest = saved_at(self.path, self._disk) if self._disk.stat(self.path) else None
         if latest and latest.manifest.uri != self.manifest.uri and not self._update:
-            raise self._places.occupied(self.path)
+            raise self._locations.occupied_error(self.path)
 
     def _refuse_if_edited(self, files: Iterable[int]) -> None:
         """Raises StoreError if the user has edited a saved file, because a repair would undo the edit.
@@ -218,27 +236,27 @@ class PieceStore:
         A file with a second hard link may be repaired, since the edited version survives under its other
         name.
         """
-        disk, dates = self._disk, Dates(self._disk, self._staging, self.manifest)
+        disk, dates = self._disk, ModificationTimes(self._disk, self._staging, self.manifest)
         for file in () if self._repair else files:
-            path, (_, size, root) = self._places.path_of(file), self.manifest.files[file]
+            path, (_, size, root) = self._locations.path_of(file), self.manifest.files[file]
             if not ((entry := disk.stat(path)) or self.fetch_missing):
                 raise StoreError(
-                    f"{shown(self._places.under(self.path, file))} has gone since it was saved: it was"
+                    f"{shown(self._locations.under(self.path, file))} has gone since it was saved: it was"
                     " deleted, moved or renamed. To fetch it again, run the same `lanternfish get`"
                 )
-            if not (entry and file in self._places.in_view and dates.looks_edited(file, entry)):
+            if not (entry and file in self._locations.at_final_path and dates.looks_edited(file, entry)):
                 continue
             if not (disk.has_other_names(path) or has_root(disk, path, size, root)):
                 self._refuse_if_superseded()
-                raise self._edited(path)
+                raise self._edited_error(path)
 
-    def _edited(self, path: Path) -> StoreError:
+    def _edited_error(self, path: Path) -> StoreError:
         return StoreError(
             f"{shown(path)} has changed since it was saved, and was left as it is. To fetch the original"
             f" again, move your version away, or run `lanternfish verify --repair {shown(self.path)}`"
         )
 
-    def _small_and_sound(self, index: int) -> bool:
+    def _is_small_and_intact(self, index: int) -> bool:
         """Whether a file fits in one piece and matches its hash.
 
         Small files are packed together into pieces. An intact file stays in place even if it shares a piece
@@ -247,20 +265,20 @@ class PieceStore:
         _, size, root = self.manifest.files[index]
         if size > PIECE:
             return False
-        content = read_or_nothing(self._places.patience, self._places.path_of(index), 0, size + 1)
+        content = read_or_nothing(self._locations.reader, self._locations.path_of(index), 0, size + 1)
         return len(content) == size and merkle.piece_hash(merkle.leaves(content), size) == root
 
-    def _note(self, files: Iterable[int]) -> None:
-        self._as_left.update({file: self._disk.stat(self._places.path_of(file)) for file in files})
+    def _remember_stats(self, files: Iterable[int]) -> None:
+        self._last_stat.update({file: self._disk.stat(self._locations.path_of(file)) for file in files})
 
-    def _doubt_changed(self, files: Iterable[int]) -> None:
+    def _mark_changed_for_audit(self, files: Iterable[int]) -> None:
         for file in files:
-            entry = self._disk.stat(self._places.path_of(file))
-            if entry is None or entry != self._as_left.get(file):
-                self._named.discard(file)
-                self._doubt(file)
+            entry = self._disk.stat(self._locations.path_of(file))
+            if entry is None or entry != self._last_stat.get(file):
+                self._synced_drafts.discard(file)
+                self._mark_for_audit(file)
 
-    def _doubt(self, file: int) -> None:
+    def _mark_for_audit(self, file: int) -> None:
         self._unaudited.update(self._held.among(self.manifest.pieces_of(file)))
 
     def publish(self) -> Path:
@@ -268,51 +286,51 @@ class PieceStore:
 
         Raises DamagedPieces if some pieces must be fetched again.
         """
-        require(self._disk, self._staging)
-        places, files = self._places, self.manifest.files
-        with self._moving:
-            places.settle()
-            drafts = self._take_stock()
+        require_disk_present(self._disk, self._staging)
+        locations, files = self._locations, self.manifest.files
+        with self._move_lock:
+            locations.recover_interrupted_moves()
+            drafts = self._scan_existing_files()
             for file in self._files:
                 size = files[file].size
-                if size <= PIECE or (file not in places.in_view and drafts.get(file) != size):
-                    self._doubt(file)
+                if size <= PIECE or (file not in locations.at_final_path and drafts.get(file) != size):
+                    self._mark_for_audit(file)
             # Read the modification times before the audit. Otherwise an edit made just after the audit would
             # be recorded as the time of a verified file.
-            entries = {file: self._disk.stat(places.path_of(file)) for file in self._files}
-            self._doubt_changed(self._as_left)
+            entries = {file: self._disk.stat(locations.path_of(file)) for file in self._files}
+            self._mark_changed_for_audit(self._last_stat)
             wanted = self.wanted()
             self.audit(wanted.among(self._unaudited))
             if missing := wanted - self._held:
-                raise Damaged(missing)
+                raise DamagedPieces(missing)
             # Empty files belong to no piece, so they have not been created yet.
-            if empty := [f for f in self._files if not files[f].size and f not in places.in_view]:
-                folders = places.prepare(places.draft, empty)
+            if empty := [f for f in self._files if not files[f].size and f not in locations.at_final_path]:
+                folders = locations.prepare(locations.draft, empty)
                 for file in empty:
-                    self._disk.write(places.path_of(file), 0, b"", 0)
-                places.sync([*map(places.path_of, empty), *folders])
-            Dates(self._disk, self._staging, self.manifest).record(entries)
+                    self._disk.write(locations.path_of(file), 0, b"", 0)
+                locations.sync([*map(locations.path_of, empty), *folders])
+            ModificationTimes(self._disk, self._staging, self.manifest).record(entries)
             if self._update:
-                self._update.make_way()
-            places.show(self._files)
+                self._update.move_earlier_aside()
+            locations.move_to_final_paths(self._files)
         is_first = not self._disk.stat(self._staging / "saved")
-        note_saved(self._disk, self._staging, self.manifest, self._files)
+        record_saved_files(self._disk, self._staging, self.manifest, self._files)
         if is_first:
-            retire_others(self._disk, self._staging, self.manifest.name)
+            retire_other_editions(self._disk, self._staging, self.manifest.name)
         if self._update:
-            self.replaced, self._update = self._update.finish(places.in_view), None
-        self.part = part_of(self.manifest, places.in_view)
+            self.replaced, self._update = self._update.finish(locations.at_final_path), None
+        self.part = partial_copy_size(self.manifest, locations.at_final_path)
         return self.path
 
-    def _take_stock(self) -> dict[int, int]:
+    def _scan_existing_files(self) -> dict[int, int]:
         """Scans the final path and the staging folder, and returns the sizes of the unfinished files.
 
         Raises StoreError if the final path holds data that this download did not save and that does not match
         the manifest.
         """
-        places, files = self._places, self.manifest.files
-        found, stranger = ({}, None) if self._is_waiting() else places.survey(places.final)
-        drafts, _ = places.survey(places.draft)
+        locations, files = self._locations, self.manifest.files
+        found, unrelated = ({}, None) if self._awaits_earlier_edition() else locations.scan(locations.final)
+        drafts, _ = locations.scan(locations.draft)
         # A file whose pieces are all in the ledger, and which is no longer in the staging folder, was saved
         # by this download.
         ours = {
@@ -324,34 +342,36 @@ class PieceStore:
         }
         # Extra files are tolerated in a folder that this download saved, since users and file managers add
         # files.
-        if stranger:
+        if unrelated:
             if not ours:
-                raise places.occupied(stranger)
+                raise locations.occupied_error(unrelated)
             self._refuse_if_superseded()
         for file, size in found.items():
             if size != files[file].size:
                 if file not in ours:
-                    raise places.occupied(places.under(places.final, file))
+                    raise locations.occupied_error(locations.under(locations.final, file))
                 if not self._repair:
                     self._refuse_if_superseded()
-                    raise self._edited(places.under(places.final, file))
-                self._doubt(file)
-        self._adopt([file for file in found if file not in ours and file not in places.in_view], found)
+                    raise self._edited_error(locations.under(locations.final, file))
+                self._mark_for_audit(file)
+        self._adopt(
+            [file for file in found if file not in ours and file not in locations.at_final_path], found
+        )
         for file in found:
             if file in drafts:
-                discard(self._disk, places.under(places.draft, file))
-        places.in_view = set(found)
+                discard(self._disk, locations.under(locations.draft, file))
+        locations.at_final_path = set(found)
         return drafts
 
     def _adopt(self, files: list[int], found: Collection[int]) -> None:
         """Verifies files that were already at the final path, and records their pieces as stored."""
-        manifest, places = self.manifest, self._places
+        manifest, locations = self.manifest, self._locations
         proofs = {}
         for file in files:
-            path = places.under(places.final, file)
+            path = locations.under(locations.final, file)
             tree = Tree(hash_pieces(self._disk, path, manifest.files[file].size))
             if tree.root != manifest.files[file].root:
-                raise places.occupied(path)
+                raise locations.occupied_error(path)
             proofs.update({piece: tree.proof(at) for at, piece in enumerate(manifest.pieces_of(file))})
         whole = {
             piece: proof
@@ -359,8 +379,8 @@ class PieceStore:
             if all(span.file in found for span in manifest.spans(piece))
         }
         if files:
-            places.sync(places.under(places.final, file) for file in files)
-            places.sync(places.folders(places.final, files))
+            locations.sync(locations.under(locations.final, file) for file in files)
+            locations.sync(locations.folders(locations.final, files))
             self._ledger.add(whole)
             self._unaudited.update(self._held.among(proofs))
             self._held.update(whole)

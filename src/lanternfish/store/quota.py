@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from lanternfish.manifest import ShareUri
 
 
-class Quota:
+class DiskQuota:
     """Tracks the bytes that each collection uses or has reserved, against a limit. Thread-safe."""
 
     def __init__(self, limit: int | None) -> None:

@@ -13,8 +13,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lanternfish.manifest import shown
-from lanternfish.store.disk import Disk, Kind, walk
-from lanternfish.store.source import REPLACED, STAGING, StoreError, has_root
+from lanternfish.store.disk import Disk, EntryKind, walk
+from lanternfish.store.source import REPLACED_FOLDER, STAGING_FOLDER, StoreError, has_root
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,7 +31,7 @@ class Duplicate:
 
 
 @dataclass(frozen=True, slots=True)
-class Witnessed:
+class ServedByAnotherSeeder:
     """Evidence for deleting a file: another seeder has just served every piece with this size and root."""
 
     size: int
@@ -42,7 +42,7 @@ def displace(
     disk: Disk,
     path: Path,
     *,
-    proof: Duplicate | Witnessed | None = None,
+    proof: Duplicate | ServedByAnotherSeeder | None = None,
     aside: Path | None = None,
     link_via: Path | None = None,
 ) -> None:
@@ -55,18 +55,20 @@ def displace(
     If this function raises, the file is still in place. If it returns, the caller must sync the affected
     folders.
     """
-    if proof and _holds(disk, path, proof):
+    if proof and _proof_is_valid(disk, path, proof):
         if link_via and isinstance(proof, Duplicate):
             disk.link_over(proof.path, path, link_via)
         else:
             disk.remove(path)
     elif aside:
-        replaced = next(each for each in reversed(aside.parents) if each.parts[-2:] == (STAGING, REPLACED))
+        replaced = next(
+            each for each in reversed(aside.parents) if each.parts[-2:] == (STAGING_FOLDER, REPLACED_FOLDER)
+        )
         make_folders(disk, aside.parent, inside=replaced.parent.parent)
         disk.rename(path, aside)
 
 
-def _holds(disk: Disk, path: Path, proof: Duplicate | Witnessed) -> bool:
+def _proof_is_valid(disk: Disk, path: Path, proof: Duplicate | ServedByAnotherSeeder) -> bool:
     # On a case-insensitive file system, or through a symbolic link, the supposed duplicate may be the file
     # itself.
     if isinstance(proof, Duplicate) and (
@@ -77,19 +79,21 @@ def _holds(disk: Disk, path: Path, proof: Duplicate | Witnessed) -> bool:
     return has_root(disk, path, proof.size, proof.root)
 
 
-def discard(disk: Disk, path: Path, *, within: str = STAGING) -> None:
+def discard(disk: Disk, path: Path, *, within: str = STAGING_FOLDER) -> None:
     """Deletes one of the program's own working files or folders, if it exists.
 
     As a safeguard, the path must be inside a folder named `within`.
     """
-    if not any(folder == within and name != REPLACED for folder, name in itertools.pairwise(path.parts)):
+    if not any(
+        folder == within and name != REPLACED_FOLDER for folder, name in itertools.pairwise(path.parts)
+    ):
         raise ValueError(f"only working files may be discarded, and {path.name} may be a user's file")
     for parts, _ in reversed(list(walk(disk, path))):
         disk.remove(path.joinpath(*parts))
 
 
 def remove_if_empty(disk: Disk, folder: Path) -> None:
-    if (entry := disk.stat(folder)) and entry.kind is Kind.FOLDER and not disk.names(folder):
+    if (entry := disk.stat(folder)) and entry.kind is EntryKind.FOLDER and not disk.names(folder):
         disk.remove(folder)
 
 
@@ -98,7 +102,7 @@ def make_folders(disk: Disk, folder: Path, *, inside: Path) -> None:
     parent = inside
     for name in folder.relative_to(inside).parts:
         entry = disk.stat(parent / name)
-        if entry and entry.kind is not Kind.FOLDER:
+        if entry and entry.kind is not EntryKind.FOLDER:
             raise StoreError(
                 f"{shown(parent / name)} is in the way of a folder that Lanternfish must create; move"
                 " it, and try again"

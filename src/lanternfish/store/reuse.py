@@ -16,15 +16,15 @@ from collections import deque
 from typing import NamedTuple
 
 from lanternfish.manifest import HASH, PIECE, Tree, merkle, verified_parcel
-from lanternfish.store.disk import Disk, Kind
+from lanternfish.store.disk import Disk, EntryKind
 from lanternfish.store.pieces import PieceStore
-from lanternfish.store.saved import Holding
-from lanternfish.store.source import DAMAGE, hash_pieces, read_or_nothing
+from lanternfish.store.saved import LocalCollection
+from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_nothing
 
-BATCH = 64  # The most pieces that are copied, and held in memory, at once.
+COPY_BATCH_PIECES = 64  # The most pieces that are copied, and held in memory, at once.
 
 
-class Step(NamedTuple):
+class ReuseBatch(NamedTuple):
     """The outcome of one batch of comparing a new edition with an earlier one."""
 
     stored: list[int]  # Pieces that were copied from the earlier edition and are now durable.
@@ -43,13 +43,13 @@ class _Subtree(NamedTuple):
     proof: bytes  # The sibling hashes from this subtree up to the file's root.
 
 
-class Reuse:
+class EditionReuse:
     """Fills a piece store from an earlier edition, one batch at a time.
 
     `step` reports each missing piece exactly once: either as copied, or as having to be downloaded.
     """
 
-    def __init__(self, disk: Disk, store: PieceStore, earlier: Holding) -> None:
+    def __init__(self, disk: Disk, store: PieceStore, earlier: LocalCollection) -> None:
         self._disk = disk
         self._store = store
         self._manifest = manifest = store.manifest
@@ -64,7 +64,7 @@ class Reuse:
         self._probes: dict[int, _Subtree] = {}
         # Received proofs that await processing. There is at most one per probe.
         self._heads: deque[tuple[int, bytes]] = deque()
-        self._next = Step([], [], [])
+        self._next = ReuseBatch([], [], [])
         self._subtrees: deque[_Subtree] = deque()
         self._copies: deque[tuple[int, _Subtree | None]] = deque()
         for file, (_, size, root) in enumerate(manifest.files):
@@ -79,19 +79,19 @@ class Reuse:
     def has_work(self) -> bool:
         return bool(self._copies or self._subtrees or self._heads)
 
-    def hear(self, piece: int, head: bytes) -> None:
+    def add_head(self, piece: int, head: bytes) -> None:
         """Queues a piece's head that has passed `verify_head`. Safe while another thread is in `step`."""
         self._heads.append((piece, head))
 
-    def step(self) -> Step:
+    def step(self) -> ReuseBatch:
         """Compares and copies the next batch of pieces. The call may be retried after a failure."""
         while self._heads:
             self._subtrees.extendleft(self._split(*self._heads.popleft()))
-        while self._subtrees and len(self._copies) < BATCH and not self._next.probes:
+        while self._subtrees and len(self._copies) < COPY_BATCH_PIECES and not self._next.probes:
             self._compare(self._subtrees[0])
             self._subtrees.popleft()
         self._copy()
-        step, self._next = self._next, Step([], [], [])
+        step, self._next = self._next, ReuseBatch([], [], [])
         return step
 
     def _compare(self, subtree: _Subtree) -> None:
@@ -122,7 +122,7 @@ class Reuse:
         return parts
 
     def _copy(self) -> None:
-        batch = list(itertools.islice(self._copies, BATCH))
+        batch = list(itertools.islice(self._copies, COPY_BATCH_PIECES))
         found = {piece: parcel for piece, subtree in batch if (parcel := self._parcel(piece, subtree))}
         if found:
             self._store.commit(found)
@@ -147,7 +147,7 @@ class Reuse:
         path, size, root = self._manifest.files[file]
         source = self._by_root.get(root, self._by_path.get(path) if size > PIECE else None)
         entry = None if source is None else self._disk.stat(self._earlier.path_of(source))
-        return source if entry and entry.kind is Kind.FILE else None
+        return source if entry and entry.kind is EntryKind.FILE else None
 
     def _tree(self, file: int) -> Tree | None:
         if (source := self._source(file)) is None:
@@ -157,7 +157,7 @@ class Reuse:
             try:
                 tree = Tree(hash_pieces(self._disk, self._earlier.path_of(source), size))
             except OSError as error:
-                if error.errno not in DAMAGE | {errno.EACCES}:
+                if error.errno not in FILE_DAMAGE_ERRORS | {errno.EACCES}:
                     raise
                 tree = None
             self._trees[source] = tree if tree and size > PIECE and tree.root == root else None

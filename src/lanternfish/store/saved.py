@@ -12,18 +12,18 @@ from typing import TypedDict
 
 from lanternfish.manifest import MAX_MANIFEST, Manifest, ShareUri, shown
 from lanternfish.manifest.encoding import recover_name
-from lanternfish.store.disk import LOCAL, Disk, Kind, below
+from lanternfish.store.disk import LOCAL, Disk, EntryKind, below
 from lanternfish.store.removal import discard
-from lanternfish.store.source import STAGING, StoreError, read_or_nothing
+from lanternfish.store.source import STAGING_FOLDER, StoreError, read_or_nothing
 from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, read_stamp
 
 FORMAT = 1  # The version of the staging folder's layout.
 _RECORD_NAME = re.compile("[0-9a-f]{32}")
-_NAME_TAIL = 512  # The collection's name lies within this many bytes of the end of an encoded manifest.
+_NAME_TAIL_BYTES = 512  # The collection's name lies within this many bytes of the end of an encoded manifest.
 
 
 @dataclass(frozen=True, slots=True)
-class Holding:
+class LocalCollection:
     """A collection on the local disk: its path, its manifest and the files that should be present."""
 
     path: Path
@@ -36,7 +36,7 @@ class Holding:
         return below(self.path, *self.manifest.files[file].path) if self.manifest.is_folder else self.path
 
 
-class Part(TypedDict):
+class PartialCopySize(TypedDict):
     """The number of files and bytes in a partial copy of a collection, and in the whole collection."""
 
     files: int
@@ -45,12 +45,12 @@ class Part(TypedDict):
     total_bytes: int
 
 
-def part_of(manifest: Manifest, files: Collection[int]) -> Part | None:
+def partial_copy_size(manifest: Manifest, files: Collection[int]) -> PartialCopySize | None:
     """Counts the files and bytes of a partial copy. Returns None if `files` is the whole collection."""
     if len(files) == len(manifest.files):
         return None
     size = sum(manifest.files[file].size for file in files)
-    return Part(
+    return PartialCopySize(
         files=len(files), total_files=len(manifest.files), bytes=size, total_bytes=manifest.total_bytes
     )
 
@@ -74,7 +74,7 @@ def check_format(disk: Disk, staging: Path) -> None:
         )
 
 
-def note_saved(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[int]) -> None:
+def record_saved_files(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[int]) -> None:
     """Records which files are saved, with one byte per file.
 
     Bytes only ever change from 0 to 1, so a partly completed write is harmless.
@@ -88,7 +88,7 @@ def note_saved(disk: Disk, staging: Path, manifest: Manifest, files: Iterable[in
     disk.sync(staging)
 
 
-def retire_others(disk: Disk, staging: Path, name: str) -> None:
+def retire_other_editions(disk: Disk, staging: Path, name: str) -> None:
     """Deletes the `saved` markers of other editions that were saved under the same name.
 
     The markers' modification times also show which edition is the latest, but those times do not survive
@@ -97,32 +97,34 @@ def retire_others(disk: Disk, staging: Path, name: str) -> None:
     for record in records_in(staging.parent.parent, disk):
         if record.saved and record.path != staging and (entry := disk.stat(record.path / "manifest")):
             tail = read_or_nothing(
-                disk, record.path / "manifest", max(0, entry.size - _NAME_TAIL), _NAME_TAIL
+                disk, record.path / "manifest", max(0, entry.size - _NAME_TAIL_BYTES), _NAME_TAIL_BYTES
             )
             if recover_name(tail) == name and stored_format(disk, record.path) <= FORMAT:
                 discard(disk, record.path / "saved")
                 disk.sync(record.path)
 
 
-def saved_at(path: Path, disk: Disk = LOCAL, *, since: int = 0) -> Holding | None:
+def saved_at(path: Path, disk: Disk = LOCAL, *, since: int = 0) -> LocalCollection | None:
     """Returns the download most recently saved at this path, ignoring any saved before `since` (in ns)."""
-    return next((holding for holding in saved_in(path.parent, disk, since) if holding.path == path), None)
+    return next(
+        (collection for collection in saved_in(path.parent, disk, since) if collection.path == path), None
+    )
 
 
-def saved_in(folder: Path, disk: Disk = LOCAL, since: int = 0) -> Iterator[Holding]:
+def saved_in(folder: Path, disk: Disk = LOCAL, since: int = 0) -> Iterator[LocalCollection]:
     """Yields the downloads that were saved in a folder, most recent first."""
     for record in records_in(folder, disk):
         if not record.saved or record.saved <= since or stored_format(disk, record.path) > FORMAT:
             continue
         if manifest := record.manifest():
             marks = record.marks(manifest)
-            yield Holding(
+            yield LocalCollection(
                 below(folder, manifest.name), manifest, [file for file, mark in enumerate(marks) if mark]
             )
 
 
 @dataclass(frozen=True, slots=True)
-class Record:
+class DownloadRecord:
     """Read-only access to one download's staging folder, whose files may be damaged."""
 
     disk: Disk
@@ -139,13 +141,13 @@ class Record:
         return read_or_nothing(self.disk, self.path / "saved", 0, len(manifest.files))
 
 
-def records_in(folder: Path, disk: Disk = LOCAL) -> list[Record]:
+def records_in(folder: Path, disk: Disk = LOCAL) -> list[DownloadRecord]:
     """Returns a folder's download records, most recently saved first, and unfinished downloads last."""
-    parent, records = folder / STAGING, []
+    parent, records = folder / STAGING_FOLDER, []
     entry = disk.stat(parent)
-    for name in disk.names(parent) if entry and entry.kind is not Kind.FILE else []:
+    for name in disk.names(parent) if entry and entry.kind is not EntryKind.FILE else []:
         # Skip the folders used for repairs and for replaced files, which are not download records.
         if _RECORD_NAME.fullmatch(name):
             saved = disk.stat(parent / name / "saved")
-            records.append(Record(disk, parent / name, saved and max(1, saved.modified)))
+            records.append(DownloadRecord(disk, parent / name, saved and max(1, saved.modified)))
     return sorted(records, key=lambda record: (record.saved or 0, record.path.name), reverse=True)

@@ -9,25 +9,29 @@ from pathlib import Path
 
 from lanternfish.manifest import shown
 from lanternfish.manifest.names import collision_key, invalid_name_reason
-from lanternfish.store.disk import Disk, Kind, Stat, named
-from lanternfish.store.source import STAGING, StoreError
+from lanternfish.store.disk import Disk, EntryKind, Stat, manifest_names
+from lanternfish.store.source import STAGING_FOLDER, StoreError
 
 Parts = tuple[str, ...]
 
 # Files that operating systems and office programs create, and whose names have no leading dot. They are
 # treated as hidden, because they often contain a user's name.
-SYSTEM_NAMES = frozenset(
+SYSTEM_FILE_NAMES = frozenset(
     {"thumbs.db", "ehthumbs.db", "desktop.ini", "$recycle.bin", "system volume information"}
     | {"__macosx", "icon\r", "lost+found"}
 )
-FROM_TOP = "//"  # The prefix of an exclusion pattern that matches only from the top folder of the collection.
+ANCHORED_PREFIX = (
+    "//"  # The prefix of an exclusion pattern that matches only from the top folder of the collection.
+)
 # Only this many `**/` in a pattern may match zero folders. Any further one must match at least one.
 MAX_DOUBLE_STARS = 4
-MAX_NAMED = 1000  # An error message lists at most this many unacceptable file names, and counts the rest.
+MAX_NAMES_IN_ERROR = (
+    1000  # An error message lists at most this many unacceptable file names, and counts the rest.
+)
 
 
 @dataclass(frozen=True, slots=True)
-class Rules:
+class SelectionRules:
     """The user's settings for which files of a shared folder are left out.
 
     A field that is None keeps its previous value, so omitting a flag next time does not publish private
@@ -46,16 +50,16 @@ class Rules:
         """
         return "" in (self.exclude or ())
 
-    def over(self, earlier: "Rules") -> "Rules":
+    def over(self, earlier: "SelectionRules") -> "SelectionRules":
         """Applies these rules on top of the rules that were stored earlier, and returns the result."""
         exclude = self.exclude
         if not self.lifts_exclusions:
             exclude = tuple(dict.fromkeys((*(earlier.exclude or ()), *(exclude or ())))) or None
         hidden = earlier.hidden if self.hidden is None else self.hidden
         skip_bad_names = earlier.skip_bad_names if self.skip_bad_names is None else self.skip_bad_names
-        return Rules(hidden, exclude, skip_bad_names)
+        return SelectionRules(hidden, exclude, skip_bad_names)
 
-    def beside(self, general: "Rules") -> "Rules":
+    def beside(self, general: "SelectionRules") -> "SelectionRules":
         """Combines a request's rules for one path with its rules for all paths, keeping both's exclusions."""
         return replace(self.over(general), exclude=(*(general.exclude or ()), *(self.exclude or ())) or None)
 
@@ -70,7 +74,7 @@ class Rules:
         paths_and_names = [*paths, *map(collision_key, parts)]
         for typed in filter(None, self.exclude):
             pattern = collision_key(typed.removeprefix("./").strip("/"))
-            texts = paths if typed.startswith(FROM_TOP) else paths_and_names
+            texts = paths if typed.startswith(ANCHORED_PREFIX) else paths_and_names
             if any(fnmatchcase(text, one) or text == one for one in _variants(pattern) for text in texts):
                 return True
         return False
@@ -80,8 +84,8 @@ class Rules:
         return bool(bad or self.excludes(parts) or (is_hidden(parts) and not self.hidden))
 
 
-AS_BEFORE = Rules()
-EVERYTHING = Rules(hidden=True)
+UNCHANGED_RULES = SelectionRules()
+INCLUDE_EVERYTHING = SelectionRules(hidden=True)
 
 
 @lru_cache(maxsize=1024)
@@ -92,7 +96,7 @@ def _variants(pattern: str) -> tuple[str, ...]:
 
 
 def is_hidden(parts: Parts) -> bool:
-    return any(name.startswith((".", "~$")) or name.lower() in SYSTEM_NAMES for name in parts)
+    return any(name.startswith((".", "~$")) or name.lower() in SYSTEM_FILE_NAMES for name in parts)
 
 
 @dataclass(slots=True)
@@ -108,15 +112,16 @@ class Selection:
     # Entries that cannot be shared, each with the reason.
     unacceptable: dict[Parts, str] = field(default_factory=dict)
 
-    def require_usable(self, root: Path, rules: Rules) -> None:
+    def require_usable(self, root: Path, rules: SelectionRules) -> None:
         """Raises StoreError if there is nothing to share, or if there are unacceptable names."""
         if self.unacceptable and not rules.skip_bad_names:
             faults = [
                 f"{shown('/'.join(parts) or root.name)} {why}" for parts, why in self.unacceptable.items()
             ]
             raise StoreError(
-                f"{shown(root)} cannot be shared as it is: {some(faults, MAX_NAMED, '; ')}."
-                " Change those first, or leave them out with --skip-bad-names"
+                f"{shown(root)} cannot be shared as it is:"
+                f" {join_truncated(faults, MAX_NAMES_IN_ERROR, '; ')}. Change those first, or leave them out"
+                " with --skip-bad-names"
             )
         if not self.files:
             advice = "but hidden or excluded ones; see --hidden" if self.hidden or self.excluded else ""
@@ -125,7 +130,7 @@ class Selection:
             )
 
 
-def select(disk: Disk, root: Path, rules: Rules) -> Selection:
+def select(disk: Disk, root: Path, rules: SelectionRules) -> Selection:
     """Walks a folder, and sorts its entries into those to share and those to leave out."""
     if not (top := disk.stat(root)):
         raise StoreError(f"{shown(root)} does not exist; give the path of a file or folder")
@@ -133,17 +138,17 @@ def select(disk: Disk, root: Path, rules: Rules) -> Selection:
     waiting: list[tuple[Parts, Path, Stat]] = [((), root, top)]
     while waiting:
         parts, path, entry = waiting.pop()
-        if entry.kind is Kind.FILE:
+        if entry.kind is EntryKind.FILE:
             selection.files[parts] = entry
-        elif entry.kind is Kind.OTHER:
+        elif entry.kind is EntryKind.OTHER:
             # Following a symbolic link could publish private files, and skipping it silently would omit files
             # that the user expects to share. So the link is reported.
             selection.unacceptable[parts] = "is a link or a device"
         else:
             taken: dict[str, str] = {}
             for listed in disk.names(path):
-                inner = parts + named([listed])
-                if listed == STAGING:
+                inner = parts + manifest_names([listed])
+                if listed == STAGING_FOLDER:
                     continue
                 if rules.excludes(inner):
                     selection.excluded.append(inner)
@@ -158,6 +163,6 @@ def select(disk: Disk, root: Path, rules: Rules) -> Selection:
     return selection
 
 
-def some(texts: Sequence[str], most: int, separator: str = ", ") -> str:
+def join_truncated(texts: Sequence[str], most: int, separator: str = ", ") -> str:
     """Joins at most `most` texts, and adds a count of those that were omitted."""
     return separator.join(texts[:most]) + (f" and {len(texts) - most:,} more" if texts[most:] else "")

@@ -8,22 +8,22 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.manifest import PIECE, BadManifest, File, Manifest, Tree, merkle, shown
-from lanternfish.store.disk import LOCAL, Disk, Kind, below
-from lanternfish.store.hashes import Hashed, Hashes, hash_files
-from lanternfish.store.selection import EVERYTHING, Rules, Selection, select
+from lanternfish.store.disk import LOCAL, Disk, EntryKind, below
+from lanternfish.store.hashes import HashedFile, HashesByPath, hash_files
+from lanternfish.store.selection import INCLUDE_EVERYTHING, Selection, SelectionRules, select
 from lanternfish.store.source import (
-    DAMAGE,
-    Damaged,
+    FILE_DAMAGE_ERRORS,
+    DamagedPieces,
     StoreError,
     hash_pieces,
     read_or_nothing,
     read_parcel,
-    require,
+    require_disk_present,
 )
 
 
 @dataclass(frozen=True, slots=True)
-class Changes:
+class ChangedFiles:
     """The indexes of the shared files that no longer match the manifest."""
 
     missing: tuple[int, ...] = ()
@@ -39,21 +39,21 @@ class Changes:
 class SharedPath:
     """A local file or folder that is being seeded, with the manifest and Merkle trees built from it."""
 
-    def __init__(self, disk: Disk, root: Path, name: str, hashes: Hashes) -> None:
+    def __init__(self, disk: Disk, root: Path, name: str, hashes: HashesByPath) -> None:
         """Builds the manifest from hashes that are already known, without reading any file."""
         self.path = root
         self.left_out = Selection()
-        self.rotten: list[tuple[str, ...]] = []  # The files that `open` found to be corrupted.
+        self.corrupted: list[tuple[str, ...]] = []  # The files that `open` found to be corrupted.
         self._disk = disk
         # The Merkle trees of files larger than one piece, keyed by root hash.
         self._trees: dict[bytes, Tree] = {}
         files = []
         for key, hashed in hashes.items():
-            tree = Tree(hashed.tops)
+            tree = Tree(hashed.piece_hashes)
             files.append(File(tuple((key or name).split("/")), hashed.size, tree.root))
             if hashed.size > PIECE:
                 self._trees[tree.root] = tree
-        self.manifest = _describe(root, name, files, "" not in hashes)
+        self.manifest = _build_manifest(root, name, files, "" not in hashes)
         # `_dates` has each file's modification time when it was last known to match the manifest. `_edited`
         # has the modification times at which files were found not to match.
         self._dates = array("q", (hashes[self._key(file)].modified for file in self.manifest.files))
@@ -63,7 +63,7 @@ class SharedPath:
 
     @classmethod
     def open(
-        cls, path: Path, cache: Path | None = None, *, disk: Disk = LOCAL, rules: Rules | None = None
+        cls, path: Path, cache: Path | None = None, *, disk: Disk = LOCAL, rules: SelectionRules | None = None
     ) -> "SharedPath":
         """Hashes the files under `path`, using the hashes in the `cache` folder for unchanged files.
 
@@ -71,24 +71,24 @@ class SharedPath:
         hashes, and is reported as damaged. Without `rules`, every file is included.
         """
         root, name = disk.resolve(path), system.from_disk(os.path.basename(os.path.abspath(path)))
-        rules = rules or EVERYTHING
+        rules = rules or INCLUDE_EVERYTHING
         selection = select(disk, root, rules)
         selection.require_usable(root, rules)
         entries, selection.files = selection.files, {}
         # Build a manifest without hashes first, so that invalid names are refused now rather than after hours
         # of hashing.
-        _describe(root, name, [File(parts or (name,), 0, b"") for parts in entries], () not in entries)
-        hashes, rotten = hash_files(disk, root, entries, cache)
+        _build_manifest(root, name, [File(parts or (name,), 0, b"") for parts in entries], () not in entries)
+        hashes, corrupted = hash_files(disk, root, entries, cache)
         del entries  # With 100,000 files, keeping this mapping would raise peak memory use.
         shared_path = cls(disk, root, name, hashes)
         shared_path.left_out = selection
-        shared_path.rotten = [parts or (name,) for parts in rotten]
+        shared_path.corrupted = [parts or (name,) for parts in corrupted]
         return shared_path
 
-    def hashes(self) -> Hashes:
+    def hashes(self) -> HashesByPath:
         """Returns the file hashes from which this object can be rebuilt without reading the files."""
         return {
-            self._key(file): Hashed(
+            self._key(file): HashedFile(
                 file.size, date, self._trees[file.root].piece_hashes if file.size > PIECE else file.root
             )
             for file, date in zip(self.manifest.files, self._dates, strict=True)
@@ -105,8 +105,8 @@ class SharedPath:
         if parcel is None:
             self._require_disk()
             files = [span.file for span in self.manifest.spans(piece)]
-            self._failing[piece] = files if len(files) == 1 else [f for f in files if not self._is_sound(f)]
-            raise Damaged([piece])
+            self._failing[piece] = files if len(files) == 1 else [f for f in files if not self._is_intact(f)]
+            raise DamagedPieces([piece])
         self._failing.pop(piece, None)
         return parcel
 
@@ -119,11 +119,13 @@ class SharedPath:
             if "/".join(file.path) == name and file.size <= most:
                 content = read_or_nothing(self._disk, self._path_of(index), 0, file.size)
                 pieces = (content[at : at + PIECE] for at in range(0, len(content), PIECE))
-                tops = b"".join(merkle.piece_hash(merkle.leaves(piece), file.size) for piece in pieces)
-                return content if len(content) == file.size and Tree(tops).root == file.root else b""
+                piece_hashes = b"".join(
+                    merkle.piece_hash(merkle.leaves(piece), file.size) for piece in pieces
+                )
+                return content if len(content) == file.size and Tree(piece_hashes).root == file.root else b""
         return b""
 
-    def changes(self) -> Changes:
+    def changes(self) -> ChangedFiles:
         """Finds files that no longer match the manifest, reading only those with a new modification time.
 
         Corruption that leaves the time unchanged is noticed only when a downloader requests the affected
@@ -133,16 +135,16 @@ class SharedPath:
         missing, edited = [], []
         for index, file in enumerate(self.manifest.files):
             entry = self._disk.stat(self._path_of(index))
-            if not entry or entry.kind is not Kind.FILE:
+            if not entry or entry.kind is not EntryKind.FILE:
                 missing.append(index)
             elif entry.size != file.size or not self._is_unedited(index, entry.modified):
                 edited.append(index)
         failing = {file for files in self._failing.copy().values() for file in files}
-        return Changes(tuple(missing), tuple(edited), tuple(sorted(failing.difference(missing, edited))))
+        return ChangedFiles(tuple(missing), tuple(edited), tuple(sorted(failing.difference(missing, edited))))
 
     def _is_unedited(self, file: int, date: int) -> bool:
         if date not in (self._dates[file], self._edited.get(file)):
-            if self._is_sound(file):
+            if self._is_intact(file):
                 self._dates[file] = date
                 for piece in self.manifest.pieces_of(file):
                     self._failing.pop(piece, None)
@@ -150,22 +152,22 @@ class SharedPath:
                 self._edited[file] = date
         return date == self._dates[file]
 
-    def _is_sound(self, index: int) -> bool:
+    def _is_intact(self, index: int) -> bool:
         file = self.manifest.files[index]
         try:
             return Tree(hash_pieces(self._disk, self._path_of(index), file.size)).root == file.root
         except OSError as error:
-            if error.errno not in DAMAGE:
+            if error.errno not in FILE_DAMAGE_ERRORS:
                 raise
             return False
 
     def _require_disk(self) -> None:
-        require(self._disk, self.path)
+        require_disk_present(self._disk, self.path)
         entry = self._disk.stat(self.path)
         # An unmounted disk leaves its mount point behind as an empty folder.
-        if entry and entry.kind is Kind.FOLDER and not self._disk.names(self.path):
+        if entry and entry.kind is EntryKind.FOLDER and not self._disk.names(self.path):
             raise OSError(
-                errno.ENODEV, "the folder is empty, so its disk may be disconnected", str(self.path)
+                errno.ENODEV, "the folder is empty, which may mean that its disk has gone", str(self.path)
             )
 
     def _key(self, file: File) -> str:
@@ -175,7 +177,7 @@ class SharedPath:
         return below(self.path, *self.manifest.files[file].path) if self.manifest.is_folder else self.path
 
 
-def _describe(root: Path, name: str, files: list[File], is_folder: bool) -> Manifest:
+def _build_manifest(root: Path, name: str, files: list[File], is_folder: bool) -> Manifest:
     try:
         return Manifest.build(name, files, is_folder=is_folder)
     except BadManifest as error:

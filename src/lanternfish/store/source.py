@@ -6,24 +6,26 @@ from pathlib import Path
 from typing import Protocol
 
 from lanternfish.manifest import PIECE, Manifest, Tree, merkle, verified_parcel
-from lanternfish.store.disk import Disk, Kind
-from lanternfish.store.patience import Patience
+from lanternfish.store.disk import Disk, EntryKind
+from lanternfish.store.retrying_reader import RetryingReader
 
 # Unfinished downloads and their records live in a folder of this name, beside the finished ones.
-STAGING = ".lanternfish"
+STAGING_FOLDER = ".lanternfish"
 # The subfolder of the staging folder that keeps the old versions of files that were repaired or replaced.
-REPLACED = "replaced"
+REPLACED_FOLDER = "replaced"
 
 # These errors mean that one file is missing or unreadable. Any other error concerns the whole machine, and
 # may be temporary.
-DAMAGE = frozenset({errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.EIO, errno.EBADMSG})
+FILE_DAMAGE_ERRORS = frozenset(
+    {errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.EIO, errno.EBADMSG}
+)
 
 
 class StoreError(Exception):
     """A storage operation was refused. The message is one line that tells the user what to do."""
 
 
-class Damaged(Exception):
+class DamagedPieces(Exception):
     """Raised when pieces on disk no longer match the manifest's hashes."""
 
     def __init__(self, pieces: Iterable[int]) -> None:
@@ -31,7 +33,7 @@ class Damaged(Exception):
         super().__init__(f"damaged pieces: {len(self.pieces)}")
 
 
-class Source(Protocol):
+class PieceSource(Protocol):
     """A collection from which a seeder can read verified pieces."""
 
     @property
@@ -45,7 +47,7 @@ class Source(Protocol):
 
 
 def read_parcel(
-    disk: Disk | Patience, manifest: Manifest, piece: int, proof: bytes, path_of: Callable[[int], Path]
+    disk: Disk | RetryingReader, manifest: Manifest, piece: int, proof: bytes, path_of: Callable[[int], Path]
 ) -> bytes | None:
     """Reads a piece from its files, and returns it with its proof, or None if it fails verification."""
     contents = []
@@ -56,12 +58,12 @@ def read_parcel(
     return verified_parcel(manifest, piece, proof, contents)
 
 
-def read_or_nothing(disk: Disk | Patience, path: Path, offset: int, size: int) -> bytes:
+def read_or_nothing(disk: Disk | RetryingReader, path: Path, offset: int, size: int) -> bytes:
     """Reads from a file, and returns empty bytes if the file is missing or has a bad sector."""
     try:
         return disk.read(path, offset, size)
     except OSError as error:
-        if error.errno not in DAMAGE:
+        if error.errno not in FILE_DAMAGE_ERRORS:
             raise
         return b""
 
@@ -76,12 +78,12 @@ def hash_pieces(disk: Disk, path: Path, size: int) -> bytes:
 
 def has_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:
     """Whether the path is a regular file with this size and Merkle root, and was unchanged while read."""
-    if not (before := disk.stat(path)) or before[:2] != (Kind.FILE, size):
+    if not (before := disk.stat(path)) or before[:2] != (EntryKind.FILE, size):
         return False
     try:
         return Tree(hash_pieces(disk, path, size)).root == root and disk.stat(path) == before
     except OSError as error:
-        if error.errno not in DAMAGE | {errno.EACCES}:
+        if error.errno not in FILE_DAMAGE_ERRORS | {errno.EACCES}:
             raise
         return False
 
@@ -93,7 +95,7 @@ def read_exactly(disk: Disk, path: Path, offset: int, size: int) -> bytes:
     return content
 
 
-def require(disk: Disk, landmark: Path) -> None:
+def require_disk_present(disk: Disk, landmark: Path) -> None:
     """Raises OSError if a path that must exist is missing, which suggests that its disk is disconnected.
 
     Callers wait for a missing disk to return, whereas they treat missing files as damage.

@@ -17,10 +17,17 @@ from collections.abc import Collection
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store.disk import Disk, Kind, below, walk
+from lanternfish.store.disk import Disk, EntryKind, below, walk
 from lanternfish.store.removal import Duplicate, discard, displace, make_folders, remove_if_empty
-from lanternfish.store.saved import Holding, check_format, records_in, saved_at, saved_in, staging_name
-from lanternfish.store.source import REPLACED, STAGING, StoreError, read_or_nothing
+from lanternfish.store.saved import (
+    LocalCollection,
+    check_format,
+    records_in,
+    saved_at,
+    saved_in,
+    staging_name,
+)
+from lanternfish.store.source import REPLACED_FOLDER, STAGING_FOLDER, StoreError, read_or_nothing
 
 _MARKER = "updating-"
 
@@ -44,7 +51,7 @@ def only_download_in(folder: Path, disk: Disk) -> str | None:
     return names[0] if names else None
 
 
-class Update:
+class EditionUpdate:
     """Permission to replace one particular edition, and the steps that carry it out."""
 
     def __init__(self, disk: Disk, manifest: Manifest, staging: Path, number: int) -> None:
@@ -52,10 +59,12 @@ class Update:
         self._manifest = manifest
         self._marker = staging / f"{_MARKER}{number}"
         self._final = below(staging.parent.parent, manifest.name)
-        self._aside = staging.with_name(REPLACED) / f"{staging.name[:8]}-earlier-{number}" / self._final.name
+        self._aside = (
+            staging.with_name(REPLACED_FOLDER) / f"{staging.name[:8]}-earlier-{number}" / self._final.name
+        )
 
     @classmethod
-    def under_way(cls, disk: Disk, manifest: Manifest, staging: Path, *, wanted: bool) -> "Update | None":
+    def resume(cls, disk: Disk, manifest: Manifest, staging: Path, *, wanted: bool) -> "EditionUpdate | None":
         """Returns the update that an earlier run began, unless another edition has been saved there since.
 
         If the update is no longer `wanted`, it continues only if the earlier edition has already been moved
@@ -64,46 +73,46 @@ class Update:
         for name in disk.names(staging):
             if marker := re.fullmatch(f"{_MARKER}([0-9]+)", name):
                 update = cls(disk, manifest, staging, int(marker[1]))
-                occupant = update._occupant()
-                if update._may_replace(occupant) and (wanted or not occupant):
+                other_edition = update._other_edition()
+                if update._may_replace(other_edition) and (wanted or not other_edition):
                     return update
                 discard(disk, update._marker)
         return None
 
     @classmethod
-    def begin(cls, disk: Disk, manifest: Manifest, staging: Path) -> "Update | None":
+    def begin(cls, disk: Disk, manifest: Manifest, staging: Path) -> "EditionUpdate | None":
         """Begins an update, or returns None if there is no earlier edition to replace."""
         updates = (cls(disk, manifest, staging, number) for number in itertools.count(1))
         update = next(update for update in updates if not disk.stat(update._aside.parent))
-        if not (earlier := update._occupant()):
+        if not (earlier := update._other_edition()):
             return None
         name = _name_of(earlier)
         disk.write(update._marker, 0, name, len(name))
         disk.sync(update._marker)
         return update
 
-    def earlier(self) -> Holding | None:
+    def earlier(self) -> LocalCollection | None:
         """Returns the edition that is being replaced, or None once it has been moved aside."""
-        occupant = self._occupant()
-        if not self._may_replace(occupant):
+        other_edition = self._other_edition()
+        if not self._may_replace(other_edition):
             raise StoreError(
                 f"another edition was saved as {shown(self._final)} meanwhile, so nothing was changed;"
                 " to replace that one too, use --update again"
             )
-        return occupant
+        return other_edition
 
-    def _occupant(self) -> Holding | None:
+    def _other_edition(self) -> LocalCollection | None:
         """Returns the other edition that is currently saved at this collection's path, if there is one."""
         latest = saved_at(self._final, self._disk) if self._disk.stat(self._final) else None
         return latest if latest and latest.manifest.uri != self._manifest.uri else None
 
-    def _may_replace(self, occupant: Holding | None) -> bool:
-        if not occupant:
+    def _may_replace(self, other_edition: LocalCollection | None) -> bool:
+        if not other_edition:
             return True
-        name = _name_of(occupant)
+        name = _name_of(other_edition)
         return read_or_nothing(self._disk, self._marker, 0, len(name)) == name
 
-    def make_way(self) -> None:
+    def move_earlier_aside(self) -> None:
         """Moves the earlier edition and its download records into the `replaced` folder."""
         disk, staging, root = self._disk, self._marker.parent, self._aside.parent
         # The earlier editions' records are moved too. Otherwise `verify` would check the new files against an
@@ -114,7 +123,7 @@ class Update:
             if record.saved and record.path != staging
             if (manifest := record.manifest()) and manifest.name == self._manifest.name
         ]
-        make_folders(disk, root / STAGING, inside=staging.parent)
+        make_folders(disk, root / STAGING_FOLDER, inside=staging.parent)
         with contextlib.ExitStack() as locks:
             for record in records:
                 check_format(disk, record)
@@ -133,74 +142,74 @@ class Update:
         for folder in root, self._final.parent:
             disk.sync(folder)
         for record in records:
-            disk.rename(record, root / STAGING / record.name)
-        for folder in root / STAGING, staging.parent:
+            disk.rename(record, root / STAGING_FOLDER / record.name)
+        for folder in root / STAGING_FOLDER, staging.parent:
             disk.sync(folder)
 
-    def finish(self, in_view: Collection[int]) -> Path | None:
+    def finish(self, saved_files: Collection[int]) -> Path | None:
         """Cleans up after the new edition is saved.
 
         Returns the folder that keeps the earlier edition's remaining files, or None if no files remain.
         """
         disk, root = self._disk, self._aside.parent
         if earlier := saved_at(self._aside, disk):
-            self._sort_out(earlier, in_view)
+            self._merge_earlier_edition(earlier, saved_files)
         disk.sync(root)
         if not (kept := disk.stat(self._aside)):
             for record in records_in(root, disk):
                 discard(disk, record.path)
-            remove_if_empty(disk, root / STAGING)
+            remove_if_empty(disk, root / STAGING_FOLDER)
             remove_if_empty(disk, root)
             disk.sync(root.parent)
         discard(disk, self._marker)
         disk.sync(self._marker.parent)
         return self._aside if kept else None
 
-    def _sort_out(self, earlier: Holding, in_view: Collection[int]) -> None:
+    def _merge_earlier_edition(self, earlier: LocalCollection, saved_files: Collection[int]) -> None:
         """Moves the user's added files into the new edition, and deletes earlier files that it duplicates."""
         disk = self._disk
         listed = {earlier.path_of(index): file for index, file in enumerate(earlier.manifest.files)}
-        new = Holding(self._final, self._manifest, range(len(self._manifest.files)))
+        new = LocalCollection(self._final, self._manifest, range(len(self._manifest.files)))
         files = {new.path_of(file) for file in new.files}
-        duplicates = {self._manifest.files[file][1:]: new.path_of(file) for file in in_view}
+        duplicates = {self._manifest.files[file][1:]: new.path_of(file) for file in saved_files}
         folders = {
             folder for parent in {path.parent for path in files} for folder in (parent, *parent.parents)
         }
         for parts, entry in reversed(list(walk(disk, self._aside))):
-            path, home = self._aside.joinpath(*parts), self._final.joinpath(*parts)
-            twin = disk.stat(home)
+            path, new_path = self._aside.joinpath(*parts), self._final.joinpath(*parts)
+            counterpart = disk.stat(new_path)
             if (
-                twin
-                and twin.kind is entry.kind is not Kind.OTHER
-                and (path in listed or entry.kind is Kind.FOLDER)
+                counterpart
+                and counterpart.kind is entry.kind is not EntryKind.OTHER
+                and (path in listed or entry.kind is EntryKind.FOLDER)
             ):
                 # A file or folder that the user made private must stay private.
-                disk.copy_permissions(path, home)
-            if entry.kind is Kind.FOLDER:
+                disk.copy_permissions(path, new_path)
+            if entry.kind is EntryKind.FOLDER:
                 disk.sync(path)
                 if not disk.names(path):
-                    if twin and twin.kind is Kind.FOLDER:
+                    if counterpart and counterpart.kind is EntryKind.FOLDER:
                         # Sync the new folder before deleting the old one, so that a power cut cannot lose the
                         # moved files.
-                        disk.sync(home)
+                        disk.sync(new_path)
                     remove_if_empty(disk, path)
             elif file := listed.get(path):
                 if duplicate := duplicates.get((file.size, file.root)):
                     displace(disk, path, proof=Duplicate(file.size, file.root, duplicate))
-            elif home not in folders and files.isdisjoint([home, *home.parents]):
-                self._bring_back(path, parts)
+            elif new_path not in folders and files.isdisjoint([new_path, *new_path.parents]):
+                self._move_added_file_back(path, parts)
 
-    def _bring_back(self, path: Path, parts: tuple[str, ...]) -> None:
-        disk, home = self._disk, self._final.joinpath(*parts)
+    def _move_added_file_back(self, path: Path, parts: tuple[str, ...]) -> None:
+        disk, new_path = self._disk, self._final.joinpath(*parts)
         for folder in [self._final.joinpath(*parts[:depth]) for depth in range(len(parts))]:
-            if (entry := disk.stat(folder)) and entry.kind is not Kind.FOLDER:
+            if (entry := disk.stat(folder)) and entry.kind is not EntryKind.FOLDER:
                 return
             disk.make_folder(folder)
             disk.sync(folder.parent)
-        if not disk.stat(home):
-            disk.rename(path, home)
-            disk.sync(home.parent)
+        if not disk.stat(new_path):
+            disk.rename(path, new_path)
+            disk.sync(new_path.parent)
 
 
-def _name_of(edition: Holding) -> bytes:
+def _name_of(edition: LocalCollection) -> bytes:
     return staging_name(edition.manifest.uri).encode()

@@ -7,7 +7,7 @@ import pytest
 from lab import MBIT, Weather
 from lab.world import OUT, Original, User, World
 from lanternfish.rendezvous.client.lookup import EAGER_INTERVAL
-from lanternfish.store.disk import Kind, walk
+from lanternfish.store.disk import EntryKind, walk
 from lanternfish.swarm.download import piece_writer
 from lanternfish.wire.sizes import CHUNK
 
@@ -51,7 +51,7 @@ def test_pieces_damaged_on_disk_are_fetched_again(restart):
     piece = min(reader.download.held)
     if restart:
         reader.machine.kill()
-    files = [(entry.size, parts) for parts, entry in walk(reader.disk, OUT) if entry.kind is Kind.FILE]
+    files = [(entry.size, parts) for parts, entry in walk(reader.disk, OUT) if entry.kind is EntryKind.FILE]
     reader.disk.rot(OUT.joinpath(*max(files)[1]), piece * 262_144 + 5)
     if restart:
         reader.machine.restart()
@@ -67,7 +67,7 @@ def test_rot_during_a_long_wait_for_the_last_pieces_is_found(monkeypatch):
     piece = min(reader.download.held)
     reader.machine.cut()
     world.sim.after(60, reader.machine.heal)
-    files = [(entry.size, parts) for parts, entry in walk(reader.disk, OUT) if entry.kind is Kind.FILE]
+    files = [(entry.size, parts) for parts, entry in walk(reader.disk, OUT) if entry.kind is EntryKind.FILE]
     reader.disk.rot(OUT.joinpath(*max(files)[1]), piece * 262_144 + 5)
     world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
     assert not reader.saved_at

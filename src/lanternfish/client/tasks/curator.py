@@ -11,9 +11,9 @@ from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from typing import Protocol
 
-from lanternfish.archive.catalogue import Item
-from lanternfish.archive.copies import Copies, Copy, footprint
-from lanternfish.archive.mirror_policy import Estimate, Policy
+from lanternfish.archive.catalogue import CatalogueEntry
+from lanternfish.archive.copies import MirroredCopy, MirrorFolder, disk_usage_bytes
+from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
 from lanternfish.client.events import Event, Holdings, Kept, Released, Waiting
 from lanternfish.client.task import message_of
 from lanternfish.client.tasks.errands import survey
@@ -52,7 +52,7 @@ class Curator:
         user: UserNode,
         link: str,
         holder: Holder,
-        copies: Copies,
+        copies: MirrorFolder,
         disk: int,
         report: Callable[[Event], object],
     ) -> None:
@@ -67,21 +67,21 @@ class Curator:
         self._period = user.directory_client.periods.demand
         self._disk = disk
         self._reserved = 0
-        self._policy: Policy[ShareUri] = Policy(disk, user.host.random)
+        self._policy: MirrorPolicy[ShareUri] = MirrorPolicy(disk, user.host.random)
         self._offered: dict[ShareUri, int] = {}
-        self._held: dict[ShareUri, Copy] = {}
+        self._held: dict[ShareUri, MirroredCopy] = {}
         self._to_take: list[ShareUri] = []
         self._withdrawn: ShareUri | None = None
         self._kept_until: dict[ShareUri, float] = {}
 
-    def offer(self, items: dict[ShareUri, Item], reserved: int) -> None:
+    def offer(self, items: dict[ShareUri, CatalogueEntry], reserved: int) -> None:
         """Takes what the newest edition lists. Nothing else is fetched or seeded.
 
         `reserved` is the size of the edition itself, which counts against the disk.
         """
         self._reserved = reserved
         self._policy.disk = max(0, self._disk - reserved)
-        self._offered = {uri: footprint(uri, item.files, item.bytes) for uri, item in items.items()}
+        self._offered = {uri: disk_usage_bytes(uri, item.files, item.bytes) for uri, item in items.items()}
         self._instruct()
 
     async def run(self) -> None:
@@ -101,7 +101,7 @@ class Curator:
             return False
         # A download with nothing to show keeps its room for one more period.
         begun = [uri for uri in self._to_take if uri in self._holder.started and uri in self._offered]
-        self._held = {uri: Copy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
+        self._held = {uri: MirroredCopy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
         self._to_take = []
         self._instruct()
         tallies = await survey(self._user, Side.DOWNLOAD, [*self._offered, *self._held])
@@ -152,8 +152,10 @@ class Curator:
         known, started = self._policy.estimates, self._holder.started
         saved = b"" if known else self._host.recall(self._memory) or b""
         rows = _REMEMBERED.iter_unpack(saved if len(saved) % _REMEMBERED.size == 0 else b"")
-        recalled = {name: Estimate(demand, usual_seeders=usual) for name, demand, usual in rows}
-        estimates = {uri: known.get(uri) or recalled.get(uri.info_hash[:8]) or Estimate() for uri in tallies}
+        recalled = {name: DemandEstimate(demand, usual_seeders=usual) for name, demand, usual in rows}
+        estimates = {
+            uri: known.get(uri) or recalled.get(uri.info_hash[:8]) or DemandEstimate() for uri in tallies
+        }
         for uri, estimate in estimates.items():
             estimate.update(tallies[uri], seeding=uri in started, public=self._holder.public)
         self._policy.estimates = estimates

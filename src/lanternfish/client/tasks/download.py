@@ -22,19 +22,19 @@ from lanternfish.runtime.disks import missing_disk, remember_disk
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL,
-    STAGING,
+    STAGING_FOLDER,
     Destination,
-    Part,
+    PartialCopySize,
     PieceSet,
     PieceStore,
     StoreError,
     below,
     mount_point,
-    part_of,
+    partial_copy_size,
     saved_at,
     staging_name,
 )
-from lanternfish.store.saved import Record
+from lanternfish.store.saved import DownloadRecord
 from lanternfish.swarm.download import Download, store_queue
 
 if TYPE_CHECKING:
@@ -63,7 +63,7 @@ class DownloadTask(TransferTask):
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._uri = ShareUri.parse(self.request.link)
-        self.staging = Path(self.path, STAGING, staging_name(self._uri))
+        self.staging = Path(self.path, STAGING_FOLDER, staging_name(self._uri))
         self._queue = store_queue(self._uri)  # the download's own, so that our jobs follow its last one
         self._download: Download | None = None
         self._absence: events.Waiting | None = None  # the wait for a disk or a folder that has gone
@@ -284,7 +284,7 @@ class DownloadTask(TransferTask):
         """Refuses patterns before they are committed, if the list of files is known by then."""
 
         def unmatched() -> str | None:
-            manifest = self._manifest or Record(LOCAL, self.staging, None).manifest()
+            manifest = self._manifest or DownloadRecord(LOCAL, self.staging, None).manifest()
             return _unmatched(manifest, _match(manifest, patterns)) if manifest else None
 
         if refusal := await self.host.job(self._queue, unmatched):
@@ -413,7 +413,7 @@ class DownloadTask(TransferTask):
     def look_inside(self, now: float) -> None:
         """Finds the files and pieces of a download that has not run since the daemon started."""
 
-        def found(contents: tuple[Manifest, PieceSet, Part | None], now: float) -> None:
+        def found(contents: tuple[Manifest, PieceSet, PartialCopySize | None], now: float) -> None:
             self._manifest, self._held, part = contents
             known = self.resume_data
             if known.saved and part and not known.part:  # earlier releases did not record that
@@ -464,12 +464,12 @@ class _Visit:
     def is_open(self) -> bool:
         return self._destination is not None
 
-    def contents(self, request: Get) -> tuple[Manifest, PieceSet, Part | None]:
+    def contents(self, request: Get) -> tuple[Manifest, PieceSet, PartialCopySize | None]:
         """An earlier request may have saved more files than this one chose, so the record is asked."""
         store = self._open(request)
         saved = saved_at(store.path)
         files = saved.files if saved and saved.manifest.uri == self._uri else store.chosen
-        return store.manifest, store.pieces(), part_of(store.manifest, files)
+        return store.manifest, store.pieces(), partial_copy_size(store.manifest, files)
 
     def read(self, request: Get, piece: int) -> bytes:
         return self._open(request).read(piece)

@@ -11,10 +11,10 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from lanternfish.archive.catalogue import Catalogue, Item
-from lanternfish.archive.copies import Copies
-from lanternfish.archive.editions import Editions
-from lanternfish.archive.mirror_policy import Turn
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.copies import MirrorFolder
+from lanternfish.archive.editions import MirrorEditions
+from lanternfish.archive.mirror_policy import DownloadTimeSlice
 from lanternfish.archive.pointer import CatalogueUri, time_of
 from lanternfish.client.events import Event, Failed, Holdings, Mirrored, NewEdition, Waiting
 from lanternfish.client.task import TransferTask, message_of
@@ -30,7 +30,7 @@ from lanternfish.manifest import ShareUri, shown
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.disks import WaryDisk, missing_disk, remember_disk
 from lanternfish.store import Destination, Disk, StoreError, saved_in
-from lanternfish.store.selection import some
+from lanternfish.store.selection import join_truncated
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
@@ -67,10 +67,10 @@ class CatalogueMirror:
         self._disk = disk
         self._link = str(uri)
         self._report = report
-        self._items: dict[ShareUri, Item] = {}
+        self._items: dict[ShareUri, CatalogueEntry] = {}
         self._wanted: dict[ShareUri, None] = {}
-        self._copies = Copies(disk, folder, uri, limit=limit)
-        self._editions = Editions(disk, folder, uri)
+        self._copies = MirrorFolder(disk, folder, uri, limit=limit)
+        self._editions = MirrorEditions(disk, folder, uri)
         self._curator = (
             None if limit is None else Curator(user, self._link, self, self._copies, limit, report)
         )
@@ -181,7 +181,7 @@ class CatalogueMirror:
                 seeding.enter_context(fetching)
                 if held:
                     self.places[uri] = held[0]
-                turn = Turn(uri.manifest_size, host.now)
+                turn = DownloadTimeSlice(uri.manifest_size, host.now)
                 path = await fetching.until_saved(must_make_way, REVIEW_INTERVAL, largest)
             download = fetching.download
             while path and not download.closed:  # whenever seeding finds damage, the download mends it
@@ -256,7 +256,7 @@ class MirrorTask(TransferTask):
             return
         self._places = dict(mirror.places)
         names = [shown(path.name) for uri, path in mirror.places.items() if uri not in mirror.saved]
-        unsound = f"Being checked, or in need of repair: {some(names, 3)}." if names else None
+        unsound = f"Being checked, or in need of repair: {join_truncated(names, 3)}." if names else None
         verified, total = mirror.progress
         self.note(
             name=shown(mirror.title)[:MAX_TITLE] or None,

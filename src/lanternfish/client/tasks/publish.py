@@ -18,7 +18,7 @@ from lanternfish.library.roles import roles_of
 from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
-from lanternfish.store.selection import some
+from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.upload import Seeding
 
 if TYPE_CHECKING:
@@ -148,7 +148,7 @@ class PublishTask(OfferingTask):
         ]
         if not unserved:
             return None
-        names = some(unserved, links.NAMES_SHOWN, "; ")
+        names = join_truncated(unserved, links.NAMES_SHOWN, "; ")
         return (
             f"The latest edition lists collections that are not served: {names}."
             " It goes on naming their files. Run `lanternfish catalogue publish` again, with every path."

@@ -17,7 +17,7 @@ from lanternfish.library import links
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.roles import roles_of
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store.selection import some
+from lanternfish.store.selection import join_truncated
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
@@ -146,7 +146,9 @@ class OfferingTask(TransferTask):
         others = (seed for key in self._main_links() for seed in self.client.seeds.beside(*key))
         if not (refused := [seed for seed in others if seed.refusal]):
             return None
-        names = some(sorted({shown(PurePath(seed.offer.root).name) for seed in refused}), links.NAMES_SHOWN)
+        names = join_truncated(
+            sorted({shown(PurePath(seed.offer.root).name) for seed in refused}), links.NAMES_SHOWN
+        )
         return f"An earlier link to {names} is not served, since {refused[0].refusal}."
 
     def _notice(self) -> str | None:

@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.archive.catalogue import FILE_NAME, MAX_CATALOGUE, Catalogue
+from lanternfish.archive.catalogue import FILE_NAME, MAX_CATALOGUE_BYTES, Catalogue
 from lanternfish.archive.edition_cache import EditionCache
 from lanternfish.archive.pointer import CatalogueUri, Pointer, date_of
 from lanternfish.client.events import Event, Failed, Outdated, Waiting
@@ -20,7 +20,7 @@ from lanternfish.host import Signal, TaskGroup, ignore
 from lanternfish.library.subscriptions import Subscription, Subscriptions
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import LOCAL, Disk, Kind, StoreError
+from lanternfish.store import LOCAL, Disk, EntryKind, StoreError
 from lanternfish.swarm.disk_queue import DISK_RETRY
 from lanternfish.wire import Malformed
 
@@ -124,7 +124,7 @@ class Subscriber:
                 with await Fetching.begin(
                     self._user, uri, claim, QUEUE, seed=self._seed, public=self._public
                 ) as fetching:
-                    if path := await fetching.until_saved(largest=MAX_CATALOGUE):
+                    if path := await fetching.until_saved(largest=MAX_CATALOGUE_BYTES):
                         await self._remember(pointer, await host.job(QUEUE, partial(self._decode, path)))
                         if not self._seed:
                             return
@@ -142,9 +142,9 @@ class Subscriber:
 
     def _decode(self, path: Path) -> Catalogue:
         entry = self._disk.stat(path)
-        if path.name != FILE_NAME or not entry or entry.kind is not Kind.FILE:
+        if path.name != FILE_NAME or not entry or entry.kind is not EntryKind.FILE:
             raise Malformed("it is not a catalogue")
-        return Catalogue.decode(self._disk.read(path, 0, MAX_CATALOGUE))
+        return Catalogue.decode(self._disk.read(path, 0, MAX_CATALOGUE_BYTES))
 
     async def _remember(
         self, pointer: Pointer | None, catalogue: Catalogue | None = None

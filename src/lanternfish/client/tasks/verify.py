@@ -7,8 +7,8 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish import system
-from lanternfish.archive.downloads import spelled
-from lanternfish.archive.fixity import Log, check, expected_at, is_known
+from lanternfish.archive.downloads import as_spelled_on_disk
+from lanternfish.archive.fixity import FixityLog, check, expected_collection, has_fixity_record
 from lanternfish.archive.repair import Repair, deliberate_changes
 from lanternfish.client.events import Fixity, Waiting
 from lanternfish.client.task import Errand, message_of
@@ -22,8 +22,17 @@ from lanternfish.library.validation import with_absolute_log
 from lanternfish.manifest import Manifest
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
-from lanternfish.store import LOCAL, Holding, Part, Rules, StoreError, part_of, saved_at, staging_name
-from lanternfish.store.selection import some
+from lanternfish.store import (
+    LOCAL,
+    LocalCollection,
+    PartialCopySize,
+    SelectionRules,
+    StoreError,
+    partial_copy_size,
+    saved_at,
+    staging_name,
+)
+from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.download import store_queue
 
 LOG = "fixity.log"
@@ -67,11 +76,11 @@ async def repair(inspection: "Inspection", errand: Errand) -> None:
         errand.report(Fixity(await host.job(QUEUE, partial(inspection.finish_repair, mending))))
 
 
-def open_log(home: Home, options: VerifyOptions) -> Log:
+def open_log(home: Home, options: VerifyOptions) -> FixityLog:
     path = Path(options.log) if options.log else home.folder() / LOG
     system.touch_private(path)
     path.touch()  # so that a log that cannot be written is found before hours of reading
-    return Log(path)
+    return FixityLog(path)
 
 
 def has_passed(last: Entry) -> bool:
@@ -86,8 +95,8 @@ def due_at(last_check: str | None, every: float, unix_time: float) -> float:
 class Inspection:
     """The steps of one check that need no network. Each blocks, and returns the entry that it has logged."""
 
-    holding: Holding
-    source: Holding  # the files to repair, in the link by which they are fetched
+    holding: LocalCollection
+    source: LocalCollection  # the files to repair, in the link by which they are fetched
 
     def __init__(self, library: Library, path: Path, options: VerifyOptions) -> None:
         self.options = options
@@ -96,39 +105,39 @@ class Inspection:
         self._path = path
         self._log = open_log(library.home, options)
         self._cache = library.home.folder("hashes")
-        self._rules: Rules | None = None
+        self._rules: SelectionRules | None = None
         self._left_alone: list[int] = []
         self._unlinked: list[int] = []  # unsound, and not part of that link
         self._subject = {} if (root := LOCAL.resolve(path)) == path else {"root": str(root)}
 
     def check(self) -> Entry:
         path, options, baselines = self._path, self.options, self._library.home.folder("fixity")
-        first = not (options.accept or is_known(path, baselines))
-        shared, rules = last_shared(self._library, spelled(path))
+        first = not (options.accept or has_fixity_record(path, baselines))
+        shared, rules = last_shared(self._library, as_spelled_on_disk(path))
         self._rules = rules
-        self.holding = expected_at(
+        self.holding = expected_collection(
             path,
             baselines,
             self._cache,
             accept=options.accept,
             shared=shared,
-            earlier=earlier_manifests(self._library, spelled(path)),
+            earlier=earlier_manifests(self._library, as_spelled_on_disk(path)),
             rules=rules,
         )
         if self.holding.downloaded:  # the result must not be shown for another edition at the same path
             self._subject["download"] = staging_name(self.holding.manifest.uri)
         findings = check(self.holding)
         if options.accept:
-            self._left_alone = findings.unsound
-        elif options.repair and findings.unsound:
-            self._plan_repair(findings.unsound, shared)
+            self._left_alone = findings.damaged_or_missing
+        elif options.repair and findings.damaged_or_missing:
+            self._plan_repair(findings.damaged_or_missing, shared)
         own = [name for name in findings.added if not (rules and rules.leaves_out(tuple(name.split("/"))))]
         # A first check of files that were never shared has compared them only with themselves.
         compared = not first or shared is not None
         manifest, files = self.holding.manifest, self.holding.files
         return self._record(
             "checked",
-            intact=False if findings.unsound else compared or None,
+            intact=False if findings.damaged_or_missing else compared or None,
             first=first,
             file_count=len(files),
             bytes=sum(manifest.files[file].size for file in files),
@@ -156,11 +165,11 @@ class Inspection:
         linked = [file for file in self.to_repair if files[file] in latest]
         if shared and linked and all(one.link != str(holding.manifest.uri) for one in issued):
             self._unlinked, self.to_repair = sorted(set(self.to_repair) - set(linked)), linked
-            self.source = Holding(holding.path, shared, [latest[files[file]] for file in linked])
+            self.source = LocalCollection(holding.path, shared, [latest[files[file]] for file in linked])
 
     def prepare_repair(self) -> Repair | None:
         """Returns None if the collection's own download has mended the files meanwhile."""
-        if not (files := check(self.source).unsound):
+        if not (files := check(self.source).damaged_or_missing):
             return None
         mending = Repair(self.source, files, self._cache, self._rules)
         mending.prepare()
@@ -178,7 +187,8 @@ class Inspection:
     def conclude(self) -> Entry | None:
         """Says which unsound files were left as they are, if any."""
         if names := self._names(self._unlinked):
-            message = f"{some(names, 3)} is not part of its latest link, so it must be restored from a backup"
+            listed = join_truncated(names, 3)
+            message = f"{listed} is not part of its latest link, so it must be restored from a backup"
             return self._record("failed", message=message, changed=names + self._names(self._left_alone))
         if not (names := self._names(self._left_alone)):
             return None
@@ -189,21 +199,23 @@ class Inspection:
             )
             return self._record("failed", message=message)
         if self.options.insist:
-            message = f"you have shared it since {some(names, 3)} changed, so that stays; use --accept"
+            message = (
+                f"you have shared it since {join_truncated(names, 3)} changed, so that stays; use --accept"
+            )
         else:
             message = (
-                f"{some(names, 3)} may have been changed on purpose, so nothing was undone there; keep the"
-                " changes with --accept, or undo them with --repair"
+                f"{join_truncated(names, 3)} may have been changed on purpose, so nothing was undone there;"
+                " keep the changes with --accept, or undo them with --repair"
             )
         return self._record("failed", message=message, changed=names)
 
     def fail(self, error: Exception) -> Entry:
         return self._record("failed", message=message_of(error))
 
-    def _part(self) -> Part | None:
+    def _part(self) -> PartialCopySize | None:
         """A download whose edits have been accepted has a baseline, but is no more complete than it was."""
         holding = self.holding if self.holding.downloaded else saved_at(self.holding.path) or self.holding
-        return part_of(holding.manifest, holding.files)
+        return partial_copy_size(holding.manifest, holding.files)
 
     def _names(self, files: list[int]) -> list[str]:
         return ["/".join(self.holding.manifest.files[file].path) for file in files]

@@ -16,7 +16,7 @@ from lanternfish.daemon.views import media_kind, media_type
 from lanternfish.manifest import PIECE, Manifest, ShareUri
 from lanternfish.runtime.bridge import Bridge
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import Damaged, StoreError
+from lanternfish.store import DamagedPieces, StoreError
 
 # In pieces. One takes several seconds from its request to the disk, so a short lead would cap the bit rate.
 READ_AHEAD = 64
@@ -61,7 +61,7 @@ class Playback:
             response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
         await response.prepare(request)
         pieces = manifest.pieces_of(file)[start // PIECE : (stop + PIECE - 1) // PIECE]
-        with contextlib.suppress(Refused, Damaged, StoreError, OSError), self._counted(manifest.uri):
+        with contextlib.suppress(Refused, DamagedPieces, StoreError, OSError), self._counted(manifest.uri):
             for at, piece in enumerate(pieces):
                 # A collection's responses share one cache, which longer leads would overflow.
                 share = max(1, READ_AHEAD // self._responding.count(manifest.uri))

@@ -9,7 +9,7 @@ from typing import Any
 from lanternfish.host import Host, Timer
 from lanternfish.manifest import BadManifest, Manifest, ShareUri
 from lanternfish.store import Destination, PieceSet, PieceStore, StoreError
-from lanternfish.store.reuse import Step
+from lanternfish.store.reuse import ReuseBatch
 from lanternfish.swarm import bits
 from lanternfish.swarm.disk_queue import DISK_RETRY, DiskQueue
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
@@ -194,7 +194,7 @@ class Download:
             self.fetch.table.finish(len(pieces))
         self._gain(pieces, now)
 
-    def on_reused(self, step: Step, now: float) -> None:
+    def on_reused(self, step: ReuseBatch, now: float) -> None:
         """An earlier edition had some pieces, and lacks others."""
         assert self.manifest and self._piece_writer
         self.fetch = self.fetch or self._new_fetch(now)

@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import Protocol
 
 from lanternfish.host import Host
-from lanternfish.store import Damaged, Destination, PieceSet, PieceStore
-from lanternfish.store.reuse import Step
+from lanternfish.store import DamagedPieces, Destination, PieceSet, PieceStore
+from lanternfish.store.reuse import ReuseBatch
 from lanternfish.swarm.disk_queue import DiskQueue
 
 # A sync costs the same for one piece as for fifty.
@@ -32,7 +32,7 @@ FRESH_FOR = 5.0
 class Owner(Protocol):
     def on_durable(self, pieces: list[int], now: float) -> None: ...
 
-    def on_reused(self, step: Step, now: float) -> None: ...
+    def on_reused(self, step: ReuseBatch, now: float) -> None: ...
 
     def on_damaged(self, pieces: list[int], now: float) -> None: ...
 
@@ -76,7 +76,7 @@ class PieceWriter:
 
     def hear_head(self, piece: int, head: bytes, now: float) -> None:
         assert self._reuse
-        self._reuse.hear(piece, head)
+        self._reuse.add_head(piece, head)
         self._timer.set_by(now)
 
     def forget(self, piece: int, now: float) -> None:
@@ -103,7 +103,7 @@ class PieceWriter:
         elif now > self._fresh_until and self._is_ending(now):
             # A download can take days, and its disk can rot meanwhile.
             self._audited, self._fresh_until = False, math.inf
-            self._disk_queue.run(self._store.doubt_everything, lambda _, now: self.proceed(now))
+            self._disk_queue.run(self._store.mark_all_for_audit, lambda _, now: self.proceed(now))
         elif not self._audited:
             self._disk_queue.run(self._audit, self._on_audited)
         elif self._checked:
@@ -130,17 +130,17 @@ class PieceWriter:
         self._owner.on_durable(pieces, now)
         self.proceed(now)
 
-    def _on_reused(self, step: Step, now: float) -> None:
+    def _on_reused(self, step: ReuseBatch, now: float) -> None:
         self._lacking.difference_update(step.stored)
         self._owner.on_reused(step, now)
         self.proceed(now)
 
     def _forget(self, suspects: list[int]) -> tuple[list[int], list[int]]:
         suspects = list(dict.fromkeys(suspects))
-        self._destination.wake()
+        self._destination.reacquire()
         damaged = self._store.forget(*suspects)
         if self._saved and not damaged:
-            self._destination.rest()
+            self._destination.release()
         return damaged, self._store.pieces().among(suspects)
 
     def _on_forgotten(self, result: tuple[list[int], list[int]], now: float) -> None:
@@ -169,9 +169,9 @@ class PieceWriter:
     def _publish(self) -> list[int]:
         try:
             self._store.publish()
-        except Damaged as damage:
+        except DamagedPieces as damage:
             return damage.pieces
-        self._destination.rest()
+        self._destination.release()
         return []
 
     def _on_published(self, damaged: list[int], now: float) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from lanternfish.host import Host
-from lanternfish.store import Damaged, Source
+from lanternfish.store import DamagedPieces, PieceSource
 from lanternfish.swarm import bits
 from lanternfish.swarm.messages import PARITY, manifest_parts
 from lanternfish.wire import parity
@@ -29,7 +29,12 @@ Loaded = Callable[[bytes | None, float], None]
 
 class PieceReader:
     def __init__(
-        self, host: Host, source: Source, pieces: int, cache: Cache, on_damage: Callable[[int, float], None]
+        self,
+        host: Host,
+        source: PieceSource,
+        pieces: int,
+        cache: Cache,
+        on_damage: Callable[[int, float], None],
     ) -> None:
         self._host = host
         self._source = source
@@ -109,11 +114,11 @@ class PieceReader:
 
     def _failed(self, asked: int, error: Exception, now: float) -> None:
         number = asked % PARITY
-        if not isinstance(error, Damaged | OSError):
+        if not isinstance(error, DamagedPieces | OSError):
             self._host.drops["unexpected read error"] += 1  # a bug of ours must not stop other collections
         if not self._closed and self.held >> number & 1:
             self.held &= ~(1 << number)
-            if isinstance(error, Damaged):
+            if isinstance(error, DamagedPieces):
                 self._damaged |= 1 << number
                 self._recheck_timer.set_by(now + UNREADABLE_RETRY)
                 self._on_damage(number - self.parts, now)

@@ -10,7 +10,7 @@ from lanternfish.host import Host
 from lanternfish.link import Uplink
 from lanternfish.rendezvous import Connection
 from lanternfish.rendezvous.service import Listener
-from lanternfish.store import Source
+from lanternfish.store import PieceSource
 from lanternfish.swarm import messages
 from lanternfish.swarm.messages import Hello
 from lanternfish.swarm.upload.connection import UploadConnection
@@ -135,7 +135,7 @@ class Seeding:
         self,
         seeder: Seeder,
         listener: Listener,
-        source: Source,
+        source: PieceSource,
         pieces: int,
         now: float,
         on_damage: Callable[[int, float], None] | None = None,

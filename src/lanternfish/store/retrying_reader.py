@@ -10,44 +10,44 @@ from pathlib import Path
 from lanternfish.store.disk import Disk
 
 # A read error counts as permanent after this many failures. Callers wait several seconds between attempts.
-TRIES = 3
+MAX_READ_ATTEMPTS = 3
 
 _UNREADABLE = errno.EIO, errno.EBADMSG
 
 
-class Patience:
+class RetryingReader:
     """Reads files, and reports an I/O error as retryable until the same read has failed repeatedly."""
 
-    def __init__(self, disk: Disk, witness: Path | None = None) -> None:
+    def __init__(self, disk: Disk, reference_file: Path | None = None) -> None:
         """`reference_file` is another file on the same disk.
 
         While that file is unreadable too, the whole disk is at fault, and failures are not counted.
         """
         self._disk = disk
-        self._witness = witness
+        self._reference_file = reference_file
         # For each file, the first offset that failed to read and the number of failures so far.
         self._failures: dict[Path, tuple[int, int]] = {}
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
-        spot, failures = self._failures.get(path, (offset, 0))
+        bad_offset, failures = self._failures.get(path, (offset, 0))
         try:
             content = self._disk.read(path, offset, size)
         except OSError as error:
             if error.errno not in _UNREADABLE:
                 raise
-            if self._disk_answers():
-                self._failures[path] = spot, failures + 1
-                if failures + 1 >= TRIES:
+            if self._disk_is_readable():
+                self._failures[path] = bad_offset, failures + 1
+                if failures + 1 >= MAX_READ_ATTEMPTS:
                     raise
             raise OSError(errno.EAGAIN, "the disk could not be read", str(path)) from error
-        if spot == offset:
+        if bad_offset == offset:
             self._failures.pop(path, None)
         return content
 
-    def _disk_answers(self) -> bool:
+    def _disk_is_readable(self) -> bool:
         try:
-            if self._witness:
-                self._disk.read(self._witness, 0, 1)
+            if self._reference_file:
+                self._disk.read(self._reference_file, 0, 1)
         except OSError as error:
             return error.errno not in _UNREADABLE
         return True

@@ -12,18 +12,18 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.manifest import PIECE, Manifest, shown
-from lanternfish.store.disk import Disk, Kind, Stat, walk
-from lanternfish.store.patience import Patience
+from lanternfish.store.disk import Disk, EntryKind, Stat, walk
 from lanternfish.store.removal import discard, displace
+from lanternfish.store.retrying_reader import RetryingReader
 from lanternfish.store.saved import saved_at
-from lanternfish.store.source import REPLACED, StoreError, read_or_nothing
+from lanternfish.store.source import REPLACED_FOLDER, StoreError, read_or_nothing
 
 # The prefix of the marker file that exists while a damaged file is being moved back to staging. While the
 # marked file is still at its final path, its draft is only a copy and can be discarded.
-_LEAVING = "leaving-"
+_LEAVING_MARKER_PREFIX = "leaving-"
 
 
-class Places:
+class FileLocations:
     """Maps a download's files to paths, and moves them between the staging folder and their final paths."""
 
     def __init__(self, disk: Disk, manifest: Manifest, draft: Path, final: Path) -> None:
@@ -31,48 +31,48 @@ class Places:
         self._manifest = manifest
         self.draft = draft
         self.final = final
-        self.in_view: set[int] = set()
+        self.at_final_path: set[int] = set()
         self.set_aside: list[Path] = []  # The paths to which damaged files have been moved, oldest first.
-        self.patience = Patience(disk, draft.with_name("manifest"))
+        self.reader = RetryingReader(disk, draft.with_name("manifest"))
 
     def path_of(self, file: int) -> Path:
-        return self.under(self.final if file in self.in_view else self.draft, file)
+        return self.under(self.final if file in self.at_final_path else self.draft, file)
 
     def under(self, root: Path, file: int) -> Path:
         return root.joinpath(*self._parts(file))
 
-    def survey(self, root: Path) -> tuple[dict[int, int], Path | None]:
+    def scan(self, root: Path) -> tuple[dict[int, int], Path | None]:
         """Returns the sizes of the collection's files under `root`, and the first unrelated file there."""
         if not self._disk.stat(root):
             return {}, None
         files = {self._parts(file): file for file in range(len(self._manifest.files))}
         folders = _folders_above(files)
-        sizes, stranger = {}, None
+        sizes, unrelated = {}, None
         for parts, entry in walk(self._disk, root):
-            if parts in files and entry.kind is Kind.FILE:
+            if parts in files and entry.kind is EntryKind.FILE:
                 sizes[files[parts]] = entry.size
-            elif parts in files or (parts in folders and entry.kind is not Kind.FOLDER):
+            elif parts in files or (parts in folders and entry.kind is not EntryKind.FOLDER):
                 # The entry occupies a path that the collection needs. If it is a symbolic link, it could also
                 # redirect writes outside the destination.
-                raise self.occupied(root.joinpath(*parts))
-            elif entry.kind is not Kind.FOLDER:
-                stranger = stranger or root.joinpath(*parts)
-        if stranger:
+                raise self.occupied_error(root.joinpath(*parts))
+            elif entry.kind is not EntryKind.FOLDER:
+                unrelated = unrelated or root.joinpath(*parts)
+        if unrelated:
             # A file system that ignores case or accents may list one of the collection's files under another
             # spelling.
             for parts in sorted(folders):
-                self._expect(root.joinpath(*parts), Kind.FOLDER)
+                self._expect(root.joinpath(*parts), EntryKind.FOLDER)
             for parts, file in files.items():
-                if file not in sizes and (found := self._expect(root.joinpath(*parts), Kind.FILE)):
+                if file not in sizes and (found := self._expect(root.joinpath(*parts), EntryKind.FILE)):
                     sizes[file] = found.size
-        return sizes, stranger
+        return sizes, unrelated
 
-    def _expect(self, path: Path, kind: Kind) -> Stat | None:
+    def _expect(self, path: Path, kind: EntryKind) -> Stat | None:
         if (found := self._disk.stat(path)) and found.kind is not kind:
-            raise self.occupied(path)
+            raise self.occupied_error(path)
         return found
 
-    def occupied(self, path: Path) -> StoreError:
+    def occupied_error(self, path: Path) -> StoreError:
         """Returns the error for a path that the collection needs but that holds unrelated data."""
         advice = "; if it is an earlier edition, use --update" if saved_at(self.final, self._disk) else ""
         return StoreError(
@@ -95,58 +95,58 @@ class Places:
         for path in paths:
             self._disk.sync(path)
 
-    def show(self, files: Sequence[int]) -> None:
+    def move_to_final_paths(self, files: Sequence[int]) -> None:
         """Durably moves complete files from the staging folder to their final paths."""
         everything = len(files) == len(self._manifest.files)
         if everything and not self._disk.stat(self.final):
             self._disk.rename(self.draft, self.final)
-            self.in_view.update(files)
+            self.at_final_path.update(files)
             self._disk.sync(self.final.parent)
             return
-        self._move([file for file in files if file not in self.in_view])
+        self._move([file for file in files if file not in self.at_final_path])
         # An earlier run may have been killed between its renames and their syncs.
         self.sync(self.folders(self.final, files))
         if everything:
             discard(self._disk, self.draft)
 
-    def require_plain(self, files: Sequence[int]) -> None:
+    def require_regular_files(self, files: Sequence[int]) -> None:
         """Raises StoreError if one of these files or its folders was replaced, say by a symbolic link."""
         for folder in self.folders(self.final, files)[1:]:
-            self._expect(folder, Kind.FOLDER)
+            self._expect(folder, EntryKind.FOLDER)
         for file in files:
-            self._expect(self.under(self.final, file), Kind.FILE)
+            self._expect(self.under(self.final, file), EntryKind.FILE)
 
-    def take_back(self, files: Iterable[int]) -> None:
+    def return_to_staging(self, files: Iterable[int]) -> None:
         """Copies damaged files back to the staging folder for repair, and moves the originals aside."""
         disk = self._disk
-        self.settle()
-        for file in [file for file in files if file in self.in_view]:
-            self.require_plain([file])
+        self.recover_interrupted_moves()
+        for file in [file for file in files if file in self.at_final_path]:
+            self.require_regular_files([file])
             if found := disk.stat(self.under(self.final, file)):
-                marker = self.draft.with_name(f"{_LEAVING}{file}")
+                marker = self.draft.with_name(f"{_LEAVING_MARKER_PREFIX}{file}")
                 disk.write(marker, 0, b"", 0)
                 self.sync([marker, marker.parent])
                 self._copy_to_draft(file, min(found.size, self._manifest.files[file].size))
-                aside = self.under(self._roots_aside(file)[-1], file)
+                aside = self.under(self._replaced_folders(file)[-1], file)
                 displace(disk, self.under(self.final, file), aside=aside)
-            self.in_view.discard(file)
-            self.settle()
+            self.at_final_path.discard(file)
+            self.recover_interrupted_moves()
 
-    def settle(self) -> None:
+    def recover_interrupted_moves(self) -> None:
         """Recovers from a crash during `return_to_staging`.
 
         If the file is still at its final path, the move is rolled back. Otherwise the move is made durable.
         """
         disk, staging = self._disk, self.draft.parent
         for name in disk.names(staging):
-            if not (marker := re.fullmatch(f"{_LEAVING}([0-9]+)", name)):
+            if not (marker := re.fullmatch(f"{_LEAVING_MARKER_PREFIX}([0-9]+)", name)):
                 continue
             if (file := int(marker[1])) < len(self._manifest.files):
                 if disk.stat(self.under(self.final, file)):
                     discard(disk, self.under(self.draft, file))
                     self.sync(filter(disk.stat, self.folders(self.draft, [file])))
                 else:
-                    for root in self._roots_aside(file)[-2:-1]:
+                    for root in self._replaced_folders(file)[-2:-1]:
                         self.sync(self.folders(root, [file]))
                         self.sync(filter(disk.stat, self.folders(self.final, [file])))
                         if self.under(root, file) not in self.set_aside:
@@ -160,7 +160,7 @@ class Places:
         try:
             for at in range(0, size or 1, PIECE):
                 length = min(PIECE, size - at)
-                content = read_or_nothing(self.patience, original, at, length)
+                content = read_or_nothing(self.reader, original, at, length)
                 disk.write(copy, at, content.ljust(length, b"\0"), size)
             disk.copy_permissions(original, copy)
             self.sync([copy, *folders])
@@ -170,13 +170,13 @@ class Places:
                 discard(disk, copy)
             raise
 
-    def _roots_aside(self, file: int) -> list[Path]:
+    def _replaced_folders(self, file: int) -> list[Path]:
         """Returns the folders that hold replaced versions of this file, followed by the first unused one."""
         staging = self.draft.parent
         roots: list[Path] = []
         while not roots or self._disk.stat(self.under(roots[-1], file)):
             roots.append(
-                staging.with_name(REPLACED) / f"{staging.name[:8]}-{len(roots) + 1}" / self.final.name
+                staging.with_name(REPLACED_FOLDER) / f"{staging.name[:8]}-{len(roots) + 1}" / self.final.name
             )
         return roots
 
@@ -187,7 +187,7 @@ class Places:
         self.sync(folders)
         for file in files:
             self._disk.rename(self.under(self.draft, file), self.under(self.final, file))
-            self.in_view.add(file)
+            self.at_final_path.add(file)
         self.sync(folders)
 
     def _parts(self, file: int) -> tuple[str, ...]:
