@@ -75,5 +75,6 @@ commands behind them, and what went wrong. An entry's figures are those of its d
 | [one-client](one-client.md) | How does every command get the same client, with or without a daemon? |
 | [one-store](one-store.md) | How is it made impossible to forget an exclusion, or to act on a request that is then refused? |
 | [attacking-the-store](attacking-the-store.md) | What did each new attacker find in the rebuilt layer, and what were the causes? |
+| [asking-first](asking-first.md) | When does a request stop and ask before it gives out a file, and why not always? |
 | [model-based-test](model-based-test.md) | How do we search for the sequence of requests and faults that loses or leaks a file? |
 | [names](names.md) | Whose words does the code use, and how was it renamed without changing it? |

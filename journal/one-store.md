@@ -57,8 +57,8 @@ Paths are keyed by a hash of their name only because earlier releases recorded n
 
 - On a full disk a change is refused, since nothing is acted on that has not been committed. The daemon keeps 128 KiB in reserve for
   `pause` and `remove`, which are how a person makes room. Another program may take that room in the moment when it is free.
-- Rules are found by a folder's path, so a folder that is moved starts without any. `library/withheld.py` recognises the files that were
-  kept out and refuses the request, but not if they have all been edited as well, or were excluded under an earlier release from a folder that its daemon did not list.
+- Rules are found by a folder's path, so a folder that is moved starts without any. `library/review.py` notices that, and asks before it
+  gives out anything new ([why](asking-first.md)).
 
 ## The tests of the 24 defects
 

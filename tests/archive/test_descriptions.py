@@ -236,7 +236,7 @@ def test_the_key_is_backed_up_only_where_nothing_would_give_it_out(owner):
     aside = renamed.rename(owner.folder / "aside")
     id = owner.call("share", path=owner.maps)["id"]
     aside.rename(renamed)  # after the request was confirmed, and before the folder is read
-    with pytest.raises(Refused, match="your secret key"):
+    with pytest.raises(Refused, match=r"after your request.*notes\.txt"):
         owner.follow(id)
 
 

@@ -191,6 +191,21 @@ def test_changes_that_overlap_while_previews_are_slow_are_all_kept(page, archivi
     archivist.transfer(state="seeding", total_bytes=len("letters"))
 
 
+def test_a_file_that_an_exclusion_may_have_missed_goes_out_only_once_that_is_confirmed(page, archivist):
+    folder = put(archivist.folder / "letters", {"list.txt": b"public", "names.csv": b"me"})
+    visit(page, archivist)
+    archivist.ask("catalogue", "publish", folder, "--title", "Boxes", "--exclude", "names.csv")
+    (folder / "names.csv").rename(folder / "names.txt")
+    assert "names.txt" in archivist.refusal("catalogue", "publish", folder)
+    click(page, "Publish")
+    expect(page.locator("#question")).to_contain_text("names.txt")
+    expect(page.locator("#go")).to_be_disabled()
+    look(page, "question")
+    page.get_by_label("None of these files is private").check()
+    click(page, "Publish the new edition")
+    archivist.transfer(state="seeding", total_bytes=len("public") + len("me"))
+
+
 def test_at_phone_width_a_folder_is_shared(page, reader, archivist):
     folder = put(archivist.folder / ("a_long_name_" * 8), {"x" * 200: os.urandom(100_000)})
     page.set_viewport_size({"width": PHONE_WIDTH, "height": 700})

@@ -2,12 +2,12 @@
 
 import contextlib
 import re
+import shutil
 import sqlite3
 from pathlib import Path
 
 import pytest
 
-from lanternfish.library import withheld
 from lanternfish.library.choices import key_of
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
@@ -20,6 +20,17 @@ from tests.store.rig import link, put
 # ruff: noqa: F811
 
 PUBLIC = {"tape", "notes"}
+
+
+def question(owner, method, **params):
+    """The text and the code of the question with which a request is refused."""
+    with pytest.raises(Refused, match="may be private") as refusal:
+        owner.call(method, **params)
+    return str(refusal.value), str(refusal.value).split()[-1]
+
+
+def confirm(owner, method, **params):
+    return owner.do(method, confirm=question(owner, method, **params)[1], **params)
 
 
 def test_a_new_exclusion_is_added_to_the_others(owner, voices):
@@ -89,8 +100,9 @@ def test_a_file_that_was_kept_out_is_recognised_in_its_new_place(owner, voices, 
         (old / "interviews").rename(old / "1974")
     with pytest.raises(Refused, match=r"names\.csv"):
         owner.call("publish", paths=[str(path)], title="Harbour")
-    assert "names.csv" in owner.call("preview", path=str(path))["trouble"]
-    owner.do("publish", paths=[str(path)], title="Harbour", exclude=["names.csv"])
+    assert "names.csv" in owner.call("preview", path=str(path))["question"]["text"]
+    request = {"paths": [str(path)], "title": "Harbour", "exclude": ["names.csv"]}
+    confirm(owner, "publish", **request) if path != old else owner.do("publish", **request)
     assert served(owner) == PUBLIC
     owner.do("publish", paths=[str(path)], exclude=[""])
     owner.do("publish", paths=[str(path)])
@@ -158,9 +170,8 @@ def test_a_rename_while_a_request_waits_gives_nothing_out(owner, voices):
     assert not settle(owner) and "names.csv" in owner.call("summary", id="Harbour")["error"]
 
 
-def test_a_large_excluded_folder_does_not_crowd_out_another_file(owner, voices, monkeypatch):
-    monkeypatch.setattr(withheld, "MAX_FOR_A_PATH", 3)
-    put(Path(voices), {f"cache/{number}": b"cached" for number in range(5)})
+def test_a_large_excluded_folder_does_not_crowd_out_another_file(owner, voices):
+    put(Path(voices), {f"cache/{number}": b"cached" for number in range(1500)})
     owner.do("share", path=voices, exclude=["cache", "*.csv"])
     with pytest.raises(Refused, match=r"names\.csv"):
         owner.call("share", path=str(Path(voices).rename(owner.folder / "moved")), exclude=["cache"])
@@ -235,26 +246,94 @@ def test_an_exclusion_follows_a_folder_behind_a_symbolic_link_until_it_is_lifted
     owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
     put(Path(voices), {"interviews/names.csv": b"edited since"})
     link(Path(voices), Path(voices).rename(owner.folder / "larger disk"))
-    owner.do("publish", keep=True)
+    assert "names.csv" not in question(owner, "publish", keep=True)[0]
+    confirm(owner, "publish", keep=True)
     assert served(owner) == PUBLIC
     for exclude in [""], None:
         owner.do("publish", keep=True, exclude=exclude)
     assert "names.csv" in served(owner)
 
 
-def test_damage_to_the_record_of_withheld_files_is_reported(owner, voices):
-    owner.do("share", path=voices, exclude=["*.csv"])
+@pytest.mark.parametrize("damage", ["UPDATE documents SET content = x'00'", "DELETE FROM withheld"])
+def test_damage_to_the_record_of_withheld_files_is_reported(owner, voices, damage):
+    owner.do("share", path=voices, exclude=["interviews"])
+    owner.kill()
     with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
-        database.execute("UPDATE documents SET content = x'00'")
-    with pytest.raises(Refused, match="has been damaged"):
-        owner.call("share", path=voices)
+        database.execute(damage)
+    owner.start()
+    Path(voices, "interviews").rename(Path(voices, "1974"))
+    for _ in range(2):
+        text, code = question(owner, "share", path=voices)
+        assert "has been damaged" in text and "names.csv" in text
+    owner.do("share", path=voices, confirm=code)
+    put(Path(voices), {"more": b"more"})
     owner.do("share", path=voices)
 
 
-def test_a_new_subfolder_takes_on_the_exclusions_that_its_neighbours_share(owner, tmp_path):
-    holdings = tmp_path / "holdings"
-    put(holdings, {"voices/tape": b"1", "voices/names.csv": b"2", "maps/sheet": b"3"})
-    owner.do("publish", subfolders=[str(holdings)], title="Harbour", exclude=["*.csv"])
-    put(holdings, {"strike/leaflet": b"4", "strike/informants.csv": b"5"})
-    owner.do("publish", subfolders=[str(holdings)])
-    assert served(owner) == {"tape", "sheet", "leaflet"}
+def test_a_file_that_another_collections_pattern_matches_is_asked_about_once(owner, tmp_path):
+    holdings = put(tmp_path / "holdings", {"voices/tape": b"1", "voices/names.csv": b"2"})
+    request = {"subfolders": [str(holdings)], "title": "Harbour"}
+    owner.do("publish", exclude=["*.csv"], **request)
+    put(holdings, {"strike/leaflet": b"3"})
+    owner.do("publish", **request)
+    put(holdings, {"strike/prices.csv": b"45", "strike/poster": b"6"})
+    text, code = question(owner, "publish", **request)
+    assert "prices.csv" in text and "poster" not in text
+    assert owner.call("preview_edition", **request)["question"]["code"] == code
+    owner.do("publish", confirm=code, **request)
+    put(holdings, {"strike/wages.csv": b"789"})
+    owner.do("publish", **request)
+
+
+@pytest.mark.parametrize("moved", ["", "interviews", "interviews/names.csv"])
+def test_after_a_move_even_files_that_were_edited_or_added_since_are_asked_about(owner, voices, moved):
+    owner.do("share", path=voices, exclude=["interviews"])
+    put(Path(voices), {"interviews/names.csv": b"edited since", "interviews/added": b"added since"})
+    new = Path(voices, moved).rename(
+        Path(voices, moved).with_name("renamed") if "/" not in moved else Path(voices, "x")
+    )
+    text, _ = question(owner, "share", path=voices if moved else str(new))
+    files = [path for path in (new, *new.rglob("*")) if path.is_file()]
+    assert all(str(path) in text.partition("may be private")[2] for path in files)
+
+
+def test_a_file_that_was_moved_into_another_collection_is_asked_about(owner, voices):
+    maps = put(owner.folder / "maps", {"sheet": b"sheet"})
+    owner.do("share", path=str(maps))
+    owner.do("share", path=voices, exclude=["*.csv"])
+    Path(voices, "interviews/names.csv").rename(maps / "sheet").write_bytes(b"private, and edited")
+    owner.do("share", path=voices)  # which has no new file, and so settles nothing
+    assert "sheet" in question(owner, "share", path=str(maps))[0]
+
+
+def test_a_copy_of_an_excluded_file_is_asked_about_and_a_mere_namesake_is_not(owner, voices):
+    owner.do("share", path=voices, exclude=[f"{voices}/interviews"])
+    put(Path(voices), {"prices/names.csv": b"7 bytes", "interviews/added": b"added since"})
+    owner.do("share", path=voices)
+    put(Path(voices), {"interviews/later": b"added later"})
+    shutil.copytree(Path(voices, "interviews"), Path(voices, "backup"))
+    text, _ = question(owner, "share", path=voices)
+    assert all(f"backup/{name}" in text for name in ("names.csv", "added", "later"))
+
+
+def test_a_code_confirms_only_the_files_that_were_listed_with_it(owner, voices):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    Path(voices, "interviews/names.csv").unlink()
+    put(Path(voices), {"first": b"first"})
+    _, code = question(owner, "share", path=voices)
+    put(Path(voices), {"second": b"second"})
+    assert "second" in question(owner, "share", path=voices, confirm=code)[0]
+    confirm(owner, "share", path=voices)
+    put(Path(voices), {"third": b"third"})
+    owner.do("share", path=voices)
+
+
+@pytest.mark.parametrize("late", ["informants", "tape"])
+def test_a_request_that_is_tried_again_gives_out_nothing_that_came_after_it(owner, voices, late):
+    bag = put(owner.folder / "bag", INVALID_BAG)
+    with pytest.raises(Refused, match="not a valid bag"):
+        owner.do("publish", paths=[voices, str(bag)], title="Harbour")
+    (bag / "bagit.txt").unlink()
+    put(Path(voices), {late: b"written after the request"})
+    owner.sim.run(150)
+    assert not served(owner) and late in owner.call("summary", id="Harbour")["error"]

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from lanternfish.api import Lanternfish
-from lanternfish.library import library
+from lanternfish.library import review
 from tests.cli.test_refusals import NETWORK
 from tests.store.rig import put
 
@@ -20,8 +20,8 @@ def test_a_share_whose_disk_hangs_holds_up_no_other(tmp_path, monkeypatch):
             answering.wait()
         return real_select(disk, root, rules)
 
-    stuck, answering, real_select = threading.Event(), threading.Event(), library.select
-    monkeypatch.setattr(library, "select", select)
+    stuck, answering, real_select = threading.Event(), threading.Event(), review.select
+    monkeypatch.setattr(review, "select", select)
     (tmp_path / "network.toml").write_text(NETWORK)
     with contextlib.ExitStack() as stack:
         pool = stack.enter_context(ThreadPoolExecutor(1))

@@ -182,7 +182,7 @@ class Scene(RuleBasedStateMachine):
         self._is_asking = True
         try:
             with self.full_disk() if fault == FULL_BEFORE else contextlib.nullcontext():
-                self.owner.call(method, **params)
+                self._call_and_confirm(method, params)
         except Refused as refusal:
             tally["refused requests"] += 1
             require(may_refuse, f"a valid request was refused: {refusal}")
@@ -200,6 +200,20 @@ class Scene(RuleBasedStateMachine):
         tally["confirmed requests"] += 1
         self.last_news = self.steps
         return True
+
+    def _call_and_confirm(self, method: str, params: dict) -> None:
+        try:
+            self.owner.call(method, **params)
+        except Refused as refusal:
+            question, _, code = str(refusal).rpartition(" --confirm ")
+            if not (question and self.would_confirm(question.partition("may be private:")[2])):
+                raise
+            tally["questions confirmed"] += 1
+            self.owner.call(method, confirm=code, **params)
+
+    def would_confirm(self, listed_files: str) -> bool:
+        """Whether the owner agrees to give out the files that the daemon has asked about."""
+        return False
 
     def suffer(self, fault) -> None:
         """Inflicts a fault that follows a confirmed request."""

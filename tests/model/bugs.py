@@ -230,7 +230,7 @@ def exclusion_forgotten_silently():
     """A damaged record of exclusions is treated as no record."""
     return [
         patch.object(Database, "exclusions_lost", False),
-        patch.object(withheld, "refuse_once_if_damaged", lambda _: None),
+        patch.object(withheld, "load", lambda *_: {}),
     ]
 
 

@@ -57,6 +57,11 @@ class Nesting(Scene):
                     path.rename(path.with_name(new))
                 return
 
+    def would_confirm(self, listed_files: str) -> bool:
+        """This owner reads the list, so a private file goes out only if the list fails to name it."""
+        private = (path for path, content in self._contents().items() if content in self.kept_out)
+        return not any(str(path) in listed_files for path in private)
+
     def check_nothing_is_leaked(self) -> None:
         for seeding in self.seedings():
             if root := getattr(seeding._piece_reader._source, "path", None):

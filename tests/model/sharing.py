@@ -82,6 +82,7 @@ class Folder:
 class Sharing(Scene):
     def __init__(self) -> None:
         super().__init__()
+        self.has_excluded = False
         self.folders = {name: Folder(self.disk / "holdings" / name) for name in NAMES}
         for folder in self.folders.values():
             for path in FIRST_FILES:
@@ -225,6 +226,10 @@ class Sharing(Scene):
         signed = {one.links[PUBLICATION][-1].uri for one in self.folders.values() if PUBLICATION in one.links}
         require(listed == signed, "a link is dead: readers are offered another edition than was published")
 
+    def would_confirm(self, listed_files: str) -> bool:
+        """This owner moves no files. But one who has never excluded anything must not be asked."""
+        return self.has_excluded
+
     # The invariants.
 
     def check_nothing_is_leaked(self) -> None:
@@ -290,6 +295,7 @@ class Sharing(Scene):
             return
         self.paused[key] = False
         for name, (exclude, hidden) in rules.items():
+            self.has_excluded |= bool(exclude)
             folder = self.folders[name]
             folder.exclude = folder.exclude if exclude is None else exclude
             folder.hidden = folder.hidden if hidden is None else hidden

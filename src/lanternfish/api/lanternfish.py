@@ -84,9 +84,12 @@ class Lanternfish:
         self._driver.post(stop)
         self._thread.join()
 
-    def share(self, path: StrPath, *, public: bool = False) -> str:
-        """Seeds a file or folder in place until `close`. Returns its link, once others can find it."""
-        sharing = self._perform(Share(os.path.abspath(path), bool(public)), None)
+    def share(self, path: StrPath, *, public: bool = False, confirm: str | None = None) -> str:
+        """Seeds a file or folder in place until `close`. Returns its link, once others can find it.
+
+        `confirm` is the code from a refusal that listed files which an exclusion may have missed.
+        """
+        sharing = self._perform(Share(os.path.abspath(path), bool(public), confirm=confirm), None)
         assert isinstance(sharing, Sharing)
         return sharing.link
 

@@ -82,6 +82,7 @@ def publish(
     csv: BinaryIO | None,
     preview: bool,
     rules: "SelectionRules",
+    confirm: str | None,
     limits: "Limits",
 ) -> None:
     """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
@@ -119,6 +120,7 @@ def publish(
         publisher=publisher and printable(publisher),
         descriptions=_descriptions([*((path, "description", text) for path, text in describe), *elements]),
         public=public,
+        confirm=confirm,
         keep=keep,
         subfolders=[*map(os.path.abspath, subfolders)],
         without=[*map(os.path.abspath, without)],
@@ -167,6 +169,8 @@ def _show_changes(preview: dict[str, Any]) -> None:
         result(f"{one['status']:9}{one['name']}" + f" ({', '.join(details)})" * bool(details))
         if one["trouble"]:
             result(f"{'':9}{one['trouble']}")
+    if question := preview["question"]:
+        result(f"{question['text']} To give them all out, add --confirm {question['code']}")
     counts = ", ".join(f"{count:,} {status}" for status, count in preview["counts"].items())
     remark(f"Collections: {counts}. Nothing has been published yet.")
 

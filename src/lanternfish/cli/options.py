@@ -163,7 +163,7 @@ def limits(function: Function) -> Function:
 
 
 def rules(function: Function) -> Function:
-    """Adds the choices of what to leave out of a collection, and passes them as `rules`."""
+    """Adds the choices of what to leave out of a collection, and passes them as `rules` and `confirm`."""
 
     @click.option("--hidden/--no-hidden", default=None, help="Take in hidden and system files. Remembered.")
     @click.option(
@@ -177,6 +177,9 @@ def rules(function: Function) -> Function:
         "--skip-bad-names/--no-skip-bad-names",
         default=None,
         help="Leave out what cannot be shared. Remembered.",
+    )
+    @click.option(
+        "--confirm", metavar="CODE", help="Give out the files that a refusal has listed with this code."
     )
     @functools.wraps(function)
     def command(

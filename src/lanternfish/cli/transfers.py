@@ -82,7 +82,12 @@ def get(
 @common
 @limits
 def share(
-    common: Common, paths: tuple[str, ...], public: bool, rules: "SelectionRules", limits: "Limits"
+    common: Common,
+    paths: tuple[str, ...],
+    public: bool,
+    rules: "SelectionRules",
+    confirm: str | None,
+    limits: "Limits",
 ) -> None:
     """Seed files or folders in place, and print their links.
 
@@ -93,7 +98,8 @@ def share(
 
     each = Library(common.home).resolve([*map(os.path.abspath, paths)], rules, Path.cwd())
     wanted = [
-        Share(path, public, exclude_as_is=True, **asdict(its_rules)) for path, its_rules in each.items()
+        Share(path, public, exclude_as_is=True, confirm=confirm, **asdict(its_rules))
+        for path, its_rules in each.items()
     ]
     perform(common, "share", wanted, limits, emit_event if common.json else Narrator())
 

@@ -1,5 +1,6 @@
 """Says how a new edition would differ from the last. It goes by sizes and dates, and hashes nothing."""
 
+import dataclasses
 import os
 from collections import Counter
 from pathlib import Path
@@ -7,17 +8,16 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from lanternfish.daemon.folders import survey
-from lanternfish.library import links, withheld
 from lanternfish.library.choices import Listing
 from lanternfish.library.descriptions import Describer, expanded
 from lanternfish.library.editions import last_catalogue
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish
+from lanternfish.library.review import Survey
 from lanternfish.library.validation import absolute, refusing
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
-from lanternfish.store import LOCAL, SelectionRules, below
+from lanternfish.store import LOCAL, below
 
 STATUSES = ("new", "changed", "removed", "unchanged")  # in the order in which collections are given
 
@@ -27,15 +27,12 @@ def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
     with refusing():
         choices, last = library.database.read(), last_catalogue(library)
         request = expanded(request, choices)
-        describer, kept_out = (
-            Describer(request, choices, last),
-            withheld.recall(library.database, choices),
-        )
+        describer = Describer(request, choices, last)
         there = [path for path in request.paths if os.access(path, os.R_OK)]
         own = {path: rules for path, rules in request.choices.items() if absolute(path) in there}
-        asked = library.rules_asked_by(replace(request, paths=there, choices=own))
-        stated = {str(LOCAL.resolve(Path(path))): rules for path, rules in asked.items() if rules.exclude}
-        rows = [_row(library, describer, path, asked.get(path), kept_out, stated) for path in request.paths]
+        review = library.review(library.with_rules_resolved(replace(request, paths=there, choices=own)))
+        surveys = {path: review.surveys.get(str(LOCAL.resolve(Path(path)))) for path in request.paths}
+        rows = [_row(library, describer, path, survey) for path, survey in surveys.items()]
     listed = {*request.paths}
     for listing in choices.edition.listings if choices.edition else ():
         if listing.path not in listed:
@@ -44,6 +41,7 @@ def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
     return {
         "title": request.title or (last and last.title),
         "publisher": (last and last.publisher) if request.publisher is None else request.publisher,
+        "question": review.question and dataclasses.asdict(review.question),
         "counts": {status: counts[status] for status in STATUSES},
         "collections": sorted(rows, key=lambda row: (STATUSES.index(row["status"]), row["name"].casefold())),
     }
@@ -58,20 +56,13 @@ def _blank(path: str, status: str) -> dict[str, Any]:
     )
 
 
-def _row(
-    library: Library,
-    describer: Describer,
-    path: str,
-    asked: SelectionRules | None,
-    kept_out: list[withheld.Fingerprint],
-    others: dict[str, SelectionRules],
-) -> dict[str, Any]:
+def _row(library: Library, describer: Describer, path: str, survey: Survey | None) -> dict[str, Any]:
     listing, item = describer.last_of(path)
     row = _blank(path, "changed" if listing else "new")
     try:
-        if asked is None:
+        if survey is None:
             raise Refused(f"{shown(path)} is missing or unreadable. Connect its disk, or leave it out.")
-        rules, selection, trouble = survey(library, Path(path), asked, kept_out, others)
+        _, selection, trouble = survey
         now = {"/".join(parts): (entry.size, entry.modified) for parts, entry in selection.files.items()}
         before = _listed_files(library, listing)
         row |= {
@@ -88,10 +79,8 @@ def _row(
                 lambda name, most: LOCAL.read(below(Path(path), name), 0, most) if name in now else b"",
             )
             row |= {"about": entry.about.stated(), "cover": entry.cover, "trouble": trouble}
-            if not trouble:
-                selection.require_usable(Path(path), rules)
     except Refused as refusal:
-        return row | {"trouble": str(refusal)}
+        return row | {"trouble": (survey and survey.fault) or str(refusal)}
     if listing and item:
         row["described"] = (entry.about, entry.cover) != (item.dublin_core(), listing.cover)
         if not (row["described"] or trouble or now != before):
@@ -103,5 +92,5 @@ def _listed_files(library: Library, listing: Listing | None) -> dict[str, tuple[
     """The size and date of each file of the link that the last edition listed."""
     issued = library.database.choices.links_of(listing.root) if listing else ()
     document = next((one.document for one in issued if listing and one.link == listing.link), None)
-    hashes = links.hashes_in(library.database, document) if document else {}
+    hashes = library.hashes_in(document) if document else {}
     return {name: (hashed.size, hashed.modified) for name, hashed in hashes.items()}

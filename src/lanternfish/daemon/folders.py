@@ -1,20 +1,19 @@
 """Lists folders for the page, which cannot learn a real path from the browser's own file dialogue."""
 
+import dataclasses
 import heapq
 import os
 from pathlib import Path
 from typing import Any
 
 from lanternfish import system
-from lanternfish.archive import bags
-from lanternfish.library import withheld
-from lanternfish.library.keys import refuse_to_give_out
-from lanternfish.library.library import Library, refuse_if_barred
+from lanternfish.library.library import Library
+from lanternfish.library.requests import Share
 from lanternfish.library.validation import refusing
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused, explain
-from lanternfish.store import LOCAL, SelectionRules, StoreError
-from lanternfish.store.selection import Parts, Selection, is_hidden, select
+from lanternfish.store import SelectionRules
+from lanternfish.store.selection import Parts, is_hidden
 
 MAX_SUGGESTIONS = 50
 MAX_LISTED = 1000  # in each list; the rest are counted
@@ -53,32 +52,6 @@ def browse(folder: Path) -> dict[str, Any]:
     }
 
 
-def survey(
-    library: Library,
-    path: Path,
-    asked: SelectionRules,
-    kept_out: list[withheld.Fingerprint],
-    others: dict[str, SelectionRules] | None = None,
-) -> tuple[SelectionRules, Selection, str | None]:
-    """The rules by which a path would be shared, the files that they select, and what would prevent it."""
-    with refusing():
-        library.home.refuse_to_share(path)
-        rules = library.rules_if_asked(str(root := LOCAL.resolve(path)), asked, others=others)
-        selection = select(LOCAL, root, rules)
-        if (
-            moved := withheld.given_out(library.database, root, selection, kept_out)
-        ) and not asked.lifts_exclusions:
-            return rules, selection, withheld.complaint(moved.values())
-    try:
-        refuse_if_barred(str(root), rules)
-        selection.require_usable(root, SelectionRules(skip_bad_names=True))
-        refuse_to_give_out(library.home, root, selection)
-        bags.require_complete_bag(root, selection)
-    except (StoreError, Refused) as error:
-        return rules, selection, str(error)
-    return rules, selection, None
-
-
 def preview(library: Library, path: Path, asked: SelectionRules) -> dict[str, Any]:
     """What sharing it would take and leave. Nothing is hashed, and no choice is changed."""
     trouble = None
@@ -87,9 +60,11 @@ def preview(library: Library, path: Path, asked: SelectionRules) -> dict[str, An
     except Refused as refusal:
         trouble = str(refusal)
     with refusing():
-        rules, selection, fault = survey(
-            library, path, asked, withheld.recall(library.database, library.database.read())
-        )
+        library.home.refuse_to_share(path)
+        review = library.review(Share(str(path), **dataclasses.asdict(asked)))
+    [(rules, selection, fault)] = review.surveys.values()
+    if selection.unacceptable and not rules.skip_bad_names and selection.files:
+        fault = None  # `unacceptable` has the details
 
     def listed(paths: list[Parts]) -> dict[str, Any]:
         first = heapq.nsmallest(MAX_LISTED, paths)
@@ -110,4 +85,5 @@ def preview(library: Library, path: Path, asked: SelectionRules) -> dict[str, An
         "excluded": listed(selection.excluded),
         "unacceptable": listed([*selection.unacceptable]),
         "trouble": trouble or fault,
+        "question": review.question and dataclasses.asdict(review.question),
     }

@@ -44,6 +44,7 @@ class Transfer(Record, frozen=True):
     refusal: str | None = None  # why the latest request was not carried out, while earlier ones are
     # The rest is for shares and publications.
     roots: dict[str, str] = {}  # where each of the request's paths led, with symbolic links followed
+    approvals: dict[str, bytes] = {}  # by root, the files that an unanswered round may give out (review.py)
     answered: int = 0  # the last round that ended, with new links or with a refusal. 0 until there are links
     follows: int = 0  # the `number` of the home's last edition when a publication was asked for
 

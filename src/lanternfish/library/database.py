@@ -26,7 +26,7 @@ from typing import Any, get_args
 import msgspec
 
 from lanternfish import system
-from lanternfish.library.choices import Choices
+from lanternfish.library.choices import LATEST, Choices, Withheld
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
 from lanternfish.runtime.home import FORMAT, Home
 
@@ -240,6 +240,8 @@ class Database:
                     getattr(choices, table).setdefault(key, record)
             if self.for_daemon and self._was_read:  # nobody else writes these, so ours are the latest
                 choices = replace(choices, **{table: getattr(self.choices, table) for table in DAEMON_TABLES})
+            if "withheld" not in whole and choices.exclusions:  # A missing document is reported as damage.
+                choices.withheld[LATEST] = Withheld("lost")
             if "paths" not in whole:
                 for key, path in choices.paths.items():
                     choices.paths[key] = msgspec.structs.replace(path, doubted=True)

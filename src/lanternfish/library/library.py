@@ -7,13 +7,14 @@ to a draft of the choices, inside one transaction. So a refusal at either step h
 import contextlib
 import dataclasses
 import os
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
+import msgspec
 from msgspec.structs import replace
 
 from lanternfish import system
-from lanternfish.library import withheld
 from lanternfish.library.choices import (
     Choices,
     Followed,
@@ -58,12 +59,14 @@ from lanternfish.store import (
     UNCHANGED_RULES,
     Destination,
     SelectionRules,
-    StoreError,
     mount_point,
     staging_name,
 )
 from lanternfish.store.exclusions import resolve_exclusions
-from lanternfish.store.selection import Selection, select
+from lanternfish.store.hashes import HashesByPath
+
+if TYPE_CHECKING:
+    from lanternfish.library.review import Review
 
 NO_SUCH_TRANSFER = "There is no such collection. Give an id or name that `list` shows."
 
@@ -121,17 +124,36 @@ class Library:
         """Adds transfers, all or none, and returns their ids. Asking again for one resumes and widens it."""
         with refusing(), contextlib.ExitStack() as stack:
             validated = [self._validated(request) for request in requests]
-            kept_out = self._require_shareable(validated)
+            review = self._require_shareable(validated) if any(one.roots for one in validated) else None
             stack.callback(self.roles.claim(*(role for one in validated for role in roles_of(one.request))))
             staged = [not isinstance(one.request, Get) or is_staged(one.request) for one in validated]
-            transfers_only = not any(one.roots for one in validated)
-            with self.database.transaction(transfers_only=transfers_only) as draft:
-                withheld.remember(self.database, draft, kept_out)
-                ids = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
-                for id in ids:  # one of its paths may exclude another
-                    for root in draft.transfers[id].roots.values():
-                        refuse_if_barred(root, draft.in_force(root, UNCHANGED_RULES, id, as_proposed=True))
-                return ids
+            with self.database.transaction(transfers_only=review is None) as draft:
+                if review:
+                    validated = review.commit(self.database, draft, validated)
+                return [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
+
+    def review(self, *requests: Share | Publish) -> "Review":
+        """What these requests would give out, if they were committed together."""
+        from lanternfish.library.review import review  # not above, where every download would wait for it
+
+        transfers = [Transfer(request, roots=_roots_of(request)) for request in requests]
+        self._follow_moves()
+        for root in (root for transfer in transfers for root in transfer.roots.values()):
+            self._locate_inner_paths(root)
+        before = self.database.read()
+        draft = before.copy()
+        ids: dict[str, str] = {}
+        for transfer in transfers:
+            id = _same_as(draft, transfer.request) or new_id(draft.transfers)
+            draft.transfers[id] = transfer
+            self._propose_all(draft, id, transfer)
+            ids |= dict.fromkeys(transfer.roots.values(), id)
+        return review(self, before, draft, ids)
+
+    def hashes_in(self, document: str) -> HashesByPath:
+        """The files of an issued link, each with the size and date that it had. Empty after damage."""
+        content = self.database.document(document)
+        return msgspec.msgpack.decode(content, type=tuple[str, HashesByPath])[1] if content else {}
 
     def change(self, request: TransferChange, places: Collection[str] = ()) -> None:
         """Changes a transfer. Removing one also ends the scheduled checks of its `places`."""
@@ -237,21 +259,10 @@ class Library:
             )
         return asked.over(known or UNCHANGED_RULES)
 
-    def rules_if_asked(
-        self,
-        root: str,
-        asked: SelectionRules,
-        transfer: str | None = None,
-        others: Mapping[str, SelectionRules] | None = None,
-    ) -> RulesInForce:
-        """The rules by which a request would have a path read. `others` is what it asks for other roots."""
-        self._locate_inner_paths(root)
-        choices = self.database.read().copy()
-        for other, stated in others.items() if others else ():
-            path = choices.paths.get(key_of(other), OwnPath()).located_at(other)
-            choices.paths[key_of(other)] = replace(path, rules=path.rules and stated.over(path.rules))
-        rules = choices.in_force(root, self.rules_for(choices, root, asked), transfer)
-        return dataclasses.replace(rules, barred_by=()) if asked.lifts_exclusions else rules
+    def proposed_rules(self, choices: Choices, id: str, root: str) -> RulesInForce:
+        """The rules by which one of a transfer's paths is read, with any that its request lifts left out."""
+        own, path = self.rules_for(choices, root), choices.paths.get(key_of(root))
+        return choices.in_force(root, (path and path.as_proposed_by(id).rules) or own, id, as_proposed=True)
 
     def _follow_moves(self) -> None:
         """Where a known path has come to lead elsewhere, this copies its exclusions there, once."""
@@ -308,10 +319,7 @@ class Library:
                     request = replace(request, exclude=rules.exclude)
             case Publish():
                 request = self._validated_publish(request)
-        for path in rules_by_path(request):
-            self.home.refuse_to_share(Path(path))
-        roots = {path: str(LOCAL.resolve(Path(path))) for path in rules_by_path(request)}
-        return Transfer(request, roots=roots)
+        return Transfer(request, roots=_roots_of(request))
 
     def _validated_get(self, request: Get) -> Get:
         files = (request.files or []) if request.only else request.files
@@ -334,16 +342,12 @@ class Library:
         request = descriptions.expanded(request, self.database.read())
         if not (paths := [*map(readable, request.paths)]):
             raise Refused("A catalogue must list something. Give the path of a file or folder.")
-        choices = {
-            path: WithRules(**dataclasses.asdict(rules))
-            for path, rules in self.rules_asked_by(request).items()
-        }
         if not request.title:
             editions.require_title(self)
-        return Publish(paths, request.title, request.publisher, request.descriptions, choices, request.public)
+        return self.with_rules_resolved(replace(request, paths=paths))
 
-    def rules_asked_by(self, request: Publish) -> dict[str, SelectionRules]:
-        """The rules that a request states for each of its paths, with typed exclusions made into patterns."""
+    def with_rules_resolved(self, request: Publish) -> Publish:
+        """The same request, with each path's rules in `choices`, and typed exclusions made into patterns."""
         paths, own = request.paths, {absolute(path): choice.rules for path, choice in request.choices.items()}
         if strays := sorted(own.keys() - paths):
             raise Refused(f"{strays[0]} is not among the paths to publish.")
@@ -352,73 +356,18 @@ class Library:
             rules = self.resolve(paths, request.rules)
             own = {path: self.resolve([path], stated)[path] for path, stated in own.items()}
         asked = {path: own.get(path, UNCHANGED_RULES).beside(rules[path]) for path in paths}
-        for path, patterns in self._exclusions_of_neighbours(paths).items():
-            if not asked[path].lifts_exclusions:
-                asked[path] = asked[path].over(SelectionRules(exclude=patterns))
-        return asked
+        choices = {path: WithRules(**dataclasses.asdict(rules)) for path, rules in asked.items()}
+        return replace(request, choices=choices, **dataclasses.asdict(UNCHANGED_RULES))
 
-    def _exclusions_of_neighbours(self, paths: Sequence[str]) -> dict[str, tuple[str, ...]]:
-        """For each path that is new, the patterns that all of its two or more known neighbours exclude.
-
-        An owner who excluded `*.csv` from every subfolder expects the same of the next subfolder.
-        """
-        recorded = self.database.read().paths
-        known = {path: recorded.get(key_of(LOCAL.resolve(Path(path)))) for path in paths}
-        by_parent: dict[Path, list[tuple[str, ...]]] = {}
-        for path, record in known.items():
-            if record:
-                patterns = (record.rules and record.rules.exclude) or ()
-                by_parent.setdefault(Path(path).parent, []).append(patterns)
-        common = {
-            parent: tuple(pattern for pattern in first if all(pattern in other for other in others))
-            for parent, (first, *others) in by_parent.items()
-            if others
-        }
-        new = (path for path, record in known.items() if not record)
-        return {path: common[Path(path).parent] for path in new if common.get(Path(path).parent)}
-
-    def _require_shareable(self, transfers: Sequence[Transfer]) -> list[withheld.Fingerprint]:
-        """Finds the faults that need no hashing, and names those of all the paths together.
-
-        Returns the files that the requests keep out.
-        """
-        asked = {
-            transfer.roots[path]: rules
-            for transfer in transfers
-            if isinstance(transfer.request, Share | Publish)
-            for path, rules in rules_by_path(transfer.request).items()
-        }
-        ids = {
-            root: _same_as(self.database.choices, one.request) or ""
-            for one in transfers
-            for root in one.roots.values()
-        }
-        if asked:
-            self._follow_moves()
-            withheld.refuse_once_if_damaged(self.database)
-        selections, faults = {}, []
-        for root in asked:
-            from lanternfish.archive.bags import require_complete_bag  # not above, for every download's sake
-            from lanternfish.library.keys import refuse_to_give_out
-
-            refuse_if_barred(root, rules := self.rules_if_asked(root, asked[root], ids[root]))
-            try:
-                selections[Path(root)] = selection = select(LOCAL, Path(root), rules)
-                selection.require_usable(Path(root), rules)
-                refuse_to_give_out(self.home, Path(root), selection)
-                require_complete_bag(
-                    Path(root), Selection(excluded=[*filter(asked[root].excludes, selection.excluded)])
-                )
-            except StoreError as error:
-                faults.append(str(error))
-        known = withheld.recall(self.database, self.database.choices) if asked else []
-        for folder, selection in selections.items():
-            found = withheld.given_out(self.database, folder, selection, known)
-            if found and not asked[str(folder)].lifts_exclusions:
-                faults.append(withheld.complaint(found.values()))
-        if faults:
-            raise Refused(". ".join(faults))
-        return withheld.kept_out_by(selections)
+    def _require_shareable(self, transfers: Sequence[Transfer]) -> "Review":
+        """Refuses with the faults of all the paths together, or with a question that has had no answer."""
+        requests = [one.request for one in transfers if isinstance(one.request, Share | Publish)]
+        review = self.review(*requests)
+        if faults := [survey.fault for survey in review.surveys.values() if survey.fault]:
+            raise Refused(". ".join(fault.removesuffix(".") for fault in faults))
+        if review.question and all(request.confirm != review.question.code for request in requests):
+            raise review.question.refusal()
+        return review
 
     # Applying.
 
@@ -438,11 +387,8 @@ class Library:
             draft.transfers[id] = replace(
                 self._asked_again(id, draft.transfers[id], new, staged), paused=False, refusal=None
             )
-        if isinstance(request, Share | Publish):
-            draft.drop_proposals(id)
-            stated = {new.roots[path]: asked for path, asked in rules_by_path(request).items()}
-            for root in sorted(stated):  # outer folders first, so that an inner one can waive their patterns
-                self._propose(draft, id, root, stated[root])
+        if new.roots:
+            self._propose_all(draft, id, new)
         return id
 
     def _asked_again(self, id: str, old: Transfer, new: Transfer, staged: bool) -> Transfer:
@@ -479,6 +425,13 @@ class Library:
                 return _widened(old, merged)
         place = old.request.to if isinstance(old.request, Get | Mirror) else next(iter(old.roots))
         raise Refused(f"That collection is already in {place}. First: remove {id}")
+
+    def _propose_all(self, draft: Choices, id: str, transfer: Transfer) -> None:
+        assert isinstance(transfer.request, Share | Publish)
+        draft.drop_proposals(id)
+        stated = {transfer.roots[path]: asked for path, asked in rules_by_path(transfer.request).items()}
+        for root in sorted(stated):  # outer folders first, so that an inner one can waive their patterns
+            self._propose(draft, id, root, stated[root])
 
     def _propose(self, draft: Choices, id: str, root: str, asked: SelectionRules) -> None:
         """New exclusions hold at once. Those that are lifted hold until the request has been carried out."""
@@ -544,6 +497,10 @@ def _refuse_expanded_wildcard(paths: Sequence[Path], typed: Sequence[str], cwd: 
                     f"{shown(path)} would be shared, and may have been meant for --exclude. Put a wildcard in"
                     " quotes, or give each path its own --exclude. Otherwise share it by itself."
                 )
+
+
+def _roots_of(request: Share | Publish) -> dict[str, str]:
+    return {path: str(LOCAL.resolve(Path(path))) for path in rules_by_path(request)}
 
 
 def _same_as(choices: Choices, request: TransferRequest) -> str | None:

@@ -15,7 +15,6 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfish.archive.bags import open_shared_path
-from lanternfish.library import withheld
 from lanternfish.library.choices import (
     Choices,
     IssuedLink,
@@ -26,9 +25,9 @@ from lanternfish.library.choices import (
     key_of,
 )
 from lanternfish.library.database import Database
-from lanternfish.library.keys import refuse_to_give_out
 from lanternfish.library.library import Library, refuse_if_barred
-from lanternfish.library.requests import Get, Mirror, Share, rules_by_path
+from lanternfish.library.requests import Get, Mirror, Share
+from lanternfish.library.review import require_approved
 from lanternfish.manifest import Manifest, shown
 from lanternfish.manifest.names import collision_key
 from lanternfish.runtime.errors import Refused
@@ -41,9 +40,8 @@ from lanternfish.store import (
     StoreError,
     manifest_names,
 )
-from lanternfish.store.disk import EntryKind, Stat
 from lanternfish.store.hashes import HashesByPath, cache_file_for, load, load_cached_hashes, save
-from lanternfish.store.selection import Selection, is_hidden, join_truncated, select
+from lanternfish.store.selection import is_hidden, join_truncated, select
 
 # Of one path. Beyond it, links that cannot be served are forgotten first, and then the oldest.
 MAX_LINKS = 32
@@ -65,7 +63,6 @@ class Reading:
     rules: RulesInForce  # by which it was read
     whole: dict[str, bool]  # for each earlier link, whether all its files are still there
     excluded: frozenset[str]  # the earlier links that have a file which the rules exclude
-    released: frozenset[withheld.Fingerprint]  # the files that had been kept out, and now go out on request
     notice: str | None
 
 
@@ -76,7 +73,7 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     _adopt_early_link(library, path)
     _restore_cache(library, root)
     choices = library.database.read()
-    rules = _rules_of(library, choices, id, root)
+    rules = library.proposed_rules(choices, id, root)
     refuse_if_barred(root, rules)
     links = choices.links_of(root)
     earlier = {one.link: found for one in links if (found := _load(library.database, root, one.document))}
@@ -84,15 +81,8 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     if str(LOCAL.resolve(Path(path))) != root:
         raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
     shared_path = open_shared_path(Path(path), library.home.folder("hashes"), rules)
-    # Hours may have passed since the request was validated, and an excluded folder may have been renamed.
-    released = withheld.given_out(
-        library.database, Path(root), _selection_of(shared_path), withheld.recall(library.database, choices)
-    )
-    if released and not rules_by_path(transfer.request)[path].lifts_exclusions:
-        raise Refused(withheld.complaint(released.values()))
-    if choices.in_force(root, UNCHANGED_RULES, "").barred_by:  # an outer folder still keeps them out
-        released = {}
-    refuse_to_give_out(library.home, Path(root), _selection_of(shared_path))
+    if root in transfer.approvals:  # An earlier release's request has no approval.
+        require_approved(Path(root), shared_path.hashes(), transfer.approvals[root])
     remarks = _omissions(shared_path)
     if shared_path.corrupted:
         remarks.append(
@@ -115,7 +105,7 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
         )
     if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
-    return Reading(root, shared_path, rules, whole, excluded, frozenset(released), " ".join(remarks) or None)
+    return Reading(root, shared_path, rules, whole, excluded, " ".join(remarks) or None)
 
 
 def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
@@ -124,7 +114,6 @@ def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
     assert not isinstance(request, Get | Mirror)
     path = draft.paths.get(key_of(reading.root)) or OwnPath(reading.root)
     new = record_of_link(reading.shared_path, request.public, library.database.add_document)
-    withheld.remember(library.database, draft, (), reading.released)
     was_listed = any(one.listed for one in path.links if one.link == new.link)
     others = [
         replace(one, whole=reading.whole.get(one.link, one.whole))
@@ -146,9 +135,9 @@ def answering(library: Library, id: str, transfer: Transfer, *readings: Reading)
         latest = draft.transfers.get(id)
         if latest is None or latest.round != transfer.round:
             raise Superseded
-        if any(_rules_of(library, draft, id, one.root) != one.rules for one in readings):
+        if any(library.proposed_rules(draft, id, one.root) != one.rules for one in readings):
             raise Superseded
-        draft.transfers[id] = replace(latest, answered=latest.round)
+        draft.transfers[id] = replace(latest, answered=latest.round, approvals={})
         yield draft
 
 
@@ -245,27 +234,9 @@ def _restore_cache(library: Library, root: str) -> None:
         save(LOCAL, cache_file_for(library.home.folder("hashes"), Path(root), ".files"), hashes)
 
 
-def _rules_of(library: Library, choices: Choices, id: str, root: str) -> RulesInForce:
-    own, path = library.rules_for(choices, root), choices.paths.get(key_of(root))
-    return choices.in_force(root, (path and path.as_proposed_by(id).rules) or own, id, as_proposed=True)
-
-
-def hashes_in(database: Database, document: str) -> HashesByPath:
-    """The files of an issued link, each with the size and date that it had. Empty after damage."""
-    content = database.document(document)
-    return msgspec.msgpack.decode(content, type=Document)[1] if content else {}
-
-
 def _load(database: Database, root: str, digest: str) -> SharedPath | None:
     content = database.document(digest)
     return SharedPath(LOCAL, Path(root), *msgspec.msgpack.decode(content, type=Document)) if content else None
-
-
-def _selection_of(shared_path: SharedPath) -> Selection:
-    hashes = shared_path.hashes().items()
-    return Selection(
-        {tuple(key.split("/")) if key else (): Stat(EntryKind.FILE, *one[:2]) for key, one in hashes}
-    )
 
 
 def _excluded_from(manifest: Manifest, rules: SelectionRules) -> list[tuple[str, ...]]:

@@ -218,13 +218,15 @@ class _Reader:
             set_aside(file, "Schedule your checks again, with `lanternfish verify --every`.", in_place=True)
 
     def note_withheld(self) -> None:
-        selections = {}
+        entries = []
         for path in self.choices.paths.values():
             if path.root and path.rules and path.rules.exclude:
                 with contextlib.suppress(OSError, StoreError):
-                    selections[Path(path.root)] = select(LOCAL, Path(path.root), path.rules)
-        if kept_out := withheld.kept_out_by(selections):
-            self.choices.withheld[LATEST] = Withheld(self._add_document(msgspec.msgpack.encode(kept_out)))
+                    selection = select(LOCAL, Path(path.root), path.rules)
+                    entries += withheld.excluded_entries(Path(path.root), path.rules, selection)
+        if entries:
+            record = withheld.encode(dict.fromkeys(entries, True))
+            self.choices.withheld[LATEST] = Withheld(self._add_document(record))
 
     def _with_links(self, old: _OldTransfer, transfer: Transfer) -> Transfer:
         """Joins a share or a publication to its paths' records. One whose link is not there is read again."""

@@ -84,6 +84,7 @@ class Share(WithRules, tag="share", frozen=True):
     path: str
     public: bool = False
     exclude_as_is: bool = False  # the patterns have been resolved and checked already
+    confirm: str | None = None  # the code of a question that the same request was refused with
 
 
 class Publish(WithRules, tag="publish", frozen=True):
@@ -96,6 +97,7 @@ class Publish(WithRules, tag="publish", frozen=True):
     choices: dict[str, WithRules] = {}  # for paths that have rules of their own
     public: bool = False
     exclude_as_is: bool = False
+    confirm: str | None = None
     # The rest are turned into `paths` and `descriptions` before the request is stored.
     keep: bool = False  # whether to list all that the last edition listed, too
     subfolders: list[str] = []  # each subfolder of these is listed

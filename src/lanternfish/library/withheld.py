@@ -1,156 +1,116 @@
-"""Recognises a file that an exclusion has kept out, after the file or a folder above it has been moved.
+"""The record of the files and folders that exclusions have kept out, and of where they were.
 
-Exclusions are patterns of paths, so a rename is enough to slip past one. Each request therefore notes the
-files that it leaves out. A later one that would give out any of them is refused, unless it lifts exclusions.
+An exclusion is a pattern of paths, so a rename or a copy is enough to slip past it. `review.py` uses this
+record to notice when that may have happened. Every call blocks.
 """
 
 import contextlib
-import hashlib
-import itertools
 import os
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Iterable
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from lanternfish.library.choices import LATEST, Choices, Withheld, key_of
+from lanternfish.library.choices import LATEST, Choices, Withheld
 from lanternfish.library.database import Database
-from lanternfish.manifest import shown
-from lanternfish.runtime.errors import Refused
-from lanternfish.store import LOCAL, EntryKind, below, manifest_names, walk
+from lanternfish.store import LOCAL, EntryKind, below, walk
 from lanternfish.store.disk import Stat
-from lanternfish.store.selection import Selection, join_truncated
+from lanternfish.store.selection import Selection, SelectionRules
+from lanternfish.store.source import read_or_nothing
 
-MAX_FOR_A_PATH = 1000  # each is read at every request; excluded folders and types of file take turns
-MAX_REMEMBERED = 20_000  # those that were noted longest ago are forgotten
+MAX_UNWATCHED = 20_000  # beyond it, the entries that were made longest ago are forgotten
 SAMPLE = 4096  # bytes from each end of a file
 
 
-class Fingerprint(NamedTuple):
-    """A file is taken for this one if it has the same size and sample, and the same name or date."""
+class Entry(NamedTuple):
+    """An excluded file, as it was at some request. A folder's size and date are zero."""
 
-    name: str
-    modified: int
-    size: int
-    sample: bytes
+    encoded_path: bytes
+    size: int = 0
+    modified: int = 0
 
-
-def kept_out_by(selections: Mapping[Path, Selection]) -> list[Fingerprint]:
-    """The files that some selections exclude, unless they give out a twin from another place."""
-    found = [one for pair in selections.items() for one in _left_out(*pair)]
-    inside: dict[Path, list[Path]] = {}
-    for root in selections:
-        for parent in root.parents:
-            inside.setdefault(parent, []).append(root)
-    twins: set[Fingerprint] = set()
-    for root, selection in selections.items() if found else ():
-        # Each selection was made without the exclusions that the others are about to add.
-        related = [*inside.get(root, ()), *(one for one in root.parents if one in selections)]
-        excluded = (below(one, *parts) for one in related for parts in selections[one].excluded)
-        inner = {manifest_names(path.relative_to(root).parts) for path in excluded if root in path.parents}
-        files = {
-            parts: entry
-            for parts, entry in selection.files.items()
-            if not any(parts[: depth + 1] in inner for depth in range(len(parts)))
-        }
-        twins.update(recognised(root, Selection(files), found))
-    return [one for one in found if one not in twins]
+    @property
+    def path(self) -> Path:
+        return Path(os.fsdecode(self.encoded_path))
 
 
-def _left_out(root: Path, selection: Selection) -> list[Fingerprint]:
-    """The fingerprints of the files that a selection excludes."""
+# An entry is watched (True) until the file is edited, or its owner has accounted for its disappearance.
+Record = dict[Entry, bool]
 
-    def files(tops: list[Path]) -> Iterator[tuple[Path, Stat]]:
-        for top in tops:
-            with contextlib.suppress(OSError):  # a private folder need not be readable
-                for parts, entry in walk(LOCAL, top):
-                    if entry.kind is EntryKind.FILE and entry.size:
-                        yield top.joinpath(*parts), entry
 
-    groups: dict[Path | str, list[Path]] = {}
+def excluded_entries(root: Path, rules: SelectionRules, selection: Selection) -> list[Entry]:
+    """All that a selection excludes. The root counts too, since its exclusions do not move with it."""
+    entries = [Entry(bytes(root))] if any(rules.exclude or ()) else []
     for top in (below(root, *parts) for parts in selection.excluded):
-        groups.setdefault(top if os.path.isdir(top) else top.suffix, []).append(top)
-    in_turn = itertools.chain.from_iterable(itertools.zip_longest(*map(files, groups.values())))
-    first = itertools.islice(filter(None, in_turn), MAX_FOR_A_PATH)
-    return [
-        Fingerprint(shown(path.name), one.modified, one.size, _sample(path, one.size)) for path, one in first
-    ]
+        with contextlib.suppress(OSError):  # a private folder need not be readable
+            for parts, stat in walk(LOCAL, top):
+                if stat.kind is EntryKind.FILE:
+                    entries.append(Entry(bytes(top.joinpath(*parts)), stat.size, stat.modified))
+                elif stat.kind is EntryKind.FOLDER:
+                    entries.append(Entry(bytes(top.joinpath(*parts))))
+    return entries
 
 
-def recognised(root: Path, selection: Selection, known: Iterable[Fingerprint]) -> dict[Fingerprint, Path]:
-    """Those of the known files that a selection would give out. Only likely files are read."""
-    likely: dict[tuple[int, str | int], list[Fingerprint]] = {}
-    for one in known:
-        likely.setdefault((one.size, one.name), []).append(one)
-        likely.setdefault((one.size, one.modified), []).append(one)
-    sizes = {size for size, _ in likely}
-    found: dict[Fingerprint, Path] = {}
-    for parts, entry in selection.files.items():
-        if entry.size in sizes:
-            path = below(root, *parts)
-            if alike := likely.get((entry.size, shown(path.name)), []) + likely.get(
-                (entry.size, entry.modified), []
-            ):
-                sample = _sample(path, entry.size)
-                found |= {one: path for one in alike if one.sample == sample}
-    return found
+def missing_entries(record: Record) -> list[Entry]:
+    """The watched entries that are no longer in their places, or only by way of a symbolic link."""
+    is_real = cache(lambda folder: LOCAL.resolve(folder) == folder)
+
+    def is_in_place(entry: Entry) -> bool:
+        with contextlib.suppress(OSError):
+            stat = LOCAL.stat(entry.path)
+            return is_real(entry.path.parent) and stat is not None and stat.kind is not EntryKind.OTHER
+        return False
+
+    return [entry for entry, watched in record.items() if watched and not is_in_place(entry)]
 
 
-def given_out(
-    database: Database, root: Path, selection: Selection, known: Iterable[Fingerprint]
-) -> dict[Fingerprint, Path]:
-    """Like `recognised`, but without the files that the path's link has already, by a waiver."""
-    found, path = recognised(root, selection, known), database.choices.paths.get(key_of(root))
-    if (
-        found
-        and path
-        and path.waived
-        and path.links
-        and (content := database.document(path.links[0].document))
-    ):
-        shared = {below(root, *filter(None, key.split("/"))) for key in msgspec.msgpack.decode(content)[1]}
-        return {one: place for one, place in found.items() if place not in shared}
-    return found
+class Lookalikes:
+    """Finds the excluded files of which another file may be a copy."""
 
+    def __init__(self, entries: Iterable[Entry]) -> None:
+        self._index: dict[tuple[int, str | int], list[Entry]] = {}
+        self._sample = cache(_sample)
+        for entry in (entry for entry in entries if entry.size):
+            self._index.setdefault((entry.size, entry.path.name), []).append(entry)
+            self._index.setdefault((entry.size, entry.modified), []).append(entry)
 
-def complaint(paths: Iterable[Path]) -> str:
-    names = join_truncated(sorted({*map(shown, paths)}), 3)
-    return (
-        f"This would give out what you had excluded, in another place: {names}."
-        " Add an --exclude for it. To give it out, state all the exclusions anew, beginning with --exclude ''"
-    )
-
-
-def recall(database: Database, choices: Choices) -> list[Fingerprint]:
-    record = choices.withheld.get(LATEST)
-    content = record and database.document(record.document)
-    return msgspec.msgpack.decode(content, type=list[Fingerprint]) if content else []
-
-
-def refuse_once_if_damaged(database: Database) -> None:
-    if (record := database.read().withheld.get(LATEST)) and database.document(record.document) is None:
-        with database.transaction() as draft:
-            draft.withheld.pop(LATEST, None)
-        raise Refused(
-            "The record by which excluded files are recognised after a move has been damaged. If you have"
-            " moved or renamed any, add an --exclude for them. Then ask again"
+    def originals_of(self, path: Path, stat: Stat) -> list[Entry]:
+        """They have its size, and its name or date. If one is still there, its content must match too."""
+        alike = (
+            *self._index.get((stat.size, path.name), ()),
+            *self._index.get((stat.size, stat.modified), ()),
         )
+        sample = self._sample(Entry(bytes(path), stat.size, stat.modified)) if alike else None
+        return [entry for entry in alike if sample is None or self._sample(entry) in (None, sample)]
 
 
-def remember(
-    database: Database, draft: Choices, new: Collection[Fingerprint], released: Collection[Fingerprint] = ()
-) -> None:
-    if not (new or released):
-        return
-    known = recall(database, draft)
-    kept = [one for one in dict.fromkeys([*known, *new]) if one not in released][-MAX_REMEMBERED:]
-    if kept != known:
-        draft.withheld[LATEST] = Withheld(database.add_document(msgspec.msgpack.encode(kept)))
-
-
-def _sample(path: Path, size: int) -> bytes:
+def _sample(entry: Entry) -> int | None:
+    """A hash of a file's two ends, or None if the file is no longer as the entry describes it."""
     with contextlib.suppress(OSError):
-        ends = LOCAL.read(path, 0, SAMPLE) + LOCAL.read(path, max(0, size - SAMPLE), SAMPLE)
-        return hashlib.sha256(ends).digest()[:16]
-    return b""
+        if LOCAL.stat(entry.path) == (EntryKind.FILE, entry.size, entry.modified):
+            offsets = 0, max(0, entry.size - SAMPLE)
+            return hash(tuple(read_or_nothing(LOCAL, entry.path, offset, SAMPLE) for offset in offsets))
+    return None
+
+
+def load(database: Database, choices: Choices) -> Record | None:
+    """Returns None if the record has been damaged."""
+    if not (row := choices.withheld.get(LATEST)):
+        return {}
+    with contextlib.suppress(msgspec.DecodeError):
+        content = database.document(row.document) or b""
+        return dict(msgspec.msgpack.decode(content, type=list[tuple[Entry, bool]]))
+    return None
+
+
+def encode(record: Record) -> bytes:
+    forgotten = set([entry for entry, watched in record.items() if not watched][:-MAX_UNWATCHED])
+    return msgspec.msgpack.encode([item for item in record.items() if item[0] not in forgotten])
+
+
+def update(database: Database, draft: Choices, changes: Record) -> None:
+    """In a transaction: merges a request's changes into the record, and replaces a damaged record."""
+    record = (load(database, draft) or {}) | changes
+    draft.withheld[LATEST] = Withheld(database.add_document(encode(record)))

@@ -62,6 +62,18 @@ function Key({ link, fingerprint, backup, needs_backup }) {
       <//>`}`;
 }
 
+// The daemon's question about files that an exclusion may have missed. An answer holds only for that very list.
+function useQuestion(asked) {
+  const [answered, setAnswered] = useState(null);
+  const confirm = asked && asked.code === answered ? answered : null;
+  const question = asked && html`
+    <${Notice} bad>
+      <p id="question" dir="auto">${asked.text}</p>
+      <${Check} label=${t("review.confirm")} checked=${Boolean(confirm)} onChange=${() => setAnswered(confirm ? null : asked.code)} />
+    <//>`;
+  return { question, confirm, isUnanswered: Boolean(asked) && !confirm };
+}
+
 // The draft holds only what the person has changed, as the parameters of `publish`.
 function Edition({ publication, hasEdition }) {
   const [draft, setDraft] = useKept("draft", null, {});
@@ -78,6 +90,7 @@ function Edition({ publication, hasEdition }) {
   }
   const isBegun = hasEdition || Object.keys(draft).length > 0;
   const { result: preview, error, isStale } = useAnswer(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
+  const { question, confirm, isUnanswered } = useQuestion(isBegun && preview?.question);
 
   // A change that the daemon refuses never becomes part of the draft. Other changes may be made while the daemon
   // checks this one, so each is a function of the draft, and is applied to the draft as it is by then.
@@ -111,7 +124,7 @@ function Edition({ publication, hasEdition }) {
   async function publish() {
     const { descriptions, choices } = request();
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
-    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), descriptions, choices });
+    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), descriptions, choices, confirm });
     discard();
     scrollTo(0, 0);
   }
@@ -171,8 +184,9 @@ function Edition({ publication, hasEdition }) {
           <${Field} label=${t("publish.publisher")} ...${field("publisher")} />
         </div>
         <${Check} label=${t("common.public")} checked=${terms.public} onChange=${() => setHeading({ ...heading, public: !terms.public })} />
+        ${question}
         <div class="actions">
-          <button id="go" class="primary" disabled=${busy || isStale || Boolean(error) || listed.length === 0 || listed.some(({ trouble }) => trouble)}>
+          <button id="go" class="primary" disabled=${busy || isUnanswered || isStale || Boolean(error) || listed.length === 0 || listed.some(({ trouble }) => trouble)}>
             ${hasEdition ? t("publish.goAgain") : listed.length ? t("publish.go", { count: listed.length }) : t("tabs.publish")}
           </button>
           ${Object.keys({ ...draft, ...heading }).length > 0 && html`<button type="button" onClick=${discard}>${t("publish.discard")}</button>`}
@@ -262,7 +276,7 @@ function useReview(path, initial) {
     <${Check} label=${t("review.takeHidden")} ...${toggle("hidden")} />
     <${Field} key="exclude" as="textarea" rows="2" label=${t("review.exclude")} hint=${t("hint.exclude")} value=${exclusions}
       onInput=${({ target }) => exclude(target.value)} />`;
-  return { form, rules, isBlocked: isStale || Boolean(error ?? preview.trouble) || (preview.unacceptable.count > 0 && !rules.skip_bad_names) };
+  return { form, rules, asked: preview.question, isBlocked: isStale || Boolean(error ?? preview.trouble) || (preview.unacceptable.count > 0 && !rules.skip_bad_names) };
 }
 
 function ReviewDialog({ collection: { path, name }, rules: initial, onSave, onClose }) {
@@ -286,15 +300,16 @@ export function SharePage({ here: { path, openly = false } }) {
 }
 
 function Share({ path, openly }) {
-  const { form, rules, isBlocked } = useReview(path);
+  const { form, rules, asked, isBlocked } = useReview(path);
+  const { question, confirm, isUnanswered } = useQuestion(asked);
   const { act, busy, complaint } = useAction();
-  const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly })).id });
+  const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm })).id });
   return html`
     <section class="panel stack">
       <h2 dir="auto">${path}</h2>
       ${form}
       <${Check} label=${t("common.public")} checked=${openly} onChange=${() => amend({ openly: !openly })} />
-      ${complaint}
-      <div class="actions"><button class="primary" disabled=${busy || !rules || isBlocked} onClick=${act(share)}>${t("share.go")}</button></div>
+      ${question} ${complaint}
+      <div class="actions"><button class="primary" disabled=${busy || !rules || isBlocked || isUnanswered} onClick=${act(share)}>${t("share.go")}</button></div>
     </section>`;
 }
