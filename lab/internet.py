@@ -1,6 +1,7 @@
 """The model of the volunteer internet, the same as in yardstick/wan.c.
 
 A datagram passes the sender's uplink FIFO, the pair's loss and delay, and the receiver's downlink FIFO.
+Reordering is an addition to that model, and is off unless a `Weather` asks for it.
 """
 
 from dataclasses import dataclass
@@ -50,6 +51,8 @@ class Route:
     loss: float = 0.0
     jitter: float = 0.0
     burst: float = 1.0  # the mean length of a run of losses
+    reorder: float = 0.0  # the fraction of packets that are held back, so that later ones overtake them
+    max_hold: float = 0.0  # the longest time for which a packet is held back
     packets: int = 0
     _losing: bool = False
     _last_arrival: float = 0.0
@@ -66,11 +69,13 @@ class Route:
             self._losing = random.random() < (stay if self._losing else self._chance_of_a_run())
             if self._losing:
                 return None
-        if not self.jitter:
-            return sent + self.delay
-        # Jitter keeps the order.
-        self._last_arrival = max(self._last_arrival, sent + self.delay + random.random() * self.jitter)
-        return self._last_arrival
+        arrival = sent + self.delay
+        if self.jitter:
+            # Jitter keeps the order.
+            arrival = self._last_arrival = max(self._last_arrival, arrival + random.random() * self.jitter)
+        if self.reorder and random.random() < self.reorder:
+            arrival += random.random() * self.max_hold
+        return arrival
 
     def _chance_of_a_run(self) -> float:
         return self.loss / (self.burst * (1 - self.loss)) if self.loss < 1 else 1.0
@@ -86,12 +91,14 @@ class Weather:
     burst: float = 1.0
     garble: float = 0.0  # datagrams with one bit flipped
     duplicate: float = 0.0  # datagrams that come again up to half a second later
+    reorder: float = 0.0  # datagrams that are held back, so that later ones overtake them
+    max_hold: float = 0.02  # the longest time for which a datagram is held back
 
     def route(self, seed: int, one: str, other: str) -> Route:
         """The same both ways, and whatever the order in which pairs first speak."""
         random = Random(f"{seed} {min(one, other)} {max(one, other)}")
         rtt, loss, jitter = (draw(value, random) for value in (self.rtt, self.loss, self.jitter))
-        return Route(rtt / 2, loss, jitter, self.burst)
+        return Route(rtt / 2, loss, jitter, self.burst, self.reorder, self.max_hold)
 
 
 def draw(value: Range, random: Random) -> float:

@@ -59,6 +59,17 @@ def test_losses_come_at_the_asked_rate_in_runs_of_the_asked_length(burst):
     assert sum(runs) / len(runs) == pytest.approx(burst, rel=0.2)
 
 
+def test_datagrams_are_reordered_at_the_requested_rate_and_none_is_lost():
+    sim, a, b = pair(Weather(rtt=0.1, reorder=0.1, max_hold=0.05), buffer=10)
+    a.node.send(b, 5000, size=2)
+    sim.run(1)
+    numbers = [int.from_bytes(datagram) for datagram, _, _ in b.node.heard]
+    assert numbers != sorted(numbers) == list(range(5000))
+    holds = [at - 0.05 for _, _, at in b.node.heard if at > 0.0515]
+    assert len(holds) / 5000 == pytest.approx(0.1, rel=0.2)
+    assert max(holds) == pytest.approx(0.05, abs=0.003)
+
+
 def test_the_seed_alone_decides_a_run():
     def heard(seed):
         sim, a, b = pair(Weather((0.05, 0.3), (0.01, 0.2), 0.01, garble=0.1, duplicate=0.1), seed)
