@@ -57,6 +57,23 @@ def test_a_link_survives_bursts_of_loss_and_mangling_and_delivers_nothing_twice(
     assert len(set(pushed)) == len(pushed) > 0.85 * 1500
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_link_that_reorders_delivers_every_cell_exactly_once_across_changes_of_keys(monkeypatch, seed):
+    monkeypatch.setattr(outgoing, "REKEY_AFTER", 40)
+    rig, user, relay = pair(seed=seed, reorder=0.25, max_hold=0.5, duplicate=0.05)
+    end = rig.circuit(user, relay)
+    end.flow_queue.push(Kind.CREATE, b"", rig.now)
+    rig.run(3)
+    first_keys = end.link._session
+    for number in range(1, 3000):
+        end.flow_queue.push(Kind.DATA, number.to_bytes(8), rig.now)
+        rig.run(0.04)
+    rig.run(1)
+    numbers = [number for _, number in arrivals(end, relay)]
+    assert end.link._session is not first_keys
+    assert numbers != sorted(numbers) == list(range(3000))
+
+
 def test_many_dead_neighbours_get_few_hellos_each_and_one_alone_gets_them_all():
     def hellos_each(neighbours):
         rig = Rig()

@@ -19,6 +19,10 @@ LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
         (10, 0.25, 1, LOSSY),
         (5, 0.8, 3, LOSSY),
         (10, 0.25, 3, {"rtt": 0.3, "loss": 0.05, "burst": 3, "jitter": 0.02}),
+        (10, 0.25, 3, LOSSY | {"reorder": 0.05, "max_hold": 0.02}),
+        (10, 0.25, 1, LOSSY | {"reorder": 0.05, "max_hold": 0.02}),
+        (10, 0.25, 1, LOSSY | {"reorder": 0.05, "max_hold": 0.05}),
+        (10, 0.25, 3, LOSSY | {"reorder": 0.25, "max_hold": 0.2}),
     ],
 )
 def test_a_user_fills_an_unknown_uplink_and_keeps_the_modem_nearly_empty(mbit, buffer, links, weather):

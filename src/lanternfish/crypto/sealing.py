@@ -86,6 +86,11 @@ class Opener:
         self._missing = self._missing_from = 0
         self.number = -1  # The number of the most recently accepted cell.
 
+    @property
+    def was_overtaken(self) -> bool:
+        """Whether the most recently accepted cell arrived after a cell with a higher number."""
+        return self.number < self._next - 1
+
     def open(self, sealed: bytes) -> bytes | None:
         """Returns the plaintext, or None if the cell is forged, replayed or older than the replay window."""
         if _read_integer(sealed[:COUNTER]) != self._counter:

@@ -134,7 +134,10 @@ class SealedLink(Link):
             self._came_differently(session, source, now)
         head, report = _read_header(cell)
         if head >= STAMPED or report != self._their_report:
-            self._read_report(report, head, now)
+            # Queues keep cells in order, so an overtaken cell's delay is no evidence of a queue. Its number
+            # would also make the loss meter count the cells that overtook it as lost.
+            if not session.opener.was_overtaken:
+                self._read_report(report, head, now)
             head &= KIND_AND_CIRCUIT
         kind = head >> KIND_SHIFT
         if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_MASK)):
