@@ -2,6 +2,7 @@ import statistics
 
 import pytest
 
+from lab import Weather
 from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, Bed
 from lab.weather import WORST
 from lanternfish.directory import RelayList
@@ -37,6 +38,31 @@ def test_builds_are_sure_on_the_worst_links():
     attempts = [Bed(seed, WORST).build() for seed in range(60)]
     assert sum(attempt.reply is not None for attempt in attempts) >= 57
     assert statistics.median(attempt.took for attempt in attempts) < 2.2  # 1.8 s without any loss
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_cells_that_overtake_each_other_on_every_link_all_arrive_and_are_not_taken_for_forgeries(seed):
+    bed = Bed(seed, Weather(rtt=0.1, reorder=0.25, max_hold=0.2))
+    attempt = bed.build()
+    sent = [b"%04d" % number for number in range(1000)]
+    for payload in sent:
+        attempt.circuit.send(SAY, payload, bed.sim.now)
+        bed.sim.run(0.002)
+    bed.sim.run(2)
+    assert attempt.circuit.is_open
+    assert attempt.cells != sorted(attempt.cells) == sent
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_destroy_that_overtakes_its_create_leaves_nothing_behind(seed):
+    bed = Bed(seed, Weather(rtt=0.1, reorder=0.5, max_hold=0.3))
+    for number in range(40):
+        attempt = bed.begin()
+        bed.sim.run(0.02 * number)
+        attempt.circuit.close(bed.sim.now)
+    bed.sim.run(IDLE_LIMIT + 5)
+    assert bed.held == [0, 0, 0]
+    assert len(bed.machines[2].node.requests) == bed.machines[2].node.ends_closed <= 40
 
 
 def test_a_source_is_pulled_until_it_is_dry():

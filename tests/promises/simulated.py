@@ -7,6 +7,7 @@ import copy
 import json
 import sqlite3
 import sys
+from dataclasses import replace
 from random import Random
 
 from lab import MBIT, Machine, Weather
@@ -154,7 +155,7 @@ class Simulated:
                 machine.kill()
 
 
-def weather_a_storm(seed: int, relays: int = 0, behind_nat: int = 0) -> Record:
+def weather_a_storm(seed: int, relays: int = 0, behind_nat: int = 0, **reordering: float) -> Record:
     """By default, the seed chooses how many relays there are. Those `behind_nat` come on top."""
     random = Random(seed)
     mangled = random.choice([0, 0, 0.02])
@@ -165,7 +166,7 @@ def weather_a_storm(seed: int, relays: int = 0, behind_nat: int = 0) -> Record:
         Part(f"home{n}", "relay", side="seed", nat=("symmetric", "firewall")[n % 2])
         for n in range(behind_nat)
     ]
-    stage = Simulated(cast, weather, sizes, seed)
+    stage = Simulated(cast, replace(weather, **reordering), sizes, seed)
     gap_s, longest_s = random.choice([(0.5, 5), (1, 20), (2, 40), (4, 150)])
     storm = Storm(stage, random, gap_s, longest_s)
     storm.blow(rounds=random.choice([1, 2]))

@@ -38,6 +38,11 @@ def test_every_promise_holds_through_a_storm_among_relays_behind_nat(seed):
     assert weather_a_storm(seed, behind_nat=4).broken() == {}
 
 
+@pytest.mark.parametrize(("seed", "max_hold"), [(5, 0.02), (6, 0.2)])
+def test_every_promise_holds_through_a_storm_on_links_that_reorder(seed, max_hold):
+    assert weather_a_storm(seed, reorder=0.25, max_hold=max_hold).broken() == {}
+
+
 def test_every_promise_holds_and_is_tried_in_a_wide_storm():
     record = weather_a_storm(1, WIDE)
     assert record.broken() == {}

@@ -6,6 +6,7 @@ MAYHEM_SEEDS=0:1000 runs that range instead of the usual few; a failing test's n
 
 import os
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -25,13 +26,13 @@ Action = Callable[[], object]
 
 
 class Mayhem:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, **reordering: float) -> None:
         self.random = random = Random(seed)
         garble = random.choice([0, 0, 0.03])
         weather = Weather(
             rtt=(0.08, 0.3), loss=(0.01, 0.05), burst=random.choice([1, 3]), garble=garble, duplicate=garble
         )
-        self.world = world = World(seed, weather, relays=random.randint(10, 16))
+        self.world = world = World(seed, replace(weather, **reordering), relays=random.randint(10, 16))
         small = [random.randint(0, 40_000) for _ in range(random.randint(0, 20))]
         self.original = Original.make("box", [random.randint(1, 3_000_000), *small])
         for _ in range(random.randint(1, 2)):
@@ -91,7 +92,15 @@ class Mayhem:
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_every_download_finishes_and_is_right(seed):
-    mayhem = Mayhem(seed)
+    check_downloads(Mayhem(seed))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_download_finishes_and_is_right_on_links_that_reorder(seed):
+    check_downloads(Mayhem(seed, reorder=0.25, max_hold=(0.02, 0.2, 1.0)[seed % 3]))
+
+
+def check_downloads(mayhem: Mayhem) -> None:
     sim = mayhem.world.sim
     sim.run(FAULTS_END + MAX_FAULT)
     sim.run_until(lambda: all(reader.saved_at for reader in mayhem.readers), TIME_TO_FINISH, step=0.5)

@@ -184,6 +184,34 @@ def test_cells_that_overtake_each_other_are_not_taken_for_lost():
     assert path.connection.duplicates < len(path.connection.arrivals) / 1000
 
 
+TOO_SLOW = pytest.mark.xfail(strict=True, reason="jitter of five round trips looks like a standing queue")
+
+
+@pytest.mark.parametrize("jitter", [0.02, 0.2, pytest.param(2, marks=TOO_SLOW)])
+def test_messages_arrive_both_ways_despite_loss_and_reordering_of_data_and_acknowledgements(jitter):
+    path = Path(loss=0.1, stock=2000)
+    for wire in path.downstream, path.upstream:
+        wire.reorders, wire.jitter = True, jitter
+    sent = [number.to_bytes(200) for number in range(300)]
+    for message in sent:
+        path.receiver.send(message, path.world.now)
+        path.run(0.05)
+    path.run(120)
+    assert len(path.connection.arrivals) == 2000
+    assert path.heard == sent
+    assert path.sender.unacknowledged == path.receiver.backlog == 0
+    assert not path.deaths
+
+
+def test_a_connection_never_stalls_when_cells_arrive_up_to_five_round_trips_late():
+    path = Path(loss=0.1, stock=2000)
+    for wire in path.downstream, path.upstream:
+        wire.reorders, wire.jitter = True, 2
+    while len(path.connection.arrivals) < 2000:
+        assert path.run(10) > 0
+    assert not path.deaths
+
+
 def test_a_connection_ends_when_its_key_has_sealed_too_many_cells(monkeypatch):
     monkeypatch.setattr(sealing, "CELLS_PER_KEY", 1000)
     path = Path()

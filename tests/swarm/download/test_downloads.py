@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from lab import MBIT, Weather
+from lab.weather import HEAVY_REORDERING, REORDERING, ROUGH
 from lab.world import OUT, Original, User, World
 from lanternfish.rendezvous.client.lookup import EAGER_INTERVAL
 from lanternfish.store.disk import EntryKind, walk
@@ -32,6 +33,24 @@ def test_collections_of_odd_shapes(sizes):
     world.settle()
     reader = world.downloader(odd)
     world.sim.run_until(lambda: reader.saved_at, 20)
+
+
+def test_reordering_costs_a_download_little_and_gets_nobody_blamed():
+    def download(weather: Weather) -> tuple[float, int]:
+        """Returns the seconds that the download took, and the bytes that reached the downloader."""
+        world = World(1, weather)
+        world.seeder(ATLAS, up=4 * MBIT)
+        world.settle()
+        reader = world.downloader(ATLAS)
+        seconds = world.sim.run_until(lambda: reader.saved_at)
+        for machine in world.sim.machines.values():
+            assert not machine.host.drops.keys() & {"layer forged or replayed", "lying seeder"}
+        return seconds, reader.machine.down.bytes
+
+    in_order, mild, heavy = map(download, (ROUGH, REORDERING, HEAVY_REORDERING))
+    for baseline, with_mild, with_heavy in zip(in_order, mild, heavy, strict=True):
+        assert with_mild < 1.2 * baseline
+        assert with_heavy < 2 * baseline
 
 
 def test_a_restart_fetches_only_what_is_missing():
