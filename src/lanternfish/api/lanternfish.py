@@ -1,4 +1,4 @@
-"""Sharing, getting and opening, as calls that block."""
+"""The blocking Python interface for sharing, downloading and opening collections."""
 
 import contextlib
 import math
@@ -20,13 +20,13 @@ from lanternfish.runtime import Driver, Home, Refused, Udp
 from lanternfish.runtime.bridge import Bridge
 from lanternfish.runtime.network_file import reaches_by_ipv4, read_network
 
-FAREWELL_TIME = 0.05  # for the cells that close circuits to leave
+FAREWELL_TIME = 0.05  # Seconds to keep running after `close`, so that the cells that close circuits are sent.
 
 StrPath = str | os.PathLike[str]
 
 
 class Lanternfish:
-    """A node in this process. Any thread may use it, and several at once."""
+    """Runs a Lanternfish node on a background thread of this process. Its methods are thread-safe."""
 
     def __init__(
         self,
@@ -37,16 +37,17 @@ class Lanternfish:
         limits: Limits | None = None,
         patience: float | None = None,
     ) -> None:
-        """The home and the network file are by default those that the commands would use.
+        """Starts the node. `home` and `network` default to the same paths as for the `lanternfish` command.
 
-        `invitation` is a link or a file. It is accepted, unless the home is on another network already.
-        A call raises TimeoutError once it has got no further for `patience` seconds. By default it waits.
+        `invitation` is an invitation link or file, which is accepted unless the home already belongs to
+        another network. With `patience`, a call raises TimeoutError after that many seconds without progress.
+        By default, calls wait indefinitely.
         """
         home = home or os.environ.get("LANTERNFISH_HOME")
         network = network or os.environ.get("LANTERNFISH_NETWORK")
         library = Library(Home(Path(home) if home else None))
         named = read_network(library.home, Path(network)) if network else None
-        if invitation:  # this is not imported above, where every download would wait for it
+        if invitation:  # Imported here, so that programs that do not use an invitation start faster.
             from lanternfish.library.joining import join, open_invitation
 
             join(library, open_invitation(invitation), named)
@@ -75,7 +76,7 @@ class Lanternfish:
         self.close()
 
     def close(self) -> None:
-        """Stops seeding. Unfinished downloads resume when they are next asked for."""
+        """Stops the node and all seeding. An unfinished download resumes when it is next requested."""
 
         def stop(now: float) -> None:
             self._client.stop(now)
@@ -102,16 +103,20 @@ class Lanternfish:
         seed: bool = False,
         replace: str | None = None,
     ) -> Path:
-        """Downloads into a folder, and returns what was saved. `progress` is called in the caller's thread.
+        """Downloads a collection into the folder `to`, and returns the path that was saved.
 
-        `replace` names the download in that folder of which this is a new edition.
+        `progress` is called in the caller's thread. `replace` names an earlier download in that folder, which
+        this collection replaces as a new edition.
         """
         saved = self._perform(Get(link, os.path.abspath(to), seed=bool(seed), replace=replace), progress)
         assert isinstance(saved, Saved)
         return Path(saved.path)
 
     def open(self, link: str, path: str | None = None) -> RemoteFile:
-        """One file, by its path in the collection. Only what is read is fetched, and a little beyond."""
+        """Opens one file of a collection by its path, without downloading the whole collection.
+
+        Only the parts that are read are fetched, with some read-ahead.
+        """
         return RemoteFile(self._bridge, self._client, share_link(link), path, self._patience)
 
     def _run(self) -> None:
@@ -119,31 +124,35 @@ class Lanternfish:
             self._driver.run(self._client, as_guest=True)
 
     def _perform(self, request: Get | Share, progress: Callable[[Progress], object] | None) -> Event:
-        """Returns the transfer's outcome."""
+        """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""
         task = self._bridge.run(self._client.add(request))
         seeds, told = visibility_of(task.transfer.request) is not None, None
-        # A call that fails must not end the seeding that an earlier call began.
+        # If an earlier call started seeding this collection, a failure of this call must not stop that
+        # seeding.
         keep = seeds and task.transfer.round > 1
         try:
             while isinstance(found := self._bridge.run(self._news(task, told)), Progress):
                 told = found
                 if progress:
                     progress(found)
-            keep = seeds  # a download is forgotten, so that the same link can be got again, to somewhere else
+            # A download that does not seed is removed, so that the same link can be downloaded again to
+            # another folder.
+            keep = seeds
             return found
         finally:
             if not keep:
-                with contextlib.suppress(Refused):  # another thread has removed it, or the node is closed
+                # Another thread may have removed the transfer already, or the node may be closed.
+                with contextlib.suppress(Refused):
                     self._bridge.run(self._client.change(Remove(task.id)))
 
     async def _news(self, task: TransferTask, told: Progress | None) -> Event:
-        """Waits for progress beyond what was `told`, or for the outcome."""
+        """Waits for a progress event other than the one last reported, or for the transfer's outcome."""
 
         def news() -> Event | None:
             if task.refusal:
                 raise Refused(task.refusal)
             if not (task.settled or task.id in client.transfers):
-                raise Refused("Another thread, which had asked for the same, has given it up.")
+                raise Refused("Another thread requested the same transfer, and has cancelled it.")
             latest = next((event for event in task.recap() if isinstance(event, Progress)), None)
             return latest if latest and latest != told else task.outcome
 

@@ -12,12 +12,16 @@ from lanternfish.runtime.errors import Refused
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
 
-# In pieces. The lead doubles while reading goes straight on, so that a few scattered reads cost little.
+# The most pieces to read ahead. Read-ahead starts at zero and doubles while reads are sequential, so a few
+# scattered reads cost little.
 MAX_READ_AHEAD = 64
 
 
 class RemoteFile(io.RawIOBase):
-    """Every byte has been checked against the link before it is returned. Nothing is written to disk."""
+    """A read-only, seekable file whose content is fetched from seeders on demand.
+
+    Every byte is verified against the collection's link before it is returned. Nothing is written to disk.
+    """
 
     def __init__(self, bridge: Bridge, client: Client, link: str, path: str | None, patience: float) -> None:
         async def begin() -> Viewer:
@@ -26,7 +30,8 @@ class RemoteFile(io.RawIOBase):
         self._bridge = bridge
         self._patience = patience
         self._position = 0
-        self._content, self._content_at = memoryview(b""), 0  # the piece that was read last
+        # The most recently fetched piece, and its offset in the file.
+        self._content, self._content_at = memoryview(b""), 0
         self._read_ahead = 0
         self._viewer = bridge.run(begin())
         try:
@@ -48,12 +53,12 @@ class RemoteFile(io.RawIOBase):
         self._require_open()
         origins = {io.SEEK_SET: 0, io.SEEK_CUR: self._position, io.SEEK_END: self.size}
         if whence not in origins or origins[whence] + offset < 0:
-            raise ValueError("there is no such position")
+            raise ValueError("cannot seek before the start of the file, or with an unknown `whence`")
         self._position = origins[whence] + offset
         return self._position
 
     def readinto(self, buffer: "WriteableBuffer") -> int:
-        """Reads less than asked only at the end of the file. If it raises, the position is unchanged."""
+        """Fills the buffer, unless the file ends first. If the call raises, the position is unchanged."""
         self._require_open()
         target, start = memoryview(buffer).cast("B"), self._position
         at, stop = start, min(self.size, start + len(target))
@@ -68,7 +73,8 @@ class RemoteFile(io.RawIOBase):
 
     def close(self) -> None:
         if not self.closed and hasattr(self, "_viewer"):
-            # Not waited for, since the collector may close a file from any thread, the loop's included.
+            # Do not wait for the result: the garbage collector may close a file from any thread, including
+            # the event loop's own.
             self._bridge.post(self._viewer.close)
         super().close()
 

@@ -1,4 +1,4 @@
-"""The one place where a client is put on a real loop, and held to its home's monthly limit."""
+"""Runs a client on the real event loop, and enforces the monthly traffic limit."""
 
 import contextlib
 
@@ -11,7 +11,10 @@ from lanternfish.runtime.traffic_meter import TrafficMeter
 
 
 class Runner:
-    """A client on a driver's loop. The commands, the daemon and the Python interface each make one."""
+    """Connects a `Client` to an event loop and a traffic meter.
+
+    The commands, the daemon and the Python interface each create one.
+    """
 
     def __init__(
         self,
@@ -23,8 +26,9 @@ class Runner:
         metered: bool,
         stand_by: float = 0,
     ) -> None:
-        """Traffic is counted if there is a monthly limit, or if `metered` says so."""
-        if library.database.path.exists():  # the limits in the home's settings hold for every command
+        """Creates the client. Traffic is counted if there is a monthly limit, or if `metered` is true."""
+        # Load the database first, because the traffic limits saved in it apply to every command.
+        if library.database.path.exists():
             with contextlib.suppress(OSError):
                 library.database.read()
         now = driver.now()
@@ -40,10 +44,11 @@ class Runner:
                 self._follow_meter(now)
 
     def close(self) -> None:
-        """Call it after the loop has ended."""
+        """Saves the traffic count and the downloads' progress. Call this after the event loop has ended."""
         if self.meter:
             self.meter.close()
-        with contextlib.suppress(OSError):  # the downloads will find their figures again
+        # If saving fails, each download recomputes its progress from its own files at the next start.
+        with contextlib.suppress(OSError):
             self.client.library.save_resume_data()
         self.client.library.roles.release_all()
 

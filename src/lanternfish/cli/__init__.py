@@ -1,7 +1,7 @@
-"""The `lanternfish` command (docs/commands.md), and the one place where errors are put into words for people.
+"""The `lanternfish` command (see docs/commands.md): its entry point, exit statuses and printing of errors.
 
-Start-up time is part of every download. So a command's module imports little, and each command imports
-what it needs when it runs.
+Start-up time adds to every download. So the command modules import little at the top, and each command
+imports what it needs when it runs.
 """
 
 import gc
@@ -34,7 +34,7 @@ MISUSED = 2
 INTERRUPTED = 130
 
 
-# The modules of commands, under the heading that --help shows them.
+# The modules that define commands, grouped by the headings under which `--help` lists them.
 SECTIONS = {
     "Reading and sharing": (desktop, invitation, transfers, daemon),
     "Keeping an archive": (preservation, catalogue),
@@ -63,7 +63,9 @@ def lanternfish() -> None:
 
 def main() -> NoReturn:
     system.prepare_process()
-    gc.disable()  # imports make no garbage worth looking for; the driver turns it on again
+    # Imports create almost no garbage, so collecting would only slow start-up. The event loop turns the
+    # collector on again.
+    gc.disable()
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", level=logging.INFO)
     try:
         sys.exit(lanternfish.main(prog_name="lanternfish", standalone_mode=False))
@@ -87,7 +89,10 @@ def _sentence(text: str) -> str:
 
 
 def _fail(message: str, exit_status: int, brief: str | None = None) -> NoReturn:
-    """`brief` is for somebody who has clicked on something, and typed no command."""
+    """Prints an error message and exits.
+
+    `brief` replaces the message in the desktop alert, whose reader clicked on a link and typed no command.
+    """
     click.echo(f"lanternfish: {printable(message)}", err=True)
     system.alert(printable(brief or message))
     sys.exit(exit_status)

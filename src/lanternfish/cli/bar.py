@@ -1,4 +1,4 @@
-"""The progress bar of a download. Only output for people imports this, because `rich` is slow to load."""
+"""The progress bar of a download. It is imported only when needed, because `rich` is slow to load."""
 
 import math
 from collections import deque
@@ -11,11 +11,14 @@ from lanternfish.cli.output import Narrator, describe_wait, printable, remark
 from lanternfish.host import Event
 from lanternfish.runtime.units import show_duration, show_size
 
+# The displayed download rate is averaged over this many seconds.
 RATE_WINDOW = 5
-LOG_PERIOD = 10  # when stderr is not a terminal
+LOG_PERIOD = 10  # When stderr is not a terminal, a progress line is printed at this interval in seconds.
 
 
 class Bar:
+    """Shows a download's events on stderr: as a progress bar on a terminal, and otherwise as lines."""
+
     def __init__(self) -> None:
         console = Console(stderr=True)
         self._narrate = Narrator()
@@ -48,7 +51,7 @@ class Bar:
                 self.close()
                 self._narrate(event, now)
             case {"event": "sharing"}:
-                pass  # the reader has the link already
+                pass  # Do not print the link, which the user has just supplied.
             case _:
                 self._narrate(event, now)
 
@@ -61,7 +64,7 @@ class Bar:
         samples = self._samples
         self._reports += 1
         if self._reports == 2:
-            samples.clear()  # the wait for the first piece says nothing about the rate
+            samples.clear()  # Exclude the wait for the first piece, which would distort the rate estimate.
         samples.append((now, verified))
         while len(samples) > 2 and samples[1][0] < now - RATE_WINDOW:
             samples.popleft()

@@ -1,4 +1,4 @@
-"""`catalogue`: publishing one, following one, and reading those that are followed."""
+"""The `catalogue` commands, which publish, subscribe to, browse, search and mirror catalogues."""
 
 import os
 import sys
@@ -45,13 +45,17 @@ def catalogue() -> None:
 @click.option(
     "--subfolders", metavar="FOLDER", multiple=True, help="List each subfolder of FOLDER. Repeatable."
 )
-@click.option("--keep", is_flag=True, help="Also list all that the last edition listed.")
-@click.option("--without", metavar="PATH", multiple=True, help="Do not list this one. Repeatable.")
+@click.option("--keep", is_flag=True, help="Also list every collection of the last edition.")
+@click.option("--without", metavar="PATH", multiple=True, help="Do not list this collection. Repeatable.")
 @click.option("--title", help="The catalogue's title. Needed the first time only.")
-@click.option("--publisher", help="Who you say you are. Remembered, like the title.")
+@click.option("--publisher", help="The publisher's name to show to readers. Remembered.")
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
 @click.option(
-    "--describe", type=(click.Path(), str), multiple=True, metavar="PATH TEXT", help="Remembered. Repeatable."
+    "--describe",
+    type=(click.Path(), str),
+    multiple=True,
+    metavar="PATH TEXT",
+    help="A collection's description. Remembered. Repeatable.",
 )
 @click.option(
     "--set",
@@ -85,7 +89,7 @@ def publish(
     confirm: str | None,
     limits: "Limits",
 ) -> None:
-    """Share each PATH, and list them all under this home's lasting link. Run it again to update the list."""
+    """Share each PATH, and list them all in your catalogue. Run it again to publish a new edition."""
     from msgspec.structs import replace
 
     from lanternfish.library.descriptions import expanded
@@ -93,10 +97,14 @@ def publish(
     from lanternfish.library.library import Library
     from lanternfish.library.requests import Publish, WithRules
 
-    # A shell gives the option a wildcard's first match, and would make paths to publish of the others.
+    # A shell expands `--without *.tmp` so that only the first match goes to the option. The other matches
+    # would become paths to publish, which is the opposite of what the user meant.
     for option, following in zip(sys.argv, sys.argv[2:], strict=False):
         if option == "--without" and Path(following) in paths:
-            raise click.UsageError(f"{following} would be published. Give it a --without, or name it first.")
+            raise click.UsageError(
+                f"{following} would be published, although it follows --without. Give it a --without of"
+                " its own, or name it first."
+            )
     if not (paths or subfolders or keep):
         raise click.UsageError("Say what to list: give a PATH, --subfolders FOLDER or --keep.")
     narrator, library = Narrator(), Library(common.home)
@@ -109,7 +117,10 @@ def publish(
             remark("This link stays the same from one edition to the next.")
             if (key := describe_key(library)) and key["needs_backup"]:
                 remark("Give out that fingerprint with the link, so that readers can tell that it is yours.")
-                remark("Without its key you could never update it. Run: lanternfish catalogue backup FOLDER")
+                remark(
+                    "Without the catalogue's secret key you could never update it. To copy the key,"
+                    " run: lanternfish catalogue backup FOLDER"
+                )
             result(event["link"])
         elif event["event"] != "sharing":
             narrator(event, now)
@@ -127,7 +138,8 @@ def publish(
         csv=csv.read().decode(errors="replace") if csv else None,
     )
     wanted = expanded(typed, library.database.read())
-    if keep:  # only a daemon knows whether it is preparing another edition
+    # Pass `keep` on unresolved, because only the daemon knows whether a newer edition is being prepared.
+    if keep:
         listings = edition.listings if (edition := library.database.choices.edition) else ()
         dropped = [listing.path for listing in listings if listing.path not in wanted.paths]
         wanted = replace(wanted, keep=True, without=dropped)
@@ -179,7 +191,7 @@ def _show_changes(preview: dict[str, Any]) -> None:
 @click.argument("folder", type=click.Path(exists=True, file_okay=False))
 @common
 def backup(common: Common, folder: str) -> None:
-    """Copy the catalogue's secret key into FOLDER, best on a disk that you can lock away."""
+    """Copy the catalogue's secret key into FOLDER, ideally on a disk that you can lock away."""
     from lanternfish.library.keys import back_up_key
     from lanternfish.library.library import Library
     from lanternfish.library.requests import BackUpKey
@@ -196,10 +208,10 @@ def backup(common: Common, folder: str) -> None:
 @click.argument("lasting", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
 @common
 def rekey(common: Common, lasting: Path) -> None:
-    """Replace the key that signs editions, and keep the link.
+    """Replace the key that signs editions, and keep the catalogue's link.
 
-    FILE holds the catalogue's lasting key, and belongs on a disk that you can lock away. The first time,
-    that key is moved there from the home.
+    FILE holds the catalogue's master key, and belongs on a disk that you can lock away. The first time, the
+    master key is moved there from the home.
     """
     from lanternfish.library.keys import replace_key
 
@@ -209,7 +221,10 @@ def rekey(common: Common, lasting: Path) -> None:
         emit({"event": "rekeyed", "link": str(link), "signer": link.fingerprint})
     else:
         remark(f"This home has a new key for {link.fingerprint}. Lock {lasting} away, with a copy elsewhere.")
-        remark("Now publish again. Readers who have seen that edition accept none by an earlier key.")
+        remark(
+            "Now publish again. Readers who have seen the new edition will reject editions signed by an"
+            " earlier key."
+        )
 
 
 @catalogue.command()
@@ -250,7 +265,7 @@ def list_(common: Common) -> None:
 )
 @common
 def browse(common: Common, which: str | None, news: bool) -> None:
-    """List the collections in your catalogues. WHICH is a link, a signer, or part of a title."""
+    """List the collections in your catalogues. WHICH is a link, a fingerprint, or part of a title."""
     for known in _chosen(common, which):
         every = range(len(known.catalogue.collections) if known.catalogue else 0)
         _show(common, known, sorted(known.news_by_place()) if news else every)
@@ -296,7 +311,7 @@ def unsubscribe(common: Common, which: str) -> None:
 
     chosen = _chosen(common, which)
     if len(chosen) > 1:
-        raise Refused(f"{len(chosen)} catalogues match {which!r}. Name one by its signer or its link.")
+        raise Refused(f"{len(chosen)} catalogues match {which!r}. Name one by its fingerprint or its link.")
     request = Unsubscribe(str(chosen[0].uri))
     daemon.send(request) if (daemon := daemon_of(common)) else Library(common.home).follow(request)
 
@@ -311,7 +326,9 @@ def unsubscribe(common: Common, which: str) -> None:
     help="The folder to fill.",
 )
 @click.option(
-    "--disk", type=SIZE, help="Fill at most this, such as 500GB, with what is scarce or most wanted."
+    "--disk",
+    type=SIZE,
+    help="The most space to use, such as 500GB. Scarce and popular collections come first.",
 )
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
 @common
@@ -341,7 +358,7 @@ def refresh(common: Common, links: list["CatalogueUri"], patience: float | None,
     outdated: list[Event] = []
 
     def show(event: Event, now: float) -> None:
-        """How editions travel is of no interest."""
+        """Reports outdated catalogues and network delays, and hides the editions' download events."""
         if event["event"] == "outdated":
             outdated.append(event)
         elif event["event"] == "waiting" and "link" not in event:
@@ -357,7 +374,7 @@ def refresh(common: Common, links: list["CatalogueUri"], patience: float | None,
         for event in outdated:
             narrate(event, 0)
     if not done:
-        raise Refused("Not brought up to date, since it was stopped.")
+        raise Refused("The command was stopped before the catalogues were brought up to date. Run it again.")
 
 
 def _subscriptions(common: Common) -> "Subscriptions":
@@ -372,7 +389,8 @@ def _chosen(common: Common, which: str | None) -> list["Subscription"]:
         raise Refused(NONE_FOLLOWED)
     if which is None:
         return known
-    # A publisher chooses its title, and could put another's link in it.
+    # Match links and fingerprints before titles, because a publisher could put another catalogue's link in
+    # its own title.
     named = [s for s in known if which.lower() in (str(s.uri), s.uri.fingerprint)]
     if chosen := named or [
         s for s in known if s.catalogue and which.casefold() in s.catalogue.title.casefold()

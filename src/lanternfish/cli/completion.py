@@ -1,4 +1,4 @@
-"""`completion`: the script that lets a shell complete this program's commands."""
+"""The `completion` command, which prints a shell script for Tab completion."""
 
 import click
 

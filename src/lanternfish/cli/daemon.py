@@ -1,4 +1,4 @@
-"""`daemon`, and the commands that look after what it keeps."""
+"""The `daemon` command, and the commands that list and control the daemon's transfers."""
 
 import logging
 from pathlib import Path
@@ -20,7 +20,8 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-# Somebody who has just fetched one thing often fetches another. An idle daemon keeps no circuits.
+# Seconds for which the daemon keeps circuits ready after a download, since users often start another. After
+# that, an idle daemon keeps no circuits.
 STAND_BY = 60
 
 
@@ -68,7 +69,7 @@ def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, l
 
 
 def _log(event: Event, now: float) -> None:
-    """Logs are kept for long, so this one never says what was shared or read."""
+    """Logs a daemon event. Logs are kept for a long time, so they never name what was shared or read."""
     match event:
         case {"event": "ready", "page": url}:
             remark("The daemon is running. Open this address in a browser, and keep it to yourself:")
@@ -170,7 +171,7 @@ def pause(common: Common, which: str) -> None:
 @which
 @common
 def resume(common: Common, which: str) -> None:
-    """Go on with one that was paused, or that failed."""
+    """Resume a download or share that was paused, or that failed."""
     _act(common, "resume", "Resumed {}.", id=which)
 
 
@@ -179,7 +180,7 @@ def resume(common: Common, which: str) -> None:
 @click.option("--discard", is_flag=True, help="Also delete the data of a download that is not finished.")
 @common
 def remove(common: Common, which: str, discard: bool) -> None:
-    """Have the daemon forget one. Saved and shared files stay."""
+    """Remove a download or share from the daemon's list. Saved and shared files stay."""
     _act(common, "remove", "Removed {}.", id=which, discard=discard)
 
 

@@ -1,4 +1,4 @@
-"""`open` and `stop`: the daemon and its page, for those who do not keep a terminal open."""
+"""The `open` and `stop` commands, which run the daemon in the background and open its web page."""
 
 import contextlib
 import os
@@ -16,13 +16,14 @@ from lanternfish.daemon.remote import ABSENT, Remote
 from lanternfish.runtime import Home, Refused, ask
 from lanternfish.runtime.control_socket import daemon_socket
 
-LOG = "daemon.log"  # of its latest start
-PATIENCE = 120  # for the daemon to start or stop; a virus scanner may first read every library
+LOG = "daemon.log"  # The file in the home that receives the daemon's error output. Each start overwrites it.
+# Seconds to wait for the daemon to start or stop. A virus scanner may first read every library that it loads.
+PATIENCE = 120
 POLL_INTERVAL = 0.1
 
 
 def _parse_target(argument: str) -> object:
-    """A collection's link, an invitation's link, or the path of an invitation file."""
+    """Parses the argument of `open`: a collection's link, an invitation link, or an invitation file."""
     from lanternfish.archive.invitation import PREFIX
     from lanternfish.library.joining import open_invitation
     from lanternfish.manifest.share_uri import SCHEME
@@ -39,7 +40,7 @@ def _parse_target(argument: str) -> object:
 
 @click.command("open")
 @click.argument("link", metavar="[LINK_OR_INVITATION]", type=Parsed("link", _parse_target), required=False)
-@click.option("--browser/--no-browser", default=True, help="Without, only print the page's address.")
+@click.option("--browser/--no-browser", default=True, help="Start a browser, or only print the address.")
 @click.option("--handle-links/--no-handle-links", default=None, help="From now on, open clicked links.")
 @click.option("--at-login/--no-at-login", default=None, help="From now on, start the daemon at login.")
 @common
@@ -58,7 +59,7 @@ def open_(
     remote = Remote(common.home)
     network = remote.network()
     if handle_links is not None:
-        # A stranger writes the link, so it comes after `--`, where nothing can be taken for an option.
+        # A clicked link is untrusted, so it is passed after `--`, where it cannot be parsed as an option.
         desktop.handle_links([*command_for("open", common.home), "--"] if handle_links else None)
         remark(f"A click on a link {'now opens' if handle_links else 'no longer opens'} Lanternfish.")
     if at_login is not None:
@@ -66,7 +67,7 @@ def open_(
         configure(Library(common.home), request) if network is None else remote.send(request)
         remark(f"Lanternfish {'now starts' if at_login else 'no longer starts'} when you log in.")
     if {handle_links, at_login} - {None} == {False} and not link:
-        return  # somebody who only turns things off is leaving
+        return  # The user only turned desktop integration off, so do not start the daemon.
     if network is None:
         _start_daemon(common, remote, command_for("daemon", common.home))
     elif common.network_file:
@@ -74,7 +75,9 @@ def open_(
     url = remote.call("page")["url"] + (f"&{link}" if link else "")
     if common.json:
         emit({"url": url})
-    elif sys.stdout.isatty() or not browser:  # what a desktop starts may have its output logged
+    # The address contains a secret token. Desktop launchers may log standard output, so print it only to a
+    # terminal or on request.
+    elif sys.stdout.isatty() or not browser:
         result(url)
     if browser and not desktop.browse(url, common.home.folder("run")):
         remark("No browser could be started. Open the address that `lanternfish page` prints.")
@@ -90,15 +93,23 @@ def _start_daemon(common: Common, remote: Remote, command: list[str]) -> None:
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=errors,
-            cwd=os.path.expanduser("~"),  # or it would keep a removable disk busy
+            # Otherwise the daemon's working directory could prevent a removable disk from being ejected.
+            cwd=os.path.expanduser("~"),
             **system.DETACHED,
         )
     deadline = time.monotonic() + PATIENCE
     while remote.network() is None:
-        # Ours may have ended because another `open` was quicker, as after a double click on a link.
+        # Our daemon may have exited because another `open` started one first, as after a double click on a
+        # link. In that case, keep waiting for the other daemon.
         if daemon.poll() is not None and not _is_held(common.home):
             last = log.read_text("utf-8", "replace").strip().rpartition("\n")[2]
-            raise Refused(last.removeprefix("lanternfish: ") or "The daemon ended as soon as it began.")
+            raise Refused(
+                last.removeprefix("lanternfish: ")
+                or (
+                    "The daemon exited as soon as it started. Run `lanternfish daemon` in a terminal to see"
+                    " why."
+                )
+            )
         if time.monotonic() > deadline:
             raise Refused(f"The daemon has not started. See {log}.")
         time.sleep(POLL_INTERVAL)
@@ -113,10 +124,10 @@ def _is_held(home: Home) -> bool:
 @click.command()
 @common
 def stop(common: Common) -> None:
-    """Stop the daemon. It carries on when it is next started."""
+    """Stop the daemon. Its transfers resume when it is next started."""
     running = Remote(common.home).network() is not None
     if running:
-        with contextlib.suppress(*ABSENT):  # it may be gone before its answer is
+        with contextlib.suppress(*ABSENT):  # The daemon may exit before its reply arrives.
             ask(daemon_socket(common.home), "stop")
         deadline = time.monotonic() + PATIENCE
         while _is_held(common.home):

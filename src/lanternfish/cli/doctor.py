@@ -1,6 +1,6 @@
-"""`doctor`: finds out why things do not work, and says what to do.
+"""The `doctor` command, which diagnoses setup and network problems and says how to fix them.
 
-It joins the network as a downloader would, so it shows this machine's address to nobody new.
+It joins the network exactly as a downloader would, so it reveals this machine's address to nobody new.
 """
 
 import os
@@ -30,12 +30,16 @@ SMALL_BUFFER = 1_000_000
 RELAYS_FOR_PUBLIC = 3
 RELAYS_FOR_HIDDEN = 8
 
-# A list is signed every few minutes, and takes a few more to reach everyone.
+# The clock is reported as wrong if the newest relay list seems to be from further in the future, or further
+# in the past, than these limits. A list is signed every few minutes, and takes a few more to reach every
+# client.
 FUTURE_LIST_ABOVE = 300
 OLD_LIST_ABOVE = 3600
 
 
 class Finding(NamedTuple):
+    """The result of one of `doctor`'s checks, with advice if something is wrong."""
+
     check: str
     verdict: Literal["ok", "warning", "problem"]
     found: str
@@ -58,7 +62,9 @@ def doctor(common: Common, to: Path, patience: float) -> None:
             if finding.advice:
                 result(f"{'':9}{finding.advice}")
     if problems:
-        raise Refused("Something needs putting right, as described above.")
+        raise Refused(
+            "Some checks found problems. Follow the advice above, and run `lanternfish doctor` again."
+        )
 
 
 def _examine(common: Common, to: Path, patience: float) -> Iterator[Finding]:
@@ -129,7 +135,8 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
         user.directory_client.on_answer.append(lambda address, now: answered.add(address))
         user.stand_by(True, began)
         user.receive = receive
-        # After so long a silence the directory client turns to the authorities too.
+        # Start probing the directory authorities halfway through the wait. By then the directory client has
+        # contacted them too, so the probe reveals our address to nobody new.
         probe = PathProbe(process.host, user.directory_client.listed_authorities())
         probe.start(began + patience / 2)
         timer = process.host.timer(look, began)
@@ -183,7 +190,7 @@ def check_buffers(udp: Udp) -> Finding:
 
 
 def check_clock(list_age: float) -> Finding:
-    """The newest signed list is the only clock that we can trust, and it needs no time server."""
+    """Checks the local clock against the newest signed relay list, which needs no time server."""
     advice = "Turn on automatic time, for example with: timedatectl set-ntp true"
     if list_age < -FUTURE_LIST_ABOVE:
         return Finding("clock", "problem", f"is {show_duration(-list_age)} behind the directories'", advice)

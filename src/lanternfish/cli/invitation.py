@@ -1,4 +1,4 @@
-"""`join`: accepting an invitation in a terminal."""
+"""The `join` command, which accepts an invitation in a terminal."""
 
 import contextlib
 import sys
@@ -36,7 +36,10 @@ def join(
 
     invitation = joining.open_invitation(link_text(source))
     if common.network_file and common.network() != invitation.network:
-        raise Refused("This invitation is to another network than the one named with --network.")
+        raise Refused(
+            "This invitation is to another network than the one named with --network. Leave out"
+            " --network to join the invitation's network."
+        )
     if common.known_network not in (None, invitation.network) and not leave_network:
         raise Refused(joining.OTHER_NETWORK)
     _present(invitation)
@@ -53,7 +56,8 @@ def join(
     else:
         remark("Joined. Browse with `lanternfish open`.")
     if invitation.catalogues:
-        joined = Common(common.home, None, common.json)  # which reads the home's network afresh
+        # Make a new options object, because the old one has cached the network from before joining.
+        joined = Common(common.home, None, common.json)
         refresh(joined, [*invitation.catalogues], patience, limits)
 
 

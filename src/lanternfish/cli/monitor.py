@@ -1,4 +1,4 @@
-"""`monitor`: a live view of the relay that runs in a home."""
+"""The `monitor` command, which shows a live view of a running relay."""
 
 import contextlib
 import time
@@ -16,7 +16,8 @@ if TYPE_CHECKING:
     from rich.table import Table
 
 REFRESH_INTERVAL = 1.0
-LOG_INTERVAL = 10.0  # when the output is not a terminal
+# When the output is not a terminal, a status line is printed at this interval in seconds.
+LOG_INTERVAL = 10.0
 HISTORY = 60
 AWAY = "The relay is away."
 BARS = "▁▂▃▄▅▆▇█"
@@ -25,7 +26,7 @@ BARS = "▁▂▃▄▅▆▇█"
 @click.command()
 @common
 def monitor(common: Common) -> None:
-    """Watch this home's relay, until Ctrl-C. Into a pipe or a file, it writes a line now and then."""
+    """Watch this home's relay, until Ctrl-C. In a pipe or a file, it writes a line every ten seconds."""
     from rich.console import Console
     from rich.live import Live
 

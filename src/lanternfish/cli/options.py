@@ -28,7 +28,7 @@ if TYPE_CHECKING:
 Function = Callable[..., Any]
 
 SETTINGS_FILE = "settings.toml"
-MAX_LINK = 8192  # an invitation is the longest
+MAX_LINK = 8192  # The most characters read from stdin as a link. An invitation is the longest kind of link.
 
 TESTING_WARNING = "Warning: this is a --testing network. Do not rely on it to hide anybody."
 
@@ -36,7 +36,7 @@ _setting_names: set[str] = set()
 
 
 class Parsed(click.ParamType):  # type: ignore[type-arg]
-    """A value read by a function that raises ValueError with a plain message."""
+    """A command-line parameter type, parsed by a function that raises ValueError with a plain message."""
 
     def __init__(self, name: str, parse: Callable[[str], object]) -> None:
         self.name = name
@@ -56,7 +56,9 @@ def _parse_link(text: str) -> "ShareUri":
 
 
 def link_text(argument: str) -> str:
-    # Every user of a machine can read a process's arguments, and a link is all it takes to download.
+    """Returns a link argument, reading it from stdin if the argument is `-`."""
+    # Stdin keeps the link private: every user of a machine can read a process's arguments, and anybody who
+    # has a link can download the collection.
     return (sys.stdin.readline(MAX_LINK) if argument == "-" else argument).strip()
 
 
@@ -80,7 +82,7 @@ SIZE = Parsed("size", units.parse_size)
 
 class _Setting(click.Option):
     def get_error_hint(self, ctx: click.Context | None) -> str:
-        """Blames the place that the value really came from."""
+        """Names the source of an invalid value: the flag, the environment variable or the settings file."""
         match ctx.get_parameter_source(self.name or "") if ctx else None:
             case ParameterSource.ENVIRONMENT:
                 return str(self.envvar)
@@ -90,7 +92,7 @@ class _Setting(click.Option):
 
 
 def setting(flag: str, **details: Any) -> Callable[[Function], Function]:
-    """Like `click.option`, for a setting."""
+    """Declares an option that can also be set in the environment or in `settings.toml`."""
     name = flag.partition("/")[0].removeprefix("--")
     _setting_names.add(name)
     return click.option(flag, cls=_Setting, envvar=f"LANTERNFISH_{name.upper().replace('-', '_')}", **details)
@@ -98,8 +100,10 @@ def setting(flag: str, **details: Any) -> Callable[[Function], Function]:
 
 @dataclass(frozen=True)
 class Common:
+    """The options that every command accepts: `--home`, `--network` and `--json`."""
+
     home: Home
-    network_file: Path | None  # None if not named this time
+    network_file: Path | None  # None unless `--network` was given for this run.
     json: bool
 
     def network(self) -> Network:
@@ -107,11 +111,11 @@ class Common:
 
     @functools.cached_property
     def known_network(self) -> Network | None:
-        """Read only once, since the file may be a pipe."""
+        """The network from the named or saved network file. It is cached, since the file may be a pipe."""
         return known_network(self.home, self.network_file)
 
     def remember_network(self) -> None:
-        """Saves naming the network file next time. Blocks."""
+        """Saves the network file in the home, so that later commands need no `--network`. Blocks."""
         path, text = self.home.path / NETWORK_FILE, self.known_network and self.known_network.to_toml()
         if text and (not path.exists() or path.read_bytes() != text.encode()):
             self.home.write(NETWORK_FILE, text)
@@ -124,7 +128,9 @@ def common(function: Function) -> Function:
         "--home",
         type=click.Path(file_okay=False, path_type=Path),
         envvar="LANTERNFISH_HOME",
-        is_eager=True,  # the settings file is in it
+        # Process `--home` before the other options, because their defaults come from the settings file in the
+        # home.
+        is_eager=True,
         callback=_enter_home,
         help="The folder for this node's keys, settings and state.",
     )
@@ -133,7 +139,9 @@ def common(function: Function) -> Function:
     @functools.wraps(function)
     def command(home: Home, network: Path | None, json: bool, **rest: Any) -> Any:
         common = Common(home, network, json)
-        with contextlib.suppress(Refused, OSError):  # a command that needs the network will say what is wrong
+        # Ignore a missing or invalid network file here. A command that needs the network reports the problem
+        # itself.
+        with contextlib.suppress(Refused, OSError):
             if common.network().testing:
                 remark(TESTING_WARNING)
         return function(common, **rest)
@@ -163,15 +171,17 @@ def limits(function: Function) -> Function:
 
 
 def rules(function: Function) -> Function:
-    """Adds the choices of what to leave out of a collection, and passes them as `rules` and `confirm`."""
+    """Adds the options that leave files out of a collection, and passes them as `rules` and `confirm`."""
 
-    @click.option("--hidden/--no-hidden", default=None, help="Take in hidden and system files. Remembered.")
+    @click.option("--hidden/--no-hidden", default=None, help="Include hidden and system files. Remembered.")
     @click.option(
         "--exclude",
         metavar="PATTERN",
         multiple=True,
-        help="A name, path or wildcard to leave out, which must match something. Repeatable. Remembered,"
-        " and added to earlier ones; '' ends those.",
+        help=(
+            "A name, path or wildcard to leave out, which must match something. Repeatable. Remembered,"
+            " and added to earlier patterns; '' clears those."
+        ),
     )
     @click.option(
         "--skip-bad-names/--no-skip-bad-names",
@@ -201,7 +211,7 @@ def _enter_home(ctx: click.Context, _: click.Parameter, path: Path | None) -> Ho
 
 
 def _read_settings(path: Path, command: click.Command) -> dict[str, str]:
-    """Values become text, so that they pass the same checks as flags do."""
+    """Reads a command's defaults from `settings.toml`, as text, so that they are validated like flags."""
     try:
         table = tomllib.loads(path.read_text("utf-8"))
     except (FileNotFoundError, NotADirectoryError):

@@ -1,4 +1,4 @@
-"""Events as JSON for scripts, or as sentences for people. Results go to stdout, and all else to stderr."""
+"""Prints events as JSON for scripts, or as sentences. Results go to stdout, and other messages to stderr."""
 
 import json
 import sys
@@ -24,14 +24,14 @@ def remark(text: str) -> None:
 
 
 def printable(text: str) -> str:
-    """Strangers name the files in a collection, and must not get to send commands to the terminal."""
+    """Replaces control characters, so that an untrusted file name cannot send commands to the terminal."""
     return "".join(c if c.isprintable() or _spells(c) else "\N{REPLACEMENT CHARACTER}" for c in text)
 
 
 def _spells(character: str) -> bool:
-    """Whether a character is needed for spelling.
+    """Whether a character is a space or joiner that Python calls unprintable but that languages need.
 
-    French and Persian, for two, need some that Python will not print.
+    French uses no-break spaces, for example, and Persian uses zero-width non-joiners.
     """
     return unicodedata.category(character) == "Zs" or character in "\u200c\u200d"
 
@@ -51,7 +51,7 @@ def describe_wait(wait: dict[str, Any]) -> str:
 
 
 class Narrator:
-    """Tells people what a node reports. It leaves out what does not concern them, and does not nag."""
+    """Prints a node's events as sentences, omitting internal events and repeated waiting messages."""
 
     def __init__(self) -> None:
         self._last_wait: tuple[str, str] | None = None
@@ -73,7 +73,8 @@ class Narrator:
                 result(f"Saved {path}")
             case {"event": "pong", "seq": seq, "rtt_ms": rtt_ms}:
                 result(f"Echo {seq} took {rtt_ms:.0f} ms")
-            case {"event": kind, "message": message} if kind != "failed":  # a failure ends the command
+            # A failure is not printed here, because it ends the command and is printed as its error.
+            case {"event": kind, "message": message} if kind != "failed":
                 remark(message)
 
 

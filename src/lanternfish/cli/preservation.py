@@ -1,4 +1,4 @@
-"""`verify` and `bag`."""
+"""The `verify` and `bag` commands, which check collections for damage and export them as BagIt bags."""
 
 import os
 import time
@@ -22,8 +22,10 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Limits
     from lanternfish.library.requests import VerifyOptions
 
-NAMES_SHOWN = 10  # the log has them all
-MAX_SLEEP = 60  # a sleep does not count the time for which the machine is suspended
+NAMES_SHOWN = 10  # The most file names printed for each kind of problem. The fixity log lists them all.
+# Sleep for at most this many seconds at a time, because a sleep does not count time during which the machine
+# is suspended.
+MAX_SLEEP = 60
 
 
 @click.command()
@@ -31,14 +33,14 @@ MAX_SLEEP = 60  # a sleep does not count the time for which the machine is suspe
 @click.option(
     "--repair/--no-repair",
     default=True,
-    help="Undo edits and removals too, or only report. With neither, rot alone is repaired.",
+    help="Undo edits and removals too, or only report. With neither flag, only corruption is repaired.",
 )
 @click.option("--every", type=DURATION, help="Check each path this often, such as 30d, until stopped.")
 @click.option("--unschedule", is_flag=True, help="Have the daemon stop checking these paths.")
 @click.option(
     "--patience", type=DURATION, default="10m", help="Give up a repair that is stuck for this long."
 )
-@click.option("--accept", is_flag=True, help="Take your own edits as the new truth. It repairs nothing.")
+@click.option("--accept", is_flag=True, help="Record your own edits as correct. Repairs nothing.")
 @click.option(
     "--log", type=click.Path(dir_okay=False, path_type=Path), help="Instead of the home's fixity.log."
 )
@@ -65,7 +67,7 @@ def verify(
     from lanternfish.library.requests import Verify, VerifyOptions
 
     if accept and every:
-        raise click.UsageError("--accept is for one occasion, and cannot be used with --every")
+        raise click.UsageError("--accept applies to a single check, and cannot be used with --every")
     insist = click.get_current_context().get_parameter_source("repair") is ParameterSource.COMMANDLINE
     options = VerifyOptions(
         repair=repair,
@@ -89,11 +91,11 @@ def verify(
     elif every:
         checker.watch(places, every, record.last_checks())
     elif unsound := sum(not checker.inspect(path) for path in places):
-        raise Refused(f"{unsound} of {len(places)} did not pass. The details are in {record.path}.")
+        raise Refused(f"{unsound} of {len(places)} did not pass the check. The details are in {record.path}.")
 
 
 class _Checker:
-    """Has the daemon make each check if there is one, and shows how it goes."""
+    """Runs fixity checks, in the daemon if one is running, and prints their progress and results."""
 
     def __init__(self, common: Common, options: "VerifyOptions", limits: "Limits") -> None:
         self.daemon = daemon_of(common, needs_network=False)
@@ -118,7 +120,7 @@ class _Checker:
             due[path] = time.time() + every
 
     def inspect(self, path: str) -> bool:
-        """Whether it is sound in the end."""
+        """Checks one path, repairing it if allowed. Returns whether it is intact afterwards."""
         from msgspec.structs import asdict
 
         from lanternfish.client.events import to_json
@@ -133,7 +135,7 @@ class _Checker:
         return self._passed
 
     def _inspect_here(self, path: Path) -> None:
-        """Starts a node only if there is something to repair, so a check needs no network."""
+        """Checks a path in this process. A node is started only for a repair, so checking works offline."""
         from lanternfish.client.tasks.verify import FAULTS, Inspection, repair
         from lanternfish.library.library import Library
 
@@ -154,7 +156,8 @@ class _Checker:
     def _show(self, event: Event, now: float) -> None:
         if event["event"] == "fixity":
             self._tell(event["entry"])
-        # How the copy on the side ends is our own business.
+        # Hide the "saved" and "failed" events of the repair's scratch download. The repair reports its own
+        # outcome.
         elif event["event"] == "waiting" or (self._common.json and event["event"] not in ("saved", "failed")):
             self._narrate(event, now)
 
@@ -185,9 +188,11 @@ def _lines(entry: dict[str, Any]) -> list[str]:
     if left_out := entry.get("left_out"):
         lines.append(f"  Not checked, since they are hidden or excluded: {left_out:,} more.")
     if entry["intact"] is None:
-        lines.append("  It was neither downloaded nor shared here, so this proves nothing yet.")
+        lines.append(" This path was neither downloaded nor shared here, so this check proves nothing yet.")
     if entry["first"]:
-        lines.append("  This was its first check. Later ones will hold it to these files.")
+        lines.append(
+            " This was its first check. Later checks will compare the files with their present contents."
+        )
     return lines
 
 

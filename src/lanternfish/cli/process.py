@@ -1,4 +1,4 @@
-"""The life of a command that runs a node: set up, answer `status`, and end cleanly on a signal."""
+"""Runs a node for the duration of a command: sets it up, answers `status`, and stops on a signal."""
 
 import contextlib
 import logging
@@ -19,12 +19,16 @@ from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
 
-# Long enough for the cells that close circuits to leave. Relays would expire the circuits anyway.
+# Seconds to keep running before exit, so that the cells that close circuits are sent. If they are lost,
+# relays expire the circuits anyway.
 FAREWELL_TIME = 0.05
 
 
 class Process(contextlib.ExitStack):
-    """All that can be refused is checked on construction, before the node has said a word to anyone."""
+    """The socket, event loop and control socket of a command that runs a node.
+
+    Construction performs every check that can fail, before the node sends any packet.
+    """
 
     def __init__(
         self,
@@ -37,7 +41,8 @@ class Process(contextlib.ExitStack):
         super().__init__()
         self._common = common
         self._command = command
-        network = common.known_network if command == "daemon" else common.network()  # a daemon can join later
+        # A daemon may start without a network, and join one later through an invitation.
+        network = common.known_network if command == "daemon" else common.network()
         with contextlib.ExitStack() as undo:
             udp = Udp(listen, listen6)
             undo.callback(udp.close)
@@ -64,9 +69,11 @@ class Process(contextlib.ExitStack):
         on_signal: Callable[[float], object] | None = None,
         answer: Answerer | None = None,
     ) -> None:
-        """Returns after `finish`. The first SIGINT or SIGTERM calls `on_signal`; a second one ends it all.
+        """Runs the node until `finish` is called.
 
-        `answer` is for the methods of the control socket other than `status`, and is called off the loop.
+        The first SIGINT or SIGTERM calls `on_signal`, and a second one stops the event loop immediately.
+        `answer` handles control-socket methods other than `status` and `stop`, and is called outside the
+        event loop's thread.
         """
 
         def interrupt(now: float) -> None:
@@ -76,7 +83,8 @@ class Process(contextlib.ExitStack):
         def respond(method: str, params: dict[str, Any]) -> Any:
             if method == "status":
                 return self.driver.call(lambda now: self.status(node, now))
-            if method == "stop":  # for Windows, which has no signal to send
+            # The `stop` method exists for Windows, where another process cannot send a signal.
+            if method == "stop":
                 return self.driver.post(interrupt)
             if answer is None:
                 raise Refused(

@@ -1,4 +1,4 @@
-"""The command for volunteers."""
+"""The `relay` command, with which a volunteer runs a relay."""
 
 import ipaddress
 
@@ -59,7 +59,8 @@ def relay(
         raise Refused("Users need an address at which to reach a relay. Give the real one in --listen6.")
     with Process(common, "relay", "relay", listen, listen6) as process:
         host, driver = process.host, process.driver
-        # A private address may be a tunnel's, and its owner may not want the relay to go on without it.
+        # Keep running after losing the listening address only if that address is public. A private address
+        # may belong to a VPN tunnel, and the operator may not want the relay to continue without the tunnel.
         driver.udp.outlives_address = is_public(listen) or process.network.testing
         if metrics_port:
             from lanternfish.operator.metrics import Metrics

@@ -1,4 +1,4 @@
-"""`status`: what is running in a home."""
+"""The `status` command, which describes the processes that are running in a home."""
 
 from collections.abc import Iterator
 from typing import Any
@@ -9,7 +9,8 @@ from lanternfish.cli.options import Common, common
 from lanternfish.cli.output import emit, result
 from lanternfish.runtime import survey
 
-# When several commands run in a home, the fields of the first of these stand at the top of the answer.
+# When several commands are running in a home, the top-level fields of the JSON output come from the first of
+# these that is running.
 PRECEDENCE = ("relay", "directory", "daemon")
 
 

@@ -1,4 +1,4 @@
-"""`get`, `share`, `files` and `ping`."""
+"""The `get`, `share`, `files` and `ping` commands."""
 
 import contextlib
 import os
@@ -135,11 +135,12 @@ def files(common: Common, link: "ShareUri", limits: "Limits") -> None:
 @click.option("--interval", type=SECONDS, default="1", help="The time between probes.")
 @common
 def ping(common: Common, link: "ShareUri", interval: float) -> None:
-    """Time single cells to a seeder and back."""
+    """Measure the round-trip time to a seeder."""
     from lanternfish.client.client import Limits
     from lanternfish.client.tasks import errands
 
-    # Never the daemon's client, where the probes would queue behind its transfers and time those instead.
+    # Always ping from this process. In the daemon, the probes would queue behind its transfers, which would
+    # distort the measurement.
     show = emit_event if common.json else Narrator()
     perform_here(common, "ping", Limits(), show, errand=partial(errands.ping, link, interval))
 

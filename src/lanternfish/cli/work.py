@@ -1,4 +1,4 @@
-"""How a command gets its work done: by the daemon's client if one is running, or else by its own."""
+"""Runs a command's request in the daemon if one is running, and otherwise in the command's own process."""
 
 import contextlib
 import itertools
@@ -27,12 +27,16 @@ if TYPE_CHECKING:
 
 Show = Callable[[Report, float], object]
 
-# Counting costs a write to the home at the start, which these do without unless there is a monthly limit.
+# These commands count their traffic only if there is a monthly limit, because counting costs a disk write at
+# start-up.
 UNMETERED = ("get", "share", "files", "ping")
 
 
 def daemon_of(common: Common, *, needs_network: bool = True) -> Remote | None:
-    """If one runs here, this refuses whatever the user asked for that it would not honour."""
+    """Returns a connection to the daemon of this home, or None if no daemon is running.
+
+    Raises Refused if the command line has options that the daemon would not honour.
+    """
     daemon = Remote(common.home)
     if (network := daemon.network()) is None:
         return None
@@ -45,7 +49,7 @@ def daemon_of(common: Common, *, needs_network: bool = True) -> Remote | None:
 
 
 def agree_on_network(common: Common, daemon: Remote, its_network: str) -> None:
-    """A daemon that has no network yet is given this command's."""
+    """Checks that the daemon uses this command's network. A daemon with no network is made to join it."""
     if not its_network:
         from lanternfish.archive.invitation import Invitation
 
@@ -57,9 +61,9 @@ def agree_on_network(common: Common, daemon: Remote, its_network: str) -> None:
 def perform(
     common: Common, command: str, requests: "Sequence[TransferRequest]", limits: "Limits", show: Show
 ) -> None:
-    """Adds transfers. Raises Refused at the first failure, or if a signal comes before all have succeeded.
+    """Runs transfers. Raises Refused at the first failure, or on a signal before all have succeeded.
 
-    Without a daemon to go on seeding, it does so itself until stopped.
+    If there is no daemon to continue seeding, this process seeds until it is stopped.
     """
     if (daemon := daemon_of(common)) is None:
         if not perform_here(common, command, limits, show, requests=requests):
@@ -79,7 +83,7 @@ def perform(
 def perform_errand(
     common: Common, command: str, request: "ErrandRequest", limits: "Limits", show: Show
 ) -> bool:
-    """For work that ends with the command. Returns whether that was done before a signal came."""
+    """Runs a request that is not stored for later. Returns False if a signal interrupted it."""
     from lanternfish.client.tasks.errands import work_for
 
     if daemon := daemon_of(common):
@@ -96,13 +100,16 @@ def perform_here(
     requests: "Sequence[TransferRequest]" = (),
     errand: "Work | None" = None,
 ) -> bool:
+    """Starts a node in this process and runs transfers or a one-shot task. Returns whether they finished."""
     from lanternfish.api.runner import Runner
     from lanternfish.client.events import Saved, to_json
     from lanternfish.library.library import Library
 
     done = False
     errors: list[str] = []
-    saved: set[Task] = set()  # A download reports that it is saved a turn before its task is settled.
+    # Downloads that have reported being saved. That report comes one event-loop iteration before the task is
+    # marked as settled.
+    saved: set[Task] = set()
 
     def hear(event: "Event", concerned: "Iterable[Task]") -> None:
         if isinstance(event, Saved):
@@ -127,7 +134,8 @@ def perform_here(
         stop(client.host.now)
 
     network, library = common.network(), Library(common.home)
-    ids = library.add(*requests)  # before the node has said a word to anyone
+    # Store the requests first, so that an invalid one is refused before the node sends any packet.
+    ids = library.add(*requests)
     with Process(common, command) as process:
         process.show = ignore
         runner = Runner(process.driver, library, network, limits, metered=command not in UNMETERED)
