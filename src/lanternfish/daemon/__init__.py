@@ -1,1 +1,1 @@
-"""The daemon's API, the stub by which other processes call it, and its web page."""
+"""The daemon's API, the client through which other processes call that API, and the web page."""

@@ -1,7 +1,8 @@
-"""The daemon's API (docs/api.md), which the command line and the web page both use.
+"""The daemon's API (see docs/api.md), which both the command line and the web page use.
 
-Each method is a coroutine on the node's loop, and is given its typed request. Those that change a choice are
-in `library/requests.py`, and are answered only once they have been committed. The queries are here.
+Each method is a coroutine that runs on the node's event loop and receives a typed request. Requests that
+change the user's stored choices are defined in `library/requests.py`, and are answered only after the change
+is committed to the database. Read-only queries are defined here.
 """
 
 from collections.abc import Awaitable, Callable
@@ -35,7 +36,7 @@ from lanternfish.runtime.traffic_meter import TrafficMeter
 
 
 class List(Request, tag="list", frozen=True):
-    """Asks for the node's state, and a summary of each transfer that matches."""
+    """An API request for the node's state, and for a summary of each transfer that matches the filters."""
 
     search: str = ""
     kind: Literal["get", "share", "publish", "mirror"] | None = None
@@ -44,21 +45,21 @@ class List(Request, tag="list", frozen=True):
 
 
 class Summary(Request, tag="summary", frozen=True):
-    """Asks for one transfer's summary."""
+    """An API request for the summary of one transfer."""
 
     id: str
 
 
 class Show(Summary, tag="show", frozen=True):
-    """Asks for a summary with details."""
+    """An API request for one transfer's summary, with its rate history, circuits and map of pieces."""
 
 
 class Follow(Summary, tag="follow", frozen=True):
-    """Asks for a transfer's events."""
+    """An API request for a stream of one transfer's events."""
 
 
 class Files(Summary, tag="files", frozen=True):
-    """Asks for some of a collection's files."""
+    """An API request for one page of a collection's file list."""
 
     indices: list[Count] | None = None
     search: str = ""
@@ -67,56 +68,56 @@ class Files(Summary, tag="files", frozen=True):
 
 
 class Look(Request, tag="look", frozen=True):
-    """Asks what a collection is, and has its list of files fetched if need be. It begins no transfer."""
+    """An API request for a collection's name and size. It fetches the manifest, but starts no download."""
 
     link: str
     patience: Annotated[float, msgspec.Meta(ge=0, le=30)] = 2
 
 
 class ListCatalogues(Request, tag="catalogues", frozen=True):
-    """Asks for the catalogues that are followed."""
+    """An API request for the catalogues to which the user subscribes."""
 
 
 class CountSeeders(Request, tag="count_seeders", frozen=True):
-    """Has the seeders of a catalogue's collections counted, or else those of what the home seeds."""
+    """An API request to count the seeders of a catalogue's collections, or of those that this node seeds."""
 
     catalogue: str | None = None
 
 
 class Folders(Request, tag="folders", frozen=True):
-    """Asks for the folders whose paths begin in a certain way."""
+    """An API request for the local folders whose paths start with a prefix, for autocompletion."""
 
     prefix: str = ""
 
 
 class Browse(Request, tag="browse", frozen=True):
-    """Asks for what a folder holds."""
+    """An API request for the contents of a local folder."""
 
     path: str = "~"
 
 
 class Preview(requests.WithRules, tag="preview", frozen=True):
-    """Asks what sharing a path would give out."""
+    """An API request for the files that sharing a path would publish, and those it would leave out."""
 
     path: str
 
 
 class PreviewEdition(requests.Publish, tag="preview_edition", frozen=True):
-    """Asks how the edition that a `publish` would sign differs from the last one."""
+    """An API request for the differences between the last catalogue edition and a proposed one."""
 
 
 class Key(Request, tag="key", frozen=True):
-    """Asks about the key of the home's catalogue."""
+    """An API request for the fingerprint and backup status of the key that signs the user's catalogue."""
 
 
 class ReadInvitation(Request, tag="invitation", frozen=True):
-    """Asks what the invitation in a text says."""
+    """An API request to decode an invitation without accepting it."""
 
     text: str
 
 
 class ShowSettings(Request, tag="settings", frozen=True):
-    """Asks for the settings."""
+    """An API request for the current settings."""
 
 
 STREAMS = Follow, requests.ListFiles, requests.FetchCopies, requests.UpdateCatalogues, requests.Inspect
@@ -128,7 +129,7 @@ def is_stream(method: str) -> bool:
 
 
 class Api:
-    """Answers requests. It needs no real clock or socket, so it runs in the simulator too."""
+    """Dispatches API requests to their handlers. It uses no real clock or socket, so it can be simulated."""
 
     def __init__(
         self,
@@ -139,7 +140,10 @@ class Api:
         *,
         folder_is_fixed: bool = False,
     ) -> None:
-        """`folder` is where the page proposes to save things. Unless it is fixed, a setting outranks it."""
+        """`folder` is the download folder that the page suggests.
+
+        The user's stored setting overrides it, unless `folder_is_fixed` is true.
+        """
         self.player = Player(client, self._link_of)
         self._client = client
         self._host = host = client.host
@@ -182,6 +186,7 @@ class Api:
         )
 
     def offer(self, handler: Callable[[Any], Awaitable[Any]], *kinds: type[Request]) -> None:
+        """Registers a handler for these types of request."""
         for kind in kinds:
             self._methods[str(kind.__struct_config__.tag)] = kind, handler
 
@@ -193,10 +198,10 @@ class Api:
         try:
             return await handler(await self._host.job("decoding", partial(_decoded, kind, params)))
         except OSError as error:
-            raise Refused(f"That failed: {explain(error)}.") from None
+            raise Refused(f"The request failed: {explain(error)}.") from None
 
     async def open_stream(self, method: str, params: dict[str, Any]) -> Follower:
-        """Begins one of the methods that answer with events. The caller must close the follower."""
+        """Starts an API method that replies with a stream of events. The caller must close the stream."""
         client = self._client
         match request := _decoded(_STREAMS_BY_METHOD[method], params):
             case Follow():
@@ -214,7 +219,10 @@ class Api:
             return transfers[which]
         found = [task for task in transfers.values() if which in (task.link, task.resume_data.name)]
         if len(found) > 1:
-            raise Refused("Several collections have that name. Give one's id, which `list` shows.")
+            raise Refused(
+                "Several collections have that name. Give the id of the one that you mean, which `list`"
+                " shows."
+            )
         if not found:
             raise Refused(NO_SUCH_TRANSFER)
         return found[0]
@@ -222,7 +230,7 @@ class Api:
     def _link_of(self, which: str) -> str | None:
         return share_link(which) if which.startswith(SCHEME) else self._find(which).link
 
-    # Changes.
+    # Handlers for requests that change state.
 
     async def _add(self, request: requests.TransferRequest) -> dict[str, Any]:
         if isinstance(request, requests.Get) and request.files:
@@ -246,7 +254,7 @@ class Api:
 
     async def _verify(self, request: requests.Verify) -> None:
         if request.accept and request.every is not None:
-            raise Refused("Edits are accepted on one occasion, and not on a schedule.")
+            raise Refused("Edits can be accepted only in a single check, and not on a schedule.")
         paths = [*map(absolute, request.paths), *(self._find(request.id).places if request.id else ())]
         if not paths:
             raise Refused(
@@ -257,10 +265,10 @@ class Api:
             try:
                 await self._host.job("validating", partial(open_log, library.home, request))
             except OSError as error:
-                raise Refused(f"Cannot write the log: {explain(error)}.") from None
+                raise Refused(f"Cannot write the log of checks: {explain(error)}.") from None
         await self._checks.schedule(request)
 
-    # Queries.
+    # Handlers for read-only queries.
 
     async def _list(self, asked: List) -> dict[str, Any]:
         everything, search = self._client.transfers.values(), asked.search.casefold()
@@ -300,7 +308,8 @@ class Api:
         else:
             tasks, manifest = [self._find(asked.id)], None
         contents = self._views.contents(tasks[0], self._host.now) if tasks else None
-        if contents is None and manifest:  # it is only being looked at
+        # The user is previewing this collection and has no transfer for it, so no pieces are held.
+        if contents is None and manifest:
             contents = Contents(manifest, frozenset(), ())
         if contents is None:
             raise Refused(NOT_LISTED)
@@ -321,7 +330,10 @@ class Api:
         return self._catalogues.titles.get(task.link or "", task.resume_data.name)
 
     def _care(self, task: TransferTask) -> dict[str, Any]:
-        """A catalogue is as safe as the least safe of its collections."""
+        """Returns a transfer's fixity status and seeder count, and whether either puts it at risk.
+
+        A catalogue gets the worst values among its collections.
+        """
         fixity, known = self._checks.describe(task), self._catalogues.seeders
         seeders = min((known[link] for link in task.seeded if link in known), default=None)
         unsound = fixity is not None and fixity["state"] in ("damaged", "failed")

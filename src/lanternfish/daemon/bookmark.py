@@ -1,7 +1,7 @@
-"""A private file in the home that leads to the page, and so can be bookmarked.
+"""A private HTML file in the home that redirects to the web page, and that the user can bookmark.
 
-The page's own address cannot be. While the daemon is down anybody may take its port, and would be handed
-whatever lasting secret the address or the browser held for it.
+The page's own address is unsafe to bookmark. While the daemon is not running, another program could take its
+port, and would receive any long-lived secret that the address or the browser held.
 """
 
 import html
@@ -18,7 +18,7 @@ def exists(home: Home) -> bool:
 
 
 def point(home: Home, url: str | None) -> Path:
-    """Points the bookmark at the page, or with None says that there is no page."""
+    """Rewrites the bookmark file to redirect to `url`, or to say that the daemon is stopped if it is None."""
     if url:
         home.write(NAME, f'{_HEAD}<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n')
     else:

@@ -1,4 +1,4 @@
-"""The catalogues that a home follows, as the API shows them, and how many seed what they list."""
+"""The API methods for subscribed catalogues: updating, listing, searching and counting seeders."""
 
 import base64
 import contextlib
@@ -26,17 +26,22 @@ from lanternfish.library.subscriptions import Subscription, Subscriptions
 from lanternfish.library.validation import catalogue_link, share_link
 from lanternfish.runtime.errors import Refused
 
-PATIENCE = 120  # for a catalogue
-MAX_UPDATES = 64  # at once, counting failed ones that are still shown; more are refused
-MAX_TITLE = 200  # characters of a title or a publisher's name; the rest is cut, since each result repeats it
-NAMES_SHOWN = 5  # of each collection that is found
+PATIENCE = 120  # Seconds to wait for a catalogue's newest edition before reporting a failure.
+# The most catalogue updates at once, including failed ones that are still displayed. Further ones are
+# refused.
+MAX_UPDATES = 64
+# A title or publisher's name is truncated to this many characters, since every search result repeats it.
+MAX_TITLE = 200
+NAMES_SHOWN = 5  # The most matching file names returned for each collection in a search result.
+# A collection's seeders are counted again after this many seconds.
 RECOUNT_AFTER = 3600
-RECOUNT_FEW_AFTER = 120  # one that has just begun to be seeded may not have been announced yet
+# A count of zero seeders is repeated sooner, because a new seeder may not have been announced yet.
+RECOUNT_FEW_AFTER = 120
 INDEX_QUEUE = "index"
 
 
 class Search(Request, tag="search", frozen=True):
-    """Asks for the collections that have some words, and that pass some filters."""
+    """An API request to search the subscribed catalogues by words and filters."""
 
     words: str = ""
     catalogue: str | None = None
@@ -49,17 +54,18 @@ class Search(Request, tag="search", frozen=True):
 
 
 class Catalogues:
-    """Updates, lists and searches the catalogues."""
+    """Updates, lists and searches the catalogues to which the user subscribes."""
 
     def __init__(self, client: Client) -> None:
-        self.seeders: dict[str, int] = {}  # by link
-        self.titles: dict[str, str] = {}  # of the listed collections, by link; replaced whole
+        self.seeders: dict[str, int] = {}  # The most recently counted number of seeders, by collection link.
+        # The title of each listed collection, by link. Another thread replaces the whole mapping at once.
+        self.titles: dict[str, str] = {}
         self._client = client
         self._host = client.host
-        self._updates: dict[str, Errand] = {}  # the latest, by catalogue
+        self._updates: dict[str, Errand] = {}  # The most recent update task of each catalogue, by link.
         self._counts: dict[Side, Errand] = {}
         self._counted_at: dict[str, float] = {}
-        # These belong to the index's job queue.
+        # The following three attributes are used only by jobs on the search index's queue.
         self._indexed: dict[str, Followed] = {}
         self._known: list[Subscription] = []
         self._index = SearchIndex([])
@@ -67,7 +73,8 @@ class Catalogues:
         client.host.spawn(self._keep_indexed())
 
     async def describe(self) -> Sequence[dict[str, Any]]:
-        # An update that has ended by now has its edition among those that are read next.
+        # Take the list of unfinished updates before reading the database. An update that has already finished
+        # has then stored its edition in time for that read.
         updates = {link: errand.error for link, errand in self._unfinished_updates().items()}
         known = {str(one.uri): one for one in await self._host.job(INDEX_QUEUE, self._refresh)}
         transfers = self._client.transfers.values()
@@ -86,11 +93,12 @@ class Catalogues:
         self._begin_update(link)
 
     def require_room(self, links: Sequence[str]) -> None:
+        """Raises Refused if updating these catalogues would exceed the limit on simultaneous updates."""
         if len(self._unfinished_updates().keys() | links) > MAX_UPDATES:
             raise Refused("Too many catalogues are being looked for. Remove those that were not found.")
 
     def look_for(self, links: Sequence[str]) -> None:
-        """Looks for the newest edition of these catalogues, and of those that have never arrived."""
+        """Starts updating these catalogues, and any subscribed catalogue that has never been fetched."""
         awaited = [link for link, followed in self._client.choices.catalogues.items() if followed.awaited]
         for link in list(dict.fromkeys([*links, *awaited]))[:MAX_UPDATES]:
             self._begin_update(link)
@@ -100,7 +108,8 @@ class Catalogues:
         was_updating = link in self._unfinished_updates()
         self._end_update(link)
         try:
-            # On the update's own queue, so that its last write cannot bring the catalogue back.
+            # Commit on the job queue that catalogue updates use, so that a pending write by the cancelled
+            # update cannot restore the subscription.
             await self._client.commit(partial(self._client.library.follow, request), QUEUE)
         except Refused:
             if was_updating:
@@ -113,16 +122,22 @@ class Catalogues:
         return await self._host.job(INDEX_QUEUE, partial(self._search, asked))
 
     async def count_seeders(self, catalogue: str | None) -> None:
-        """Counts the seeders of a whole catalogue, or of what this home seeds.
+        """Counts the seeders of every collection in a catalogue, or of every collection that this node seeds.
 
-        Counting only a search's results would reveal the search.
+        The whole catalogue is counted because counting only a search's results would reveal the search to
+        relays.
         """
         if catalogue:
             known = await self._host.job(INDEX_QUEUE, self._refresh)
             if not (edition := next((one.catalogue for one in known if str(one.uri) == catalogue), None)):
-                raise Refused("That catalogue has not arrived. Subscribe to it first.")
+                raise Refused(
+                    "That catalogue has not arrived yet. Subscribe to it first, and wait for it to be"
+                    " fetched."
+                )
             side, links = Side.DOWNLOAD, [item.link for item in edition.collections]
-        else:  # we ask about what we seed through the seeding side's relays
+        # Queries about our own collections go through seeding-side relays, like the rest of our seeding
+        # traffic.
+        else:
             side, links = (
                 Side.SEED,
                 [link for task in self._client.transfers.values() for link in task.seeded],
@@ -154,17 +169,22 @@ class Catalogues:
         return self._updates
 
     async def _keep_indexed(self) -> None:
-        """A large index takes a second or two to build, so that is not left to the first search."""
+        """Rebuilds the search index when the subscriptions change, so that searches need not wait."""
         while True:
             seen = self._client.choices.catalogues
-            with contextlib.suppress(Exception):  # whoever asks for the list is told what is wrong
+            # Ignore errors here. The next request that lists the catalogues meets the same error, and reports
+            # it.
+            with contextlib.suppress(Exception):
                 await self._host.job(INDEX_QUEUE, self._refresh)
             await self._client.news.until(partial(lambda seen: self._client.choices.catalogues != seen, seen))
 
-    # The rest runs on the index's job queue.
+    # The methods below run on the search index's job queue.
 
     def _refresh(self) -> Sequence[Subscription]:
-        """Other commands may write to the database, so it is asked each time what it holds."""
+        """Returns the subscriptions, rebuilding the search index if their editions have changed.
+
+        The database is read on every call, because other commands may have written to it.
+        """
         database = self._client.library.database
         if (followed := database.read().catalogues) != self._indexed:
             known = Subscriptions(database).all()
@@ -217,7 +237,7 @@ def _title(item: CatalogueEntry) -> str:
 
 
 def _natural(title: str) -> str:
-    """A key by which "Box 2" comes before "box 10"."""
+    """Returns a natural sort key, by which "Box 2" comes before "box 10"."""
     return re.sub("[0-9]+", lambda number: number[0].zfill(10), title.casefold())
 
 

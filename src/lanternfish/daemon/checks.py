@@ -1,4 +1,4 @@
-"""The daemon's scheduled fixity checks. The library says which are to be made, and the logs how they went."""
+"""Runs the daemon's scheduled fixity checks. Schedules come from the library, and past results from logs."""
 
 import contextlib
 import heapq
@@ -25,25 +25,33 @@ from lanternfish.store.selection import join_truncated
 
 log = logging.getLogger(__name__)
 
-MAX_SLEEP = 60  # a sleep does not count the time for which the machine is suspended
+# Sleep for at most this many seconds at a time, because a sleep does not count time during which the machine
+# is suspended.
+MAX_SLEEP = 60
 WORST_FIRST = ["damaged", "failed", "unchecked", "recorded", "repaired", "intact"]
 
 
 class Checks:
-    """Makes each scheduled check when it is due, and knows the last result for each path."""
+    """Runs each scheduled fixity check when it is due, and remembers the latest result for each path."""
 
     def __init__(self, client: Client) -> None:
         self._client = client
         self._host = client.host
-        self._results: dict[str, dict[str, Any]] = {}  # by path
-        self._checked_at: dict[str, float] = {}  # by path, in Unix time, for those checked since the start
-        self._paths: dict[Errand, str] = {}  # of the checks that are waiting or running
-        self._insisted_on: set[str] = set()  # the paths whose next single check may undo changes
+        self._results: dict[str, dict[str, Any]] = {}  # The latest check result for each path.
+        # The Unix time at which each path was last checked, for paths checked since the daemon started.
+        self._checked_at: dict[str, float] = {}
+        self._paths: dict[Errand, str] = {}  # The path that each waiting or running check is for.
+        # Paths whose next one-off check has the user's permission to undo edits.
+        self._insisted_on: set[str] = set()
         client.listeners.append(self._hear)
         client.host.spawn(self._run())
 
     async def schedule(self, request: Verify) -> None:
-        """Consent to undo changes once is not stored, since a check that is repeated would undo new work."""
+        """Stores a request to check some paths, either once or on a schedule.
+
+        A one-off permission to undo edits is kept only in memory. If it were stored, a check that is repeated
+        after a restart could undo newer edits.
+        """
         is_single = request.every is None
         stored = replace(request, insist=False) if is_single else request
         await self._host.job("library", partial(self._client.library.schedule, stored))
@@ -59,7 +67,10 @@ class Checks:
         return errand
 
     def describe(self, task: TransferTask) -> dict[str, Any] | None:
-        """The worst of its collections' last results, and of those the oldest."""
+        """Returns the worst of the latest check results for a transfer's paths.
+
+        Ties go to the oldest result.
+        """
         if not (paths := task.places):
             return None
         download = task.staging.name if isinstance(task, DownloadTask) else None
@@ -103,13 +114,16 @@ class Checks:
         await client.news.until(lambda: errand.finished or errand.error)
         client.end(errand, self._host.now)
         self._checked_at[path] = unix_time = self._host.unix_time(self._host.now)
-        if errand.error:  # such as a log that cannot be written, which must not end all checks
+        # Record an unexpected error, such as an unwritable log, as a failed check, so that other checks
+        # continue.
+        if errand.error:
             when = datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="seconds")
             _note(self._results, {"event": "failed", "path": path, "time": when, "message": errand.error})
         if schedule.at_once:
             try:
                 await client.commit(partial(client.library.settle_check, path, schedule))
-            except (OSError, Refused):  # it stays due, and is made again
+            # The check could not be marked as done, so it stays due and will be repeated.
+            except (OSError, Refused):
                 await self._host.sleep(MAX_SLEEP)
 
     def _due(self, path: str, schedule: Schedule, unix_time: float) -> float:
@@ -133,13 +147,15 @@ def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
 
     results: dict[str, dict[str, Any]] = {}
     for entry in heapq.merge(*map(entries, paths), key=lambda entry: entry["time"]):
-        with contextlib.suppress(KeyError, TypeError, ValueError, OverflowError):  # a line that has rotted
+        # Skip a corrupted line of the log.
+        with contextlib.suppress(KeyError, TypeError, ValueError, OverflowError):
             due_at(entry["time"], 0, 0)
             _note(results, entry)
     return results
 
 
 def _note(results: dict[str, dict[str, Any]], entry: Entry) -> None:
+    """Updates the latest result for a path from one entry of the fixity log."""
     path, state, message = entry["path"], entry["event"], entry.get("message")
     if state == "checked":
         state = {True: "intact", False: "damaged", None: "recorded"}[entry["intact"]]
@@ -150,7 +166,7 @@ def _note(results: dict[str, dict[str, Any]], entry: Entry) -> None:
         if entry["kept_in"]:
             message += f" The old files are in {entry['kept_in']}"
     elif state == "failed" and ("changed" in entry or results.get(path, {}).get("state") == "damaged"):
-        state = "damaged"  # a repair that fails must not hide why it was needed
+        state = "damaged"  # After a failed repair, keep reporting the damage that made the repair necessary.
     if state in WORST_FIRST:
         results[path] = _result(path, state) | {
             "time": entry["time"],
@@ -158,7 +174,8 @@ def _note(results: dict[str, dict[str, Any]], entry: Entry) -> None:
             "part": entry.get("part"),
             "download": entry.get("download"),
         }
-        results[entry.get("root") or path] = results[path]  # for the folder's other names
+        # Also store the result under the resolved path, so that it applies to other paths to the same folder.
+        results[entry.get("root") or path] = results[path]
 
 
 def _result(path: str, state: str) -> dict[str, Any]:

@@ -1,4 +1,4 @@
-"""Collects a task's events for a command that waits for it."""
+"""Buffers a task's events for a command that is streaming them from the daemon."""
 
 from collections import deque
 from collections.abc import Sequence
@@ -9,12 +9,15 @@ from lanternfish.client.events import Event, Progress, to_json
 from lanternfish.client.task import Errand, Task
 from lanternfish.client.tasks.publish import PublishTask
 
-MAX_BACKLOG = 1024  # events for one follower that does not read; beyond it the oldest are dropped
-HEARTBEAT_INTERVAL = 1.0  # only writing shows that a follower has gone
+# The most events buffered for a client that is not reading. Beyond this, the oldest are dropped.
+MAX_BACKLOG = 1024
+# An idle stream sends a heartbeat at this interval, because only a failed write reveals that the client has
+# gone.
+HEARTBEAT_INTERVAL = 1.0
 
 
 class Follower:
-    """One stream of the API. An errand ends with its stream."""
+    """Buffers the events of one task for one API client. Closing the stream cancels a one-shot task."""
 
     def __init__(self, client: Client, task: Task, now: float) -> None:
         self._client = client
@@ -30,13 +33,16 @@ class Follower:
             self._client.end(self._task, now)
 
     async def next_lines(self) -> list[dict[str, Any]]:
-        """The next events, if any come before a heartbeat is due. The last line has `over` or `error`."""
+        """Waits for events until the next heartbeat is due, and returns those that arrived.
+
+        The final line of a stream has the key `over` or `error`.
+        """
         await self._client.news.until(lambda: self._backlog or self._last_line(), HEARTBEAT_INTERVAL)
         events, last_line, outcome = list(self._backlog), self._last_line(), self._task.outcome
         self._backlog.clear()
-        if outcome and last_line == {
-            "over": True
-        }:  # scripts read the last event, and a seeding may have spoken
+        # Move the outcome to the end, because scripts read the last event, and seeding may have produced
+        # later ones.
+        if outcome and last_line == {"over": True}:
             events = [*(event for event in events if event != outcome), outcome]
         else:
             events = [event for event in events if not self._task.is_outcome(event)]
@@ -46,7 +52,7 @@ class Follower:
     def _last_line(self) -> dict[str, Any] | None:
         task = self._task
         if task.id not in self._client.errands and self._client.transfers.get(task.id) is not task:
-            return {"error": "It has been removed from the daemon."}
+            return {"error": "The transfer has been removed from the daemon."}
         if isinstance(task, PublishTask) and self._asked and task.request != self._asked.request:
             self._is_superseded = task.transfer.answered < self._asked.round
             self._asked = None

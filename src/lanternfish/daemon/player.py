@@ -1,7 +1,7 @@
-"""Reads collections for the page, by their links. Looking at one begins no transfer and stores nothing.
+"""Reads collections by link, so that the web page can preview files without starting a download.
 
-A piece comes from this computer if it is here, from the download that is fetching it if there is one, and
-otherwise from a `Viewer`, which keeps it in memory only.
+A piece is read from the local disk if it is there, or else from a running download of the collection.
+Otherwise a `Viewer` fetches it, and keeps it only in memory.
 """
 
 import contextlib
@@ -20,24 +20,27 @@ from lanternfish.store import DamagedPieces
 from lanternfish.swarm.download import store_queue
 
 POLL_INTERVAL = 0.1
-KEEP_WARM = 60  # a viewer keeps its connections for this long after it was last read
-MAX_VIEWERS = 4  # each keeps pieces in memory; the one that was read longest ago makes way
-MAX_MANIFESTS = 4  # that viewers have fetched, kept after they close; the oldest makes way
+KEEP_WARM = 60  # A viewer keeps its connections to seeders for this many seconds after its last read.
+# The most collections previewed at once. Each viewer holds pieces in memory, so the least recently read is
+# closed.
+MAX_VIEWERS = 4
+# The most manifests cached from previews, which outlive their viewers. The oldest is evicted first.
+MAX_MANIFESTS = 4
 
-NOT_LISTED = "Its list of files has not arrived yet. Try again shortly."
+NOT_LISTED = "The collection's list of files has not arrived yet. Try again shortly."
 
 
 class Player:
-    """Every parcel is checked against the manifest that its response began with, wherever it was read."""
+    """Supplies verified pieces of any collection to the web page, from disk or from the network."""
 
     def __init__(self, client: Client, link_of: Callable[[str], str | None]) -> None:
-        """`link_of` is given a link or a transfer's id, and returns the link that it now stands for."""
+        """`link_of` takes a link or a transfer's id, and returns the link to which it currently refers."""
         self._client = client
         self._host = client.host
         self._link_of = link_of
-        self._viewers: dict[str, Viewer] = {}  # by link, the least recently read first
-        self._read_at: dict[str, float] = {}  # when each viewer was last lent out
-        self._manifests: dict[str, Manifest] = {}  # by link, the oldest first
+        self._viewers: dict[str, Viewer] = {}  # The open viewers by link, least recently read first.
+        self._read_at: dict[str, float] = {}  # When each viewer was last used, by link.
+        self._manifests: dict[str, Manifest] = {}  # The manifests fetched for previews by link, oldest first.
         self._timer = client.host.timer(self._close_viewers)
 
     def transfers(self, link: str) -> list[TransferTask]:
@@ -63,14 +66,14 @@ class Player:
         raise Refused(NOT_LISTED)
 
     async def parcel(self, id: str, manifest: Manifest, file: int, coming: list[int]) -> bytes:
-        """Waits for the first of these pieces, and has the others fetched next."""
+        """Waits for the first piece in `coming`, verifies it and returns it. The rest are read ahead."""
         while self._link_of(id) == str(manifest.uri):
             if (parcel := await self._read(manifest, file, coming)) is not None:
                 if await self._host.job("playback", partial(verify_piece, manifest, coming[0], parcel)):
                     raise DamagedPieces(coming[:1])
                 return parcel
             await self._host.sleep(POLL_INTERVAL)
-        raise Refused("The collection has changed.")
+        raise Refused("The collection has changed while it was being read. Open the file again.")
 
     def known_manifest(self, link: str) -> Manifest | None:
         if shared_path := self._client.seeds.serving(link):
@@ -83,7 +86,8 @@ class Player:
         for task in tasks:
             if isinstance(task, DownloadTask) and not (task.manifest or task.running):
                 task.look_inside(self._host.now)
-                await self._host.job(store_queue(ShareUri.parse(link)), ignore)  # until it has looked
+                # Wait for the job that reads the stored manifest, by queueing an empty job behind it.
+                await self._host.job(store_queue(ShareUri.parse(link)), ignore)
         if self.known_manifest(link) or self._is_own(link) or any(task.running for task in tasks):
             return await self._client.news.until(partial(self.known_manifest, link), patience)
         with contextlib.suppress(TimeoutError), self._viewing(link, None) as viewer:
@@ -105,7 +109,10 @@ class Player:
         return None
 
     def _is_own(self, link: str) -> bool:
-        """What the home shares is never looked for on the network, where asking might point to its owner."""
+        """Whether this node shares the collection.
+
+        Such a collection is never looked up on the network, because the lookup could identify its publisher.
+        """
         choices = self._client.choices
         return (
             any(listing.link == link for listing in (choices.edition.listings if choices.edition else ()))
@@ -115,7 +122,7 @@ class Player:
 
     @contextlib.contextmanager
     def _viewing(self, link: str, manifest: Manifest | None) -> Iterator[Viewer]:
-        """Lends out the link's viewer. One that fails is closed, so that the next request starts afresh."""
+        """Yields the viewer for a link. A viewer that fails is closed, so the next request gets a new one."""
         viewer = self._viewers.pop(link, None) or Viewer(self._client, link, manifest)
         self._viewers[link] = viewer
         self._read_at[link] = self._host.now
@@ -128,7 +135,7 @@ class Player:
             raise
 
     def _close_viewers(self, now: float) -> None:
-        """Closes those that are too many or have been idle too long, and sets the timer for the next."""
+        """Closes idle and surplus viewers, and sets the timer for the next viewer to expire."""
         for link in list(self._viewers):
             if len(self._viewers) <= MAX_VIEWERS and (expiry := self._read_at[link] + KEEP_WARM) > now:
                 self._timer.set(expiry)

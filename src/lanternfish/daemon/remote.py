@@ -1,4 +1,4 @@
-"""The daemon's client, from another process."""
+"""The client through which a command calls the daemon's API over its control socket."""
 
 import contextlib
 import time
@@ -13,7 +13,9 @@ if TYPE_CHECKING:
     from lanternfish.client.events import Event
     from lanternfish.library.requests import Request
 
-RECONNECT_AFTER = 0.4  # so that even one whose stream is cut for want of room shows progress twice a second
+# Seconds before reopening an event stream. A command whose stream is cut because the daemon has too many
+# still shows progress twice a second.
+RECONNECT_AFTER = 0.4
 ABSENT = (FileNotFoundError, NotADirectoryError, ConnectionError)
 
 
@@ -25,7 +27,10 @@ class Remote:
         self._path = daemon_socket(home)
 
     def network(self) -> str | None:
-        """The daemon's network file, which is empty until it has joined one. None if no daemon is running."""
+        """Returns the text of the daemon's network file.
+
+        The text is empty if the daemon has not joined a network. Returns None if no daemon is running.
+        """
         with contextlib.suppress(*ABSENT):
             return str(ask(self._path, "network"))
         return None
@@ -44,7 +49,9 @@ class Remote:
         try:
             return self.call(method, **params)
         except Refused as refusal:
-            if self._home.check_format() == FORMAT or self.network() is None:  # a daemon of ours stamps it
+            # A daemon of this release updates the home's format version, so an old version means that the
+            # daemon is older.
+            if self._home.check_format() == FORMAT or self.network() is None:
                 raise
             raise Refused(
                 f"The daemon is of an earlier release, and said: {refusal} Restart it, with"
@@ -52,11 +59,14 @@ class Remote:
             ) from None
 
     def follow(self, id: str) -> Iterator["Event"]:
-        """A transfer's events, until it has done what was asked. Raises Refused if it fails."""
+        """Yields a transfer's events until it has done what was requested. Raises Refused if it fails."""
         return self._events("follow", {"id": id})
 
     def run(self, request: "Request") -> Iterator["Event"]:
-        """An errand's events, likewise. If the daemon restarts, the errand is begun again."""
+        """Runs a one-shot request in the daemon and yields its events.
+
+        It is resent if the daemon restarts.
+        """
         return self._events(*_encoded(request))
 
     def _events(self, method: str, params: dict[str, Any]) -> Iterator["Event"]:
@@ -64,7 +74,9 @@ class Remote:
 
         latest: dict[type, Event] = {}
         while True:
-            told = dict(latest)  # each connection begins with a recap, of which some is no news
+            # Each new connection starts by repeating the task's current state. Skip the events that were
+            # already yielded.
+            told = dict(latest)
             cause = None if method == "follow" else "it has stopped, or too many commands are waiting for it"
             try:
                 with contextlib.closing(listen(self._path, method, params)) as lines:
@@ -84,7 +96,7 @@ class Remote:
 
 
 def _encoded(request: "Request") -> tuple[str, dict[str, Any]]:
-    import msgspec  # not above, where a relay would wait for it
+    import msgspec  # Imported here, so that commands that send no requests, such as `relay`, start faster.
 
     params: dict[str, Any] = msgspec.to_builtins(request)
     return params.pop("method"), params

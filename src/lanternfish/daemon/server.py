@@ -1,4 +1,4 @@
-"""Puts the API on a real machine: behind the control socket's threads, and behind the web page."""
+"""Exposes the daemon's API on the control socket and the web page, whose threads are outside the loop."""
 
 import contextlib
 import threading
@@ -13,23 +13,25 @@ from lanternfish.library.requests import Request
 from lanternfish.runtime import Driver, Home, Refused
 from lanternfish.runtime.bridge import Bridge
 
-MIN_BATCH_INTERVAL = 0.1  # each batch of events costs a sync of the figures in it
+# The shortest time between batches of streamed events. Each batch costs a disk sync, to store the progress
+# that it reports.
+MIN_BATCH_INTERVAL = 0.1
 
 
 class Page(Request, tag="page", frozen=True):
-    """Asks for the page's address."""
+    """An API request for the web page's address, which starts the page's server if necessary."""
 
 
 class Bookmark(Request, tag="bookmark", frozen=True):
-    """Asks for a file that leads to the page."""
+    """An API request for a local file that redirects to the web page, and that can be bookmarked."""
 
 
 class NetworkFile(Request, tag="network", frozen=True):
-    """Asks for the text of the daemon's network file."""
+    """An API request for the text of the daemon's network file."""
 
 
 class Server:
-    """Answers for the daemon on any thread but the loop's."""
+    """Passes API calls from other threads to the event loop. It must not be called on the loop's thread."""
 
     def __init__(self, api: Api, driver: Driver, home: Home, client: Client, page_port: int) -> None:
         async def network_file(_: NetworkFile) -> str:
@@ -46,13 +48,13 @@ class Server:
         api.offer(lambda _: driver.host.job("page", self._bookmark), Bookmark)
 
     def answer(self, method: str, params: dict[str, Any]) -> Any:
-        """A method's result, or a generator of its events. Raises Refused."""
+        """Returns an API method's result, or a generator of its events. Raises Refused on failure."""
         if is_stream(method):
             return self._stream(method, params)
         return self._bridge.run(self._api.answer(method, params))
 
     def page_url(self) -> str:
-        """The page is served only once it is asked for, and only then is its server imported."""
+        """Returns the web page's address. The HTTP server is imported and started on the first call."""
         from lanternfish.daemon.page import serve
 
         with self._starting_page:
@@ -61,7 +63,10 @@ class Server:
 
     @contextlib.contextmanager
     def keeping_bookmark(self) -> Iterator[None]:
-        """For as long as the daemon runs. A port that is taken, or a full home, costs only the bookmark."""
+        """Keeps the bookmark file pointing at the web page while the daemon runs.
+
+        Errors, such as a port in use or a full disk, are ignored so that they do not stop the daemon.
+        """
         with contextlib.suppress(Refused, OSError):
             if bookmark.exists(self._home):
                 self._bookmark()
@@ -78,7 +83,9 @@ class Server:
     def _stream(self, method: str, params: dict[str, Any]) -> Iterator[dict[str, Any] | None]:
         """Yields events, with None as a heartbeat."""
         if method != "follow":
-            yield None  # so that a command for which the socket has no room begins nothing
+            # Send a heartbeat before starting the work. If the control socket has no room for another stream,
+            # it closes this one here, and nothing has been started.
+            yield None
         follower = self._bridge.run(self._api.open_stream(method, params))
         try:
             while True:

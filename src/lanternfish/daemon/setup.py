@@ -1,4 +1,4 @@
-"""The methods with which a person sets a daemon up: invitations, and settings."""
+"""The API methods for setting up a daemon: accepting invitations, and changing settings."""
 
 from functools import partial
 from pathlib import Path
@@ -16,7 +16,10 @@ from lanternfish.runtime.network_file import reaches_by_ipv4
 
 
 class Setup:
-    """What the daemon was given at its start, by a flag or in settings.toml, outranks the stored settings."""
+    """Handles the API's requests about invitations and settings.
+
+    A value given at the daemon's start, by a flag or in settings.toml, overrides the stored setting.
+    """
 
     def __init__(self, client: Client, catalogues: Catalogues, folder: Path, folder_is_fixed: bool) -> None:
         self._client = client
@@ -32,7 +35,7 @@ class Setup:
         self._fixed = [name for name, value in fixed.items() if value]
 
     def overview(self) -> dict[str, Any]:
-        """The part of the answer to `list` that the page needs on every screen."""
+        """Returns the network and settings fields of the `list` reply, which the web page always needs."""
         network, stored = self._client.network, self._client.choices.current_settings
         return {
             "network": network and {"name": stored.name_of(network.digest), "testing": network.testing},

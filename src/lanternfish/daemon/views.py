@@ -1,4 +1,4 @@
-"""How the API describes transfers. Work that grows with a collection's size is done off the loop."""
+"""Builds the API's descriptions of transfers. Work proportional to a collection's size runs off the loop."""
 
 from collections import deque
 from collections.abc import Collection
@@ -15,13 +15,15 @@ from lanternfish.manifest import PIECE, Manifest
 from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.store import PieceSet
 
+# The seconds of rate history that are kept for each transfer's chart.
 HISTORY_SPAN = 120
-SETTLING_TIME = 10  # the time left is reckoned from the mean rate over this long
-COLLAPSE = 4  # a rate that has fallen to less than this part of that mean foretells nothing
-MAX_WARNINGS = 4  # the latest are kept
-MAX_MARKS = 440  # in the map of pieces
+SETTLING_TIME = 10  # A download's remaining time is estimated from its mean rate over this many seconds.
+# No remaining time is estimated if the current rate has fallen below the mean rate divided by this factor.
+COLLAPSE = 4
+MAX_WARNINGS = 4  # Only this many of the most recent warnings are kept for the page.
+MAX_MARKS = 440  # The most cells in the page's map of a download's pieces.
 
-# All that a browser is given to show by itself. None of these can hold a script, as SVG can.
+# The only content types that the browser may display directly. SVG is absent because it can contain scripts.
 MEDIA_TYPES = {
     "mp3": "audio/mpeg",
     "m4a": "audio/mp4",
@@ -45,7 +47,8 @@ MEDIA_TYPES = {
     "bmp": "image/bmp",
 }
 
-# These are served as attachments. The page reads their bytes, and shows them as plain text or draws them.
+# These files are served as attachments. The page fetches their bytes, and renders them as plain text or as a
+# PDF.
 DOCUMENT_KINDS = {"pdf": "pdf"} | dict.fromkeys(
     ["txt", "text", "md", "csv", "tsv", "json", "xml", "srt", "vtt", "log", "html", "htm", "svg"], "text"
 )
@@ -65,7 +68,7 @@ def _extension(name: str) -> str:
 
 @dataclass(frozen=True, slots=True)
 class Contents:
-    """A snapshot that another thread may study."""
+    """A snapshot of a transfer's manifest, selected files and stored pieces, for use on another thread."""
 
     manifest: Manifest
     chosen: frozenset[int] | None
@@ -74,7 +77,8 @@ class Contents:
 
 @dataclass(slots=True)
 class _Rates:
-    history: deque[int] = field(default_factory=lambda: deque(maxlen=HISTORY_SPAN))  # one a second
+    # The bytes transferred in each recent second.
+    history: deque[int] = field(default_factory=lambda: deque(maxlen=HISTORY_SPAN))
     total: int = 0
 
     def count(self, total: int) -> None:
@@ -87,7 +91,7 @@ class _Rates:
 
 
 class Views:
-    """Describes the node and its transfers, and keeps the history of their rates."""
+    """Describes the node and its transfers for the API, and records the history of their rates."""
 
     def __init__(self, client: Client, meter: TrafficMeter | None, now: float) -> None:
         self._meter = meter
@@ -153,7 +157,7 @@ class Views:
         }
 
     def details(self, transfer: TransferTask, contents: Contents | None, now: float) -> dict[str, Any]:
-        """What `show` adds to a summary, but for the map of pieces."""
+        """Returns the fields that `show` adds to a transfer's summary, except for the map of pieces."""
         collections = transfer.collections if isinstance(transfer, PublishTask) else []
         return {
             "file_count": len(contents.manifest.files) if contents else None,
@@ -171,7 +175,8 @@ class Views:
             return None
         held = () if isinstance(transfer, DownloadTask) and transfer.absence else transfer.held()
         if transfer.running and transfer.resume_data.verified_bytes and not held:
-            return None  # its store is being opened, and until then its pieces would seem to have gone
+            # The piece store is still being opened. Reporting now would make the stored pieces seem lost.
+            return None
         chosen = None if files is None else frozenset(files)
         return Contents(transfer.manifest, chosen, held.copy() if isinstance(held, PieceSet) else held)
 
@@ -210,7 +215,10 @@ class Views:
 
 
 def map_pieces(contents: Contents | None) -> dict[str, Any]:
-    """One mark for each run of pieces: `#` all verified, `+` some, `.` none, and a space if not chosen."""
+    """Draws a download's pieces as text, with one character for each group of adjacent pieces.
+
+    `#` means all verified, `+` some verified, `.` none verified, and a space means not selected.
+    """
     if contents is None:
         return {"map": "", "held": 0, "wanted": 0}
     manifest, held = contents.manifest, contents.held

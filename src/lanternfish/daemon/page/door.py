@@ -1,4 +1,7 @@
-"""Accepts the page's connections. Anyone on this machine can open one, and each costs a descriptor."""
+"""Accepts the web page's TCP connections, and limits how many are open.
+
+Any user of this machine can connect, and each connection uses one of the daemon's file descriptors.
+"""
 
 import asyncio
 import socket
@@ -7,14 +10,15 @@ from typing import NoReturn
 
 from lanternfish.runtime.control_socket import ACCEPT_RETRY_AFTER
 
-MAX_CONNECTIONS = 32  # a browser opens six
+MAX_CONNECTIONS = 32  # The most connections to the web page at once. One browser opens six.
 
 
 class Door:
-    """When it is full, the oldest connection that has shown no token or ticket makes way for the newest."""
+    """Limits the open connections, by closing the oldest unauthenticated one when there are too many."""
 
     def __init__(self) -> None:
-        self._trusted: dict[asyncio.BaseTransport, bool] = {}  # oldest first
+        # Whether each open connection has authenticated, oldest connection first.
+        self._trusted: dict[asyncio.BaseTransport, bool] = {}
 
     def trust(self, transport: asyncio.BaseTransport | None) -> None:
         if transport in self._trusted:
@@ -30,7 +34,8 @@ class Door:
             except OSError:
                 await asyncio.sleep(ACCEPT_RETRY_AFTER)
                 continue
-            # One that is closing still holds its descriptor, for as long as its peer does not read.
+            # A connection that is closing still counts, because it keeps its file descriptor while its peer
+            # does not read.
             self._trusted = {one: trusted for one, trusted in self._trusted.items() if _is_open(one)}
             self._trusted[transport] = False
             if len(self._trusted) > MAX_CONNECTIONS:

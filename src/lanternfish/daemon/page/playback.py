@@ -1,7 +1,7 @@
-"""Serves a file of a collection over HTTP, in any range, while it downloads.
+"""Serves a collection's file over HTTP, with range requests, while the collection is still downloading.
 
-Each parcel is checked against the one manifest that the response began with, whatever it was read from.
-Where a piece is still missing, the response waits, and it and those after it are fetched first.
+Every piece is verified against the manifest with which the response began, wherever the piece was read from.
+If a piece is missing, the response waits, and that piece and the following ones are fetched first.
 """
 
 import asyncio
@@ -18,22 +18,25 @@ from lanternfish.runtime.bridge import Bridge
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import DamagedPieces, StoreError
 
-# In pieces. One takes several seconds from its request to the disk, so a short lead would cap the bit rate.
+# The most pieces to request ahead of playback. A piece takes several seconds from request to disk, so a short
+# read-ahead would limit the bit rate.
 READ_AHEAD = 64
-# A recording's lead starts here, and grows with each piece read, since a listener may soon jump or leave.
+# For audio and video, read-ahead starts at this many pieces and grows by one per piece read, since the user
+# may soon seek or stop.
 FIRST_LEAD = 8
 
-# Even if it is opened in a tab of its own, content gets no scripts and an origin that is not the page's.
+# The content security policy for a collection's files. Even in a tab of its own, such a file runs no scripts
+# and does not share the web page's origin.
 SANDBOX = "sandbox; default-src 'none'; frame-ancestors 'none'"
 
 
 class Playback:
-    """Answers the requests for content."""
+    """Answers HTTP requests for the content of a collection's files."""
 
     def __init__(self, bridge: Bridge, player: Player) -> None:
         self._bridge = bridge
         self._player = player
-        self._responding: list[ShareUri] = []  # the collection of each response that is under way
+        self._responding: list[ShareUri] = []  # The collection of each response that is in progress.
 
     async def manifest(self, id: str) -> Manifest:
         return await asyncio.wrap_future(self._bridge.submit(self._player.manifest(id)))
@@ -63,11 +66,14 @@ class Playback:
         pieces = manifest.pieces_of(file)[start // PIECE : (stop + PIECE - 1) // PIECE]
         with contextlib.suppress(Refused, DamagedPieces, StoreError, OSError), self._counted(manifest.uri):
             for at, piece in enumerate(pieces):
-                # A collection's responses share one cache, which longer leads would overflow.
+                # Concurrent responses for one collection share a piece cache, so they divide the read-ahead
+                # to avoid overflowing it.
                 share = max(1, READ_AHEAD // self._responding.count(manifest.uri))
                 coming = [*pieces[at : at + min(share, lead(path[-1], at))]]
                 if kind and start == at == 0:
-                    coming.insert(2, pieces[-1])  # many formats keep an index there, which a player needs
+                    # Fetch the file's last piece early, because many media formats keep an index there that
+                    # the player needs.
+                    coming.insert(2, pieces[-1])
                 parcel = await asyncio.wrap_future(
                     self._bridge.submit(self._player.parcel(id, manifest, file, coming))
                 )
@@ -75,7 +81,8 @@ class Playback:
                     if span.file == file:
                         await response.write(content[max(0, start - span.offset) : stop - span.offset])
             return response
-        # The status has been sent. Only a broken connection can still say that the file is not whole.
+        # The success status has already been sent, so closing the connection is the only way left to signal
+        # that the file is incomplete.
         if request.transport:
             request.transport.close()
         return response
@@ -90,7 +97,7 @@ class Playback:
 
 
 def lead(name: str, pieces_read: int) -> int:
-    """How many pieces of a file to have under way."""
+    """Returns how many pieces of a file to request ahead of the piece that is being sent."""
     is_recording = media_kind(name) in ("audio", "video")
     return min(READ_AHEAD, FIRST_LEAD + pieces_read) if is_recording else READ_AHEAD
 

@@ -1,9 +1,9 @@
-"""The page's HTTP server, and the rules that keep other sites and other users of this machine out of it.
+"""The web page's HTTP server, and the rules that keep out other websites and other users of this machine.
 
-- It listens on loopback only, and answers only to its own name, which defeats DNS rebinding.
-- The API wants a token in a header. A cookie would be sent to every other port of this machine as well.
-- A player cannot send headers, so content wants a ticket in its address, which opens one link only.
-- A collection's content is never served as anything that a browser would run.
+- The server listens only on loopback, and checks the Host header, which defeats DNS rebinding.
+- API calls need a token in a header. A cookie would also be sent to every other port of this machine.
+- A media player cannot send headers, so a file's URL contains a ticket that is valid for one collection.
+- A collection's files are never served with a content type that a browser would execute.
 """
 
 import asyncio
@@ -39,7 +39,8 @@ STATIC_TYPES = {
     "wasm": "application/wasm",
 }
 HEADERS = {
-    "Cache-Control": "no-store",  # or the browser would keep its own record of what was read
+    # Otherwise the browser's cache would keep a record of what the user has read.
+    "Cache-Control": "no-store",
     "Content-Security-Policy": (
         "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self' data:; "
         "media-src 'self'; frame-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
@@ -51,20 +52,22 @@ HEADERS = {
     "X-Content-Type-Options": "nosniff",
 }
 
-# The frame that draws PDFs has an origin of its own, and may load no address. The page posts it its input.
+# PDFs are rendered in a sandboxed frame that has its own origin and may not load any URL. The page passes the
+# PDF to the frame with postMessage.
 PDF_FRAME = "pdf.html"
 PDF_POLICY = (
     "sandbox allow-scripts; default-src 'none'; script-src 'sha256-{script}' blob: 'wasm-unsafe-eval'; "
     "style-src 'unsafe-inline'; base-uri 'none'; form-action 'none'; frame-ancestors 'self'"
 )
 
-# The server would log a traceback for each malformed request, and anyone on this machine can send those.
+# Suppress the traceback that aiohttp logs for each malformed request, since any user of this machine could
+# flood the log with them.
 _QUIET = logging.getLogger(__name__)
 _QUIET.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 
 def serve(api: Api, bridge: Bridge, port: int) -> str:
-    """Serves the page from its own thread until the process ends. Returns its address, with the token."""
+    """Serves the web page on a background thread until the process ends. Returns its URL, with the token."""
     try:
         listener = socket.create_server(("127.0.0.1", port))
     except OSError as error:
@@ -77,11 +80,13 @@ def serve(api: Api, bridge: Bridge, port: int) -> str:
 
 
 class Site:
-    """The page's routes."""
+    """Routes and authenticates the web page's HTTP requests: static files, API calls and file content."""
 
     def __init__(self, api: Api, bridge: Bridge, port: int) -> None:
         self.port = port
-        self.token = secrets.token_urlsafe(24)  # new at each start, since another program may get the port
+        # The token changes at every start, because another program could have used the port in between and
+        # captured the old one.
+        self.token = secrets.token_urlsafe(24)
         self._daemon = api
         self._bridge = bridge
         self._door = Door()
@@ -131,7 +136,7 @@ class Site:
             return _error(400, "Send the parameters as one JSON object.")
         method = request.match_info["method"]
         try:
-            # Shielded, so that a request is carried through even if the browser hangs up.
+            # Shield the call from cancellation, so that it completes even if the browser disconnects.
             result = await asyncio.shield(
                 asyncio.wrap_future(self._bridge.submit(self._daemon.answer(method, params)))
             )
@@ -156,7 +161,11 @@ class Site:
         return _error(403, "That ticket is wrong or out of date. Open the file from the page again.")
 
     def _ticket(self, id: str, link: str | None) -> str:
-        """A share keeps its id when its files change. A player that then seeks must not get another file."""
+        """Returns the ticket that authorises reading a transfer's files, bound to its current link.
+
+        A share keeps its id when its files change, but gets a new link. The old ticket then stops working, so
+        a player that seeks cannot receive bytes of a different file.
+        """
         return f"{self._seal(id)}-{self._seal(f'{id} {link}')}"
 
     def _seal(self, text: str) -> str:
@@ -172,7 +181,10 @@ def _read_static(folder: Traversable, prefix: str = "") -> Iterator[tuple[str, b
 
 
 def _pdf_policy(frame: bytes) -> str:
-    """Names the frame's one script by its hash. A browser drops carriage returns before it hashes."""
+    """Returns a content security policy that allows only the PDF frame's inline script, by its hash.
+
+    Browsers remove carriage returns before hashing a script, so this function does too.
+    """
     script = frame.partition(b'<script type="module">')[2].partition(b"</script>")[0].replace(b"\r", b"")
     return PDF_POLICY.format(script=base64.b64encode(hashlib.sha256(script).digest()).decode())
 
